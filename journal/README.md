@@ -99,7 +99,8 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | page | decision |
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
-| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. |
+| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 
 ## What the analyst sees
 | page | decision |

@@ -1,6 +1,6 @@
 # The catalog is gathered, not merged
 
-2027-01-04. The census has since moved on to writing its catalog as a table: see [output](output.md). `gather` itself still works as described here.
+2027-01-04. The census has since moved on to writing its catalog as a table: see [output](output.md). **Replaced:** a gathered list now [travels in the output log](one-way-out.md) too.
 
 ## The problem
 The *catalog* is the census's output, with a row for each eddy. On [256 machines](scale.md), a census spent 4.1 of its 8.9 s after

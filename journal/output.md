@@ -118,7 +118,6 @@ or partial file.
   coding with almost no matches gave 2.0 times at 860 MB/s. Compressing is spread over all workers and the link is not, so level 1 stayed.
 
 ## Not done
-- `gather` still has its own way to two machines. It could be one more output of the log, which would remove that code and allow several in a job.
 - The replicas also hold blocks. On machines of one core, the first replica's blocks will run slowly while it writes. Keeping blocks off it was not tried,
   since it would make the blocks of a window uneven over the rest.
 - Nothing here was timed on a parallel file system.

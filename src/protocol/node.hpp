@@ -52,9 +52,9 @@ class Node {
   LedgerView ledger_;
   LeaderElection election_;
   ReplicaManager replica_manager_;
+  PieceList pieces_{context_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
-  PieceList pieces_{context_, replica_manager_};
   OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
   std::optional<Coordinator> coordinator_;
 

@@ -24,6 +24,15 @@ void OutputLog::supply(Hash segment, const Bytes& blob) {
   supplied_.emplace(segment, from_bytes<OutputSegment>(blob));
 }
 
+bool OutputLog::seek(Hash head, const ReadBlob& read) {
+  while (const std::optional<Hash> segment = seek(head)) {
+    const std::optional<Bytes> blob = read(*segment);
+    if (!blob) return false;
+    supply(*segment, *blob);
+  }
+  return true;
+}
+
 Bytes OutputLog::append(std::vector<OutputPiece> pieces) {
   const OutputSegment segment{head(), std::move(pieces)};
   Bytes blob = to_bytes(segment);

@@ -42,7 +42,7 @@ void validate(const Record& record) {
   };
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
-  if (record.outcome) check_shard(record.outcome->result);
+  if (record.outcome) check_shard(record.outcome->log);
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

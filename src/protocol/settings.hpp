@@ -26,7 +26,8 @@ struct Settings {
   // A node fetches no more saved states for a worker that has not yet taken this many bytes of
   // them.
   std::uint64_t restore_window_bytes = std::uint64_t{64} << 20;
-  // A worker's blocks wait at a checkpoint while its node has this many of their bytes to write.
+  // A worker's blocks wait to be saved or to emit while its node has this many of their bytes to
+  // write.
   std::uint64_t max_unwritten_bytes = std::uint64_t{8} << 20;
   // A smaller state is never spilled, since that would cost a system call and free next to nothing.
   std::uint64_t min_spill_bytes = 2048;

@@ -53,7 +53,8 @@ class Worker {
 
   const IncarnationId incarnation_;
   WorkerEnvironment env_;
-  Emitter emitter_{env_.host, env_.order};
+  BlobSender sender_{env_};
+  Emitter emitter_{env_, sender_};
   Spiller spiller_{env_.plan, env_.settings, env_.host, env_.host.spill_host()};
   BlockTable blocks_{env_.plan};
   BlockScheduler scheduler_{blocks_};
@@ -63,7 +64,7 @@ class Worker {
   Router router_{env_, blocks_, scheduler_, execution_};
   Preconnector preconnector_{env_, blocks_};
   StateReceiver receiver_{env_, blocks_, scheduler_, execution_};
-  CheckpointWriter checkpoints_{env_, blocks_, execution_};
+  CheckpointWriter checkpoints_{env_, blocks_, execution_, sender_};
   ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,    spiller_,
                              router_, checkpoints_, load_meter_, merge_sampler_};
   BlockRunner runner_{env_,         blocks_,     scheduler_,     execution_, router_,  receiver_,

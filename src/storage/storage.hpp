@@ -16,11 +16,6 @@ using Post = std::function<void(std::function<void()>)>;  // called from any thr
 // Creates `dir` if need be. Throws BadInput if it cannot, or if another process has it open.
 std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post);
 
-// Reads all of these blobs, each from the first store that has it whole, or else nothing. Other
-// processes may have the stores open. Blocks.
-std::optional<std::vector<Bytes>> read_blobs(const std::vector<std::filesystem::path>& stores,
-                                             const std::vector<Hash>& hashes);
-
 inline bool is_url(std::string_view text) {
   return text.starts_with("http://") || text.starts_with("https://");
 }

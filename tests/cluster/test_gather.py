@@ -1,7 +1,6 @@
 """A result's chunks on their way from the machines that made them to the two that keep them.
 
-The census's pieces go to the replicas of its output. Those of a gathered list take a path of their own, on which
-a third machine fetches them too if the job has five.
+The census's pieces and those of a gathered list all go to the replicas of the output's log.
 """
 
 import pytest
@@ -54,9 +53,9 @@ def free_the_disks_and_finish(cluster, dead):
 
 def finish_without(cluster, dead):
     """Two of the others can then give the result."""
-    may_hold_the_catalog = isinstance(cluster.load, Census) and dead.shim.sync_delay_ms == 0
+    may_hold_the_result = dead.shim.sync_delay_ms == 0
     dead.lose_power()
-    if may_hold_the_catalog:  # its copy rightly counts until its death has been noticed
+    if may_hold_the_result:  # its copy rightly counts until its death has been noticed
         cluster.wait_for(lambda status: dead.name not in alive(status))
     assert len(free_the_disks_and_finish(cluster, dead)) == 2
 

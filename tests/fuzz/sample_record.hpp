@@ -26,7 +26,7 @@ inline Record sample_record() {
           .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {shard}}),
           .schedules = {{0, MergeChoice{}}},
           .health = health,
-          .outcome = Outcome{.kind = OutcomeKind::done, .result = shard}};
+          .outcome = Outcome{.kind = OutcomeKind::done, .log = shard}};
 }
 
 }  // namespace bw::fuzz

@@ -17,6 +17,7 @@
 
 #include "base/require.hpp"
 #include "storage/storage.hpp"
+#include "storage/store/store_reader.hpp"
 
 namespace bw::storage_rig {
 
@@ -24,8 +25,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 inline std::optional<Bytes> read_one(const fs::path& store, Hash hash) {
-  const auto blobs = read_blobs({store}, {hash});
-  return blobs ? std::optional(blobs->front()) : std::nullopt;
+  return StoreReader({store}).read(hash);
 }
 
 class Scratch {

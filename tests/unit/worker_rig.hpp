@@ -88,7 +88,8 @@ class WorkerRig : public testing::Test {
   Job<int> job{RunOptions{}, Grid{.blocks = 8}};
   RecordingHost host;
   WorkerEnvironment env;
-  Emitter emitter{host, env.order};
+  BlobSender sender{env};
+  Emitter emitter{env, sender};
   BlockTable blocks{env.plan};
   BlockScheduler scheduler{blocks};
   LoadMeter load_meter{env, blocks};

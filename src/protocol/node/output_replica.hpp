@@ -39,6 +39,9 @@ class OutputReplica {
   Hash committed_head() const { return record_.commit ? record_.commit->output.manifest : Hash(); }
   Round committed_round() const { return record_.commit ? record_.commit->round : Round(); }
   bool is_listed() const;
+  bool writes_files(const std::optional<OutputAssignment>& assignment) const {
+    return assignment && assignment->rank == 0 && !context_.plan.outputs.empty();
+  }
   bool holds_committed() const;
   std::set<Hash> blobs_of_first(std::size_t segments) const;
 

@@ -8,8 +8,7 @@ void PieceList::on_generation(const Record& record) {
   lost_count_ = std::ranges::count(entries_, true, &Entry::lost);
 }
 
-void PieceList::on_new_workers(IncarnationId incarnation) {
-  incarnation_ = incarnation;
+void PieceList::on_new_workers() {
   entries_.clear();
   lost_count_ = 0;
 }
@@ -20,14 +19,12 @@ bool PieceList::is_current(const Entry& entry) const {
          (!record_.commit || entry.piece.place.round > record_.commit->round);
 }
 
-void PieceList::on_emitted(std::uint16_t slot, Emitted emitted) {
-  const Entry entry{emitted.epoch, emitted.block, emitted.piece};
-  const auto acknowledge = [this, slot, incarnation = incarnation_, bytes = entry.piece.bytes] {
-    if (incarnation == incarnation_) context_.host.tell_worker(slot, EmittedStored{bytes});
-  };
-  if (!is_current(entry)) return acknowledge();
+void PieceList::add(Saved saved, std::function<void()> done) {
+  const auto [epoch, place, output] = std::get<Saved::Piece>(saved.what);
+  const Entry entry{epoch, saved.block, {place, output, saved.hash, saved.blob.size()}};
+  if (!is_current(entry)) return done();
   entries_.push_back(entry);
-  replica_manager_.put_until_stored(entry.piece.hash, std::move(emitted.contents), acknowledge);
+  replica_manager_.put_until_stored(saved.hash, std::move(saved.blob), std::move(done));
 }
 
 void PieceList::serve(const PiecesWanted& request) const {

@@ -15,9 +15,9 @@ class PieceList {
 
   // Drops the pieces that a commit now covers, and those of blocks that have been restored.
   void on_generation(const Record& record);
-  void on_new_workers(IncarnationId incarnation);
+  void on_new_workers();
 
-  void on_emitted(std::uint16_t slot, Emitted emitted);
+  void add(Saved saved, std::function<void()> done);  // which is called once it is in the store
   void serve(const PiecesWanted& request) const;
 
   // The store has been found not to have this blob.
@@ -41,7 +41,6 @@ class PieceList {
   NodeContext& context_;
   ReplicaManager& replica_manager_;
   Record record_;
-  IncarnationId incarnation_;
   std::vector<Entry> entries_;  // in the order of their arrival
   std::size_t lost_count_ = 0;
 };

@@ -24,9 +24,7 @@ void Worker::on_node_message(ToWorker message) {
   } else if (auto* restored = std::get_if<Restored>(&message)) {
     receiver_.on_restored(std::move(*restored));
     if (runner_.make_room()) receiver_.acknowledge();
-  } else if (const auto* stored = std::get_if<EmittedStored>(&message)) {
-    if (emitter_.on_stored(stored->bytes)) scheduler_.wake_parked();
-  } else if (checkpoints_.on_written(std::get<Written>(message).bytes)) {
+  } else if (sender_.on_written(std::get<Written>(message).bytes)) {
     scheduler_.wake_parked();
   }
 }
@@ -59,7 +57,6 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   router_.disconnect_evicted(*view);
   env_.view = std::move(view);
   env_.self.machine = *machine;
-  emitter_.on_epoch(env_.view->epoch);
 
   const Placement& placement = env_.view->placement;
   const bool keeps_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {

@@ -28,7 +28,7 @@ std::size_t staging_bytes(const JobSetup& job) {
 FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
   auto frame = from_bytes<WorkerFrame>(body);
   auto* saved = std::get_if<Saved>(&frame.message);
-  if (saved != nullptr && frame.staged) saved->state = staging.take(*frame.staged);
+  if (saved != nullptr && frame.staged) saved->blob = staging.take(*frame.staged);
   return std::move(frame.message);
 }
 

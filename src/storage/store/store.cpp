@@ -1,6 +1,3 @@
-#include <fcntl.h>
-
-#include "base/threads.hpp"
 #include "storage/io_thread.hpp"
 #include "storage/storage.hpp"
 #include "storage/store/pack_set.hpp"
@@ -93,64 +90,11 @@ class DiskStore final : public Store {
   IoThread thread_;
 };
 
-// For a large result, the fresh memory and the hashing are worth several cores.
-std::vector<std::optional<Bytes>> read_side_by_side(const File& pack,
-                                                    std::span<const Extent> extents) {
-  constexpr std::uint64_t bytes_for_a_thread = 4 << 20;
-  std::uint64_t bytes = 0;
-  for (const Extent& extent : extents) bytes += extent.bytes;
-  std::uint64_t threads = bytes / bytes_for_a_thread;
-  if (threads > 1) threads = std::min<std::uint64_t>(threads, usable_cores());
-
-  std::vector<std::optional<Bytes>> blobs(extents.size());
-  in_parallel(extents.size(), threads,
-              [&](std::size_t i) { blobs[i] = read_extent(pack, extents[i]); });
-  return blobs;
-}
-
-using Sought = std::map<Hash, std::optional<Bytes>>;
-
-// The store's owner may move a blob to a new pack during the search, so this repeats until the list
-// of packs stops changing.
-void seek(const Path& dir, Sought& sought) {
-  auto lacking = std::ranges::count_if(sought, [](const auto& entry) { return !entry.second; });
-  std::vector<std::uint64_t> searched;
-  for (auto packs = packs_in(dir); packs != searched;
-       searched = std::exchange(packs, packs_in(dir))) {
-    for (const std::uint64_t number : packs) {
-      if (lacking == 0) return;
-      const File pack(dir / numbered_name(pack_prefix, number), O_RDONLY);
-      std::vector<Extent> extents = scan_pack(pack);
-      std::erase_if(extents, [&](const Extent& extent) {
-        return !sought.contains(extent.hash) || sought.at(extent.hash);
-      });
-      const std::vector<std::optional<Bytes>> blobs = read_side_by_side(pack, extents);
-      for (std::size_t i = 0; i < extents.size(); ++i) {
-        if (blobs[i] && !std::exchange(sought.at(extents[i].hash), blobs[i])) --lacking;
-      }
-    }
-  }
-}
-
 }  // namespace
 }  // namespace storage
 
 std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post) {
   return std::make_unique<storage::DiskStore>(dir, std::move(post));
-}
-
-std::optional<std::vector<Bytes>> read_blobs(const std::vector<std::filesystem::path>& stores,
-                                             const std::vector<Hash>& hashes) {
-  storage::Sought sought;
-  for (const Hash hash : hashes) sought[hash];
-  for (const std::filesystem::path& dir : stores) storage::seek(dir, sought);
-  std::vector<Bytes> blobs;
-  for (const Hash hash : hashes) {
-    const std::optional<Bytes>& blob = sought.at(hash);
-    if (!blob) return std::nullopt;
-    blobs.push_back(*blob);
-  }
-  return blobs;
 }
 
 }  // namespace bw

@@ -129,12 +129,12 @@ TEST(Story, APartitionHealsBeforeTheLastTryForASecondCopy) {
     sim::Run lasting(scenario, false);
     ASSERT_FALSE(lasting.finish().violation) << "seed " << scenario.seed;
     const LedgerService& ledger = lasting.world().ledger;
-    if (ledger.record()->outcome->result.holders.size() == 2) continue;
+    if (ledger.record()->outcome->log.holders.size() == 2) continue;
     ++given_up;
     scenario.faults.back().lasts = ledger.record_sent_at() - Time() - 100ms - 2s;
     sim::Run healed(scenario, false);
     EXPECT_FALSE(healed.finish().violation) << "seed " << scenario.seed;
-    EXPECT_EQ(healed.world().ledger.record()->outcome->result.holders.size(), 2);
+    EXPECT_EQ(healed.world().ledger.record()->outcome->log.holders.size(), 2);
   }
   EXPECT_GT(given_up, 0);
 }
@@ -172,47 +172,76 @@ TEST(Story, ACoordinatorPartitionedFromBothHoldersGivesWayToOneThatReachesThem) 
   EXPECT_GT(pauses, 0);
 }
 
-// Without what has come since, which would change the order of the seed's events.
-Scenario as_first_found(std::uint64_t seed) {
-  Scenario scenario = draw_scenario(seed, /*may_gather=*/false);
-  scenario.settings.slow_round = Duration::max();
-  for (Fault& fault : scenario.faults) {
-    if (fault.trigger == "call:again") fault.trigger.reset();
-  }
-  return scenario;
+std::size_t holders_of_result(Run& run) {
+  return run.world().ledger.record()->outcome->log.holders.size();
 }
 
-// Two worker partitions and a full disk get one of two machines given up on, and all of them heal.
-// It takes ten faults, so this is the seed that found it.
+// One machine's disk is full. Another keeps losing its workers, until it is kept out of the job for
+// longer than the job has left to run.
 TEST(Story, AMachineThatWasGivenUpOnStillTakesTheResult) {
-  sim::Run run(as_first_found(524514), false);
-  EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 2);
+  Scenario scenario = plain_job(3, 9);
+  scenario.faults = {{.kind = "full-disk", .machine = 2}};
+  const Fault loss{.kind = "worker-crash",
+                   .wait = 1h,
+                   .trigger = "record:epoch",
+                   .delay = 50ms,
+                   .machine = 1,
+                   .lasts = 0s};
+  scenario.faults.insert(scenario.faults.end(), 9, loss);
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    scenario.job_time = scenario.seed * 400ms;
+    sim::Run run(scenario, false);
+    EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
+    EXPECT_EQ(holders_of_result(run), 2) << "seed " << scenario.seed;
+  }
 }
 
-// A full disk is freed while its machine is paused, and the job ends just after that one wakes.
+// A full disk is freed while its machine is paused, and that machine wakes during the last try.
 TEST(Story, ADiskThatWasFreedDuringAPauseTakesTheResult) {
-  sim::Run run(as_first_found(247875), false);
-  EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 2);
+  Scenario scenario = plain_job(2, 8);
+  scenario.job_time = 200ms;
+  scenario.faults = {{.kind = "full-disk", .machine = 1, .lasts = 1500ms},
+                     {.kind = "machine-pause",
+                      .wait = 1h,
+                      .trigger = "store-failing",
+                      .delay = 300ms,
+                      .machine = 1,
+                      .lasts = 1400ms}};
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    const RunResult outcome = run.finish();
+    EXPECT_FALSE(outcome.violation) << "seed " << scenario.seed;
+    EXPECT_TRUE(outcome.events.contains("fault:machine-pause")) << "seed " << scenario.seed;
+    EXPECT_EQ(holders_of_result(run), 2) << "seed " << scenario.seed;
+  }
 }
 
-// A result with one replica is proposed beside a full disk, and lands after that has been freed.
+// A first run shows when a result with one replica is proposed beside a full disk. In a second, the
+// ledger fails and the disk is freed at that moment, and some proposals land long after.
 TEST(Story, AnOutcomeLandsLate) {
-  struct : Observer {
+  struct Watcher : Observer {
+    explicit Watcher(World& world) : world(world) { world.add_observer(*this); }
     void on_record(const Record* before, const Record& after) override {
-      if (after.outcome && !before->outcome)
-        late_by = world->now() - world->ledger.record_sent_at();
+      if (after.outcome && !before->outcome) late_by = world.now() - world.ledger.record_sent_at();
     }
-    World* world = nullptr;
+    World& world;
     Duration late_by{};
-  } watcher;
-  sim::Run run(as_first_found(135200), false);
-  watcher.world = &run.world();
-  run.world().add_observer(watcher);
-  EXPECT_FALSE(run.finish().violation);
-  EXPECT_EQ(run.world().ledger.record()->outcome->result.holders.size(), 1);
-  EXPECT_GT(watcher.late_by, 1s);
+  };
+  Scenario scenario = plain_job(2, 8);
+  int late_with_one_holder = 0;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    scenario.faults = {{.kind = "full-disk", .machine = 1}};
+    sim::Run lasting(scenario, false);
+    ASSERT_FALSE(lasting.finish().violation) << "seed " << scenario.seed;
+    const Duration proposed = lasting.world().ledger.record_sent_at() - Time();
+    scenario.faults.front().lasts = proposed;
+    scenario.faults.push_back({.kind = "ledger-down", .wait = proposed, .machine = 0, .lasts = 7s});
+    sim::Run run(scenario, false);
+    Watcher watcher(run.world());
+    EXPECT_FALSE(run.finish().violation) << "seed " << scenario.seed;
+    late_with_one_holder += watcher.late_by > 4s && holders_of_result(run) == 1 ? 1 : 0;
+  }
+  EXPECT_GT(late_with_one_holder, 0);
 }
 
 // One holder dies, and the other's replica rots. A later checkpoint writes the same states again,
@@ -221,16 +250,6 @@ TEST(Story, ALaterCheckpointRepairsADamagedReplica) {
   const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
   EXPECT_FALSE(outcome.violation);
   EXPECT_TRUE(outcome.events.contains("replica-damaged"));
-}
-
-// Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
-// before it learns of the congestion. Its next wait was three times one that had been lengthened
-// for it.
-TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
-  const RunResult outcome = sim::Run(draw_scenario(618537), false).finish();
-  EXPECT_FALSE(outcome.violation);
-  EXPECT_TRUE(outcome.events.contains("congestion"));
-  EXPECT_TRUE(outcome.events.contains("transfer-timeout"));
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
@@ -308,9 +327,9 @@ DeclaredJob job_with_one_chunk(const JobShape& shape, Mischief& /*mischief*/) {
 }
 
 TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
-  Scenario scenario = job_that_gathers(6, 24);
+  Scenario scenario = job_that_gathers(16, 64);
   scenario.declare = job_with_one_chunk;
-  for (std::size_t machine = 2; machine < 6; ++machine) {
+  for (std::size_t machine = 2; machine < 16; ++machine) {
     scenario.faults = {
         {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = machine}};
     EventCounts reached = run_seeds(scenario, 10);

@@ -232,6 +232,29 @@ TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasD
       << "so a commit would have had one replica";
 }
 
+// Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
+// before it learns of the congestion. Its next wait was three times one that had been lengthened
+// for it, which left a block with one replica for 18 s.
+TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
+  const detail::Plan plan{Grid{.blocks = 2}};
+  Surroundings host;
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  Transfer transfer(context, [](Hash, const Bytes&, const auto&) {});
+  transfer.want(Hash{1, 1}, 10);
+  transfer.set_sources({{"m1"}});
+  const auto time_to_ask_again = [&] {
+    const Time start = context.now;
+    for (host.pending.clear(); host.pending.empty(); transfer.tick()) context.now += Timeouts::tick;
+    return context.now - start;
+  };
+  time_to_ask_again();
+  time_to_ask_again();
+  context.congestion_here.rtt_ms = 4000;
+  const Duration wait = time_to_ask_again();
+  EXPECT_GT(wait, 4s);
+  EXPECT_LT(wait, 9s);
+}
+
 // Returns the head of a log whose rounds each have one piece, which is a letter.
 Hash add_log(Blobs& blobs, std::string_view text) {
   OutputLog log;

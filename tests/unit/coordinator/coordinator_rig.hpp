@@ -97,6 +97,9 @@ struct TestCluster {
     record.commit = std::make_shared<Commit>(std::move(commit));
   }
 
+  // The coordinator asks only whether the plan has outputs.
+  void add_output() const { const_cast<detail::Plan&>(context.plan).outputs.emplace_back(); }
+
   // Lets time pass, in which every machine that is in `heartbeats` is heard.
   void pass(Duration time) {
     for (const Time end = context.now + time;; context.now = std::min(end, context.now + 100ms)) {

@@ -75,6 +75,7 @@ TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
 TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoint) {
   const auto through = [](const Checkpoint& checkpoint) {
     return [=](TestCluster& c) {
+      c.add_output();
       return updated(c, checkpoint).assignment_of(MachineId(1)).value().through;
     };
   };
@@ -96,6 +97,13 @@ TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoin
                     through({.stage = Checkpoint::Stage::saving, .round = Round(4)}));
 }
 
+TEST(OutputDriver, TellsTheReplicasOfAJobWithoutOutputsOnlyOfItsEnd) {
+  TestCluster c;
+  EXPECT_EQ(updated(c).assignment_of(MachineId(1)).value().through, Round());
+  c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
+  EXPECT_EQ(updated(c).assignment_of(MachineId(1)).value().through, every_round);
+}
+
 TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {
   TestCluster c;
   commit_output_on(c, {1, 2});
@@ -115,8 +123,6 @@ TEST(OutputDriver, CountsOnlyMachinesThatHaveSyncedExactlyThatRound) {
   const Shard log = driver.synced_through(Round(4), c.snapshot().heartbeats);
   EXPECT_EQ(log.manifest, head);
   EXPECT_EQ(names_of(log.holders), "m3 m0");
-  EXPECT_TRUE(driver.holders_of_result(log, machine_ids({0, 1, 3})).empty())
-      << "m1 writes the files, and lacks this log";
 }
 
 }  // namespace

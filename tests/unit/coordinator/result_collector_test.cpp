@@ -3,63 +3,80 @@
 namespace bw {
 namespace {
 
-const Hash result{42, 42};
+const SyncedLog whole_log{every_round, {42, 42}};
 
+// The replicas are m1 and m3, and only the first has synced the whole log.
 void finish(TestCluster& c) {
   c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
-  c.heartbeats[0].result = Shard{result};
-  c.heartbeats[0].holds = {result};
+  c.heartbeats[1].output.synced = whole_log;
 }
 
 void fill_other_disks(TestCluster& c) {
   finish(c);
-  for (const int machine : {1, 2, 3}) c.heartbeats[machine].takes_replicas = false;
+  for (const int machine : {0, 2, 3}) c.heartbeats[machine].takes_replicas = false;
 }
 
 // What the collector proposes, once it has been asked twice with `wait` in between.
 std::string collect(TestCluster& c, Duration wait) {
-  ReplicaPlanner replicas(c.host, c.links);
-  const OutputDriver output;
-  ResultCollector collector(c.host, c.context.plan, replicas, output);
-  collector.finish(c.snapshot());
+  OutputDriver output;
+  ResultCollector collector(c.host, output);
+  const auto decide = [&] {
+    output.update(c.snapshot(), c.links, {}, collector.is_on_last_try());
+    return collector.finish(c.snapshot());
+  };
+  decide();
   c.pass(wait);
-  replicas.clear_requests();
-  const std::optional<Record> next = collector.finish(c.snapshot());
-  if (next) return "done on " + names_of(next->outcome->result.holders);
-  return collector.is_on_last_try() ? "last try" : describe(replicas.requests());
+  if (const auto next = decide()) return "done on " + names_of(next->outcome->log.holders);
+  return collector.is_on_last_try() ? "last try" : "waits for " + names_of(output.replicas());
 }
 
 TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
   const auto on_two_machines = [](void (*then)(TestCluster&)) {
     return [=](TestCluster& c) {
       finish(c);
-      c.heartbeats[2].holds = {result};
+      c.heartbeats[3].output.synced = whole_log;
       then(c);
     };
   };
   check_rows<std::string>(
-      {{"still running", {}, ""},
-       {"one holder", finish, "m2<m0"},
-       {"two holders", on_two_machines([](TestCluster&) {}), "done on m0 m2"},
+      {{"still running", {}, "waits for m1 m3"},
+       {"one holder", finish, "waits for m1 m3"},
+       {"two holders", on_two_machines([](TestCluster&) {}), "done on m1 m3"},
        {"a block has not finished",
-        on_two_machines([](TestCluster& c) { c.heartbeats[3].progress.finished = false; }), ""},
-       {"both lack a chunk", on_two_machines([](TestCluster& c) {
-          c.heartbeats[3].result_chunks = {Hash{1, 1}, 10};
+        on_two_machines([](TestCluster& c) { c.heartbeats[2].progress.finished = false; }),
+        "waits for m1 m3"},
+       {"both lack the last round", on_two_machines([](TestCluster& c) {
+          c.heartbeats[1].output.synced = c.heartbeats[3].output.synced = {Round(4), {1, 1}};
         }),
-        "m0<m3 m2<m3"},
+        "waits for m1 m3"},
        {"no other disk works", fill_other_disks, "last try"}},
       [](TestCluster& c) { return collect(c, 1s); });
 }
 
+TEST(ResultCollector, WaitsForTheFirstReplicaOnlyIfThatWritesFiles) {
+  const auto all_but_the_first = [](TestCluster& c) {
+    finish(c);
+    c.heartbeats[1].output.synced.reset();
+    c.heartbeats[0].output.synced = c.heartbeats[3].output.synced = whole_log;
+  };
+  const auto with_a_file = [=](TestCluster& c) {
+    all_but_the_first(c);
+    c.add_output();
+  };
+  check_rows<std::string>({{"no files", all_but_the_first, "done on m3 m0"},
+                           {"a file", with_a_file, "waits for m1 m3"}},
+                          [](TestCluster& c) { return collect(c, 1s); });
+}
+
 TEST(ResultCollector, EndsWithOneHolderOnlyIfNoSecondCanBeHad) {
-  check_rows<std::string>({{"a second can be had", finish, "m2<m0"},
-                           {"no other disk works", fill_other_disks, "done on m0"},
+  check_rows<std::string>({{"a second can be had", finish, "waits for m1 m3"},
+                           {"no other disk works", fill_other_disks, "done on m1"},
                            {"a silent machine has not been evicted yet",
                             [](TestCluster& c) {
                               fill_other_disks(c);
                               c.kill({3});
                             },
-                            ""}},
+                            "waits for m1"}},
                           [](TestCluster& c) { return collect(c, 1min); });
 }
 
