@@ -36,6 +36,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
+| [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 
 ## Checkpoints and storage
@@ -95,6 +96,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
 | [joining-files](joining-files.md) | One class compares the axes, coordinates, units and dates of the files that it joins. Maps of coordinates are compared by a digest. |
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
+| [object-client](object-client.md) | We sign requests ourselves and leave connections to libcurl. One loop repeats failures and stragglers, and resumes a range where it stopped. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
 ## Writing output

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
-from ._library import Fields, LibraryCall, load_xarray, open_output, without_epoch
+from ._library import LibraryCall, load_xarray, open_output
+from ._matching import Fields, without_epoch
 from ._reduction import Reduction
 
 if TYPE_CHECKING:
@@ -26,7 +27,8 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         field: a DataArray, in memory or lazy.
         how: "sum", "mean", "std", "min", "max" or "count".
         dim: the dimension to reduce, or a list of them. By default those of `by`, or else all.
-        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name.
+        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name. One that is
+            an array of Dask with all of the field's dimensions is never loaded whole.
         output: a .zarr or .nc path, for a result that is to be kept or is too large for memory.
         periodic: makes no difference to the result.
         blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen.
@@ -51,6 +53,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
         grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
     call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
+    reduction.read_groups_with(call.job._field)
     call.job._meanwhile = load_xarray
     name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
     dtype = _sources.type_of(field)
