@@ -57,7 +57,7 @@ class NodeProcess final : public NodeHost {
             [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
             job.settings.timeouts),
         workers_(io_, job, machine, gauge_[0],
-                 {[this](std::uint16_t slot, FromWorker message) {
+                 {[this](std::uint16_t slot, FromWorker&& message) {
                     node_.on_worker_message(slot, std::move(message));
                   },
                   [this](const std::string& what, std::optional<Crash> crash) {

@@ -11,7 +11,7 @@ namespace bw {
 class Workers {
  public:
   struct Handlers {
-    std::function<void(std::uint16_t slot, FromWorker)> on_message;
+    std::function<void(std::uint16_t slot, FromWorker&&)> on_message;
     // Runs at most once for an incarnation, after all of its workers have been killed.
     std::function<void(const std::string& what, std::optional<Crash>)> on_lost;
   };

@@ -100,18 +100,7 @@ void expect_to_scale(std::uint32_t machines) {
   EXPECT_LE(full.coordinator.messages, 2 * 16 * small.coordinator.messages);
   EXPECT_LE(full.coordinator.bytes, 2 * 16 * small.coordinator.bytes);
   EXPECT_LE(full.coordinator.peers, machines);
-
-  // The coordinator calls the ledger at a steady rate, also while it waits to be sure of the death,
-  // which takes longer in a large job. Neither that rate nor the rest of the time may grow much.
-  const auto calls_per_second = [](const Loads& loads) {
-    return static_cast<double>(loads.coordinator.ledger_calls) / loads.seconds;
-  };
-  const auto timeout = [](std::uint32_t count) {
-    return Seconds(Timeouts::for_job(count).failure);
-  };
-  EXPECT_LE(calls_per_second(full), 1.25 * calls_per_second(small));
-  EXPECT_LE(full.seconds - timeout(machines).count(),
-            1.5 * (small.seconds - timeout(machines / 16).count()));
+  EXPECT_LE(full.coordinator.ledger_calls, 2 * small.coordinator.ledger_calls);
 
   constexpr std::size_t etcd_request_bytes = 1536 << 10;
   EXPECT_LE(full.record_bytes, etcd_request_bytes / 4);

@@ -14,6 +14,7 @@ void commit_output_on(TestCluster& c, const std::vector<int>& holders) {
 }
 
 OutputDriver updated(TestCluster& c, const Checkpoint& checkpoint = {}) {
+  c.add_output();
   OutputDriver driver;
   driver.update(c.snapshot(), c.links, checkpoint, /*last_try=*/false);
   return driver;
@@ -47,6 +48,7 @@ TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
 
 TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
   TestCluster c;
+  c.add_output();
   c.heartbeats[3].output.rank = 0;
   c.heartbeats[2].output.rank = 1;
   const Heartbeat late = c.heartbeats.extract(3).mapped();
@@ -73,7 +75,6 @@ TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
 TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoint) {
   const auto through = [](const Checkpoint& checkpoint) {
     return [=](TestCluster& c) {
-      c.add_output();
       return updated(c, checkpoint).assignment_of(MachineId(1)).value().through;
     };
   };
@@ -95,11 +96,14 @@ TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoin
                     through({.stage = Checkpoint::Stage::saving, .round = Round(4)}));
 }
 
-TEST(OutputDriver, TellsTheReplicasOfAJobWithoutOutputsOnlyOfItsEnd) {
+TEST(OutputDriver, GivesAJobWithoutOutputsReplicasOnlyAtItsEnd) {
   TestCluster c;
-  EXPECT_EQ(updated(c).assignment_of(MachineId(1)).value().through, Round());
+  OutputDriver driver;
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_TRUE(driver.replicas().empty());
   c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
-  EXPECT_EQ(updated(c).assignment_of(MachineId(1)).value().through, every_round);
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_EQ(driver.assignment_of(MachineId(1)).value().through, every_round);
 }
 
 TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {

@@ -39,12 +39,12 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
     };
   };
   check_rows<std::string>(
-      {{"still running", {}, "waits for m1 m3"},
+      {{"still running", {}, "waits for "},
        {"one holder", finish, "waits for m1 m3"},
        {"two holders", on_two_machines([](TestCluster&) {}), "done on m1 m3"},
        {"a block has not finished",
         on_two_machines([](TestCluster& c) { c.heartbeats[2].progress.finished = false; }),
-        "waits for m1 m3"},
+        "waits for "},
        {"both lack the last round", on_two_machines([](TestCluster& c) {
           c.heartbeats[1].output.synced = c.heartbeats[3].output.synced = {Round(4), {1, 1}};
         }),
