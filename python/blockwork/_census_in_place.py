@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from . import _versions
 from ._census_copy import VELOCITIES, open_file, used_names
 from ._lazy import NOT_RECOGNISED, require
 from ._packing import PACKING
@@ -60,8 +61,8 @@ def _files_behind(variable: Any, name: str) -> list[str]:
 def _is_decoded_alike(ours: Any, theirs: Any) -> bool:
     """Not if the script has corrected an attribute before `decode_cf`, or has dropped the encoding."""
     mine, stored = ours.attrs | ours.encoding, theirs.attrs | theirs.encoding
-    return "_Unsigned" not in mine | stored and all(
-        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in PACKING[:-1])
+    return str(mine.get("_Unsigned")) == str(stored.get("_Unsigned")) and all(
+        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in PACKING if key != "_Unsigned")
 
 
 def _is_joined_axis(axis: Any, paths: list[str]) -> bool:
@@ -108,6 +109,8 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
 
 def files_of(dataset: Any, named: Collection[str]) -> list[str] | None:
     """The files that hold just this Dataset, or None. `named` are the variables that options name."""
+    if _versions.untested():
+        return None
     with contextlib.suppress(OSError, *NOT_RECOGNISED):
         return _find_files(dataset, named) or None
     return None

@@ -25,6 +25,7 @@ import numpy as np
 
 from . import _identity
 from ._datasets import Dataset, Variable
+from ._errors import BadInput
 from ._stamps import is_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
@@ -154,7 +155,7 @@ class Digest:
             return self._joined("tuple", value)
         if id(value) in self._assumed:
             self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
-                            for leaf in _identity.leaves_under(self._assumed.pop(id(value)))]
+                            for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
@@ -190,7 +191,7 @@ class Digest:
 
     def _parts_of_array(self, array: Any) -> Iterable[Any]:
         if isinstance(array, np.ma.MaskedArray):
-            return [np.ma.getmask(array), array.filled()]
+            return [np.ma.getmask(array), array.compressed(), array.shape]
         about = [str(array.dtype), array.shape]
         if _identity.paths_of(array):  # it is mapped, and may be larger than memory
             self.arrays.append(array)
@@ -256,6 +257,10 @@ class Digest:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
             return [names, value.shape, str(value.dtype)]
+        if "distributed.Future" in kinds:
+            raise BadInput("the job uses an array that was persisted on a cluster of Dask, or another Future, which "
+                           "its workers cannot reach: use the array from before .persist(), or .compute() it, or "
+                           "write it to Zarr and open that")
         if "zarr.Group" in kinds and not is_remote(value.store):
             return sorted(value.members())
         if isinstance(value, (Variable, Dataset)):

@@ -6,9 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from . import _identity, _input, _outputs, _sources
+from . import _input, _outputs, _sources
 from ._datasets import Variable
-from ._errors import BadInput, warn
+from ._errors import BadInput
 from ._packing import has_unmasked_land
 
 MAX_DIMS = 4
@@ -35,8 +35,9 @@ def _checked(field: Any, name: str) -> Any:
         field = xarray.DataArray(field)
     _sources.working_type(field.dtype, name)
     if has_unmasked_land(field):
-        warn(f"xarray has not masked the land of {name}, whose fill value does not fit its stored type, so land counts "
-             "as a value: mask it with .where(), or open it with bw.open")
+        raise BadInput(f"xarray has not masked the land of {name}, as it does not match the fill value, so land would "
+                       "count as a value: mask it with .where(), or open it with bw.open. If it has no land, call "
+                       ".drop_encoding()")
     if len(set(field.dims)) < len(field.dims):
         raise BadInput(f"{name} has a dimension twice: {field.dims}")
     return field
@@ -141,7 +142,3 @@ class Fields(Mapping[str, Any]):
         target = os.path.realpath(_outputs.absolute(path))
         if not os.path.isdir(os.path.dirname(target)):
             raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")
-        for name, field in self.items():
-            for read in map(os.path.realpath, _identity.paths_of(field)):
-                if target == read or read.startswith(target + os.sep):
-                    raise BadInput(f"the output {os.fspath(path)} would replace the file that {name} is read from")

@@ -112,6 +112,12 @@ void bind_dataset(nb::module_& module) {
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
            })
+      .def("paths",
+           [](const bw::Rereadable& input) {
+             Names paths = input.files;
+             for (const auto& [path, stamp] : input.inspected) paths.push_back(path);
+             return paths;
+           })
       .def("stamps", [](const bw::Rereadable& self) {
         Numbers numbers;
         for (const auto& [path, stamp] : self.inspected)

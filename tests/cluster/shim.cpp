@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
@@ -28,7 +29,7 @@ struct Dials {
   std::atomic<std::int64_t> clock_offset_seconds;
   std::atomic<std::int64_t> sync_delay_ms;
   std::atomic<std::int64_t> syncs_delayed;
-  std::array<char, 64> slow_files;  // a part of their path
+  std::array<char, 64> slow_files;  // a part of their path, in which * stands for anything
 };
 
 int forks_deep = 0;  // a launcher forks nodes, which fork workers
@@ -70,7 +71,8 @@ void delay_sync(int file) {
   std::error_code ignored;
   const std::string path =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
-  if (path.find(dials().slow_files.data()) == std::string::npos) return;
+  const std::string pattern = std::string("*") + dials().slow_files.data() + "*";
+  if (fnmatch(pattern.c_str(), path.c_str(), 0) != 0) return;
   ++dials().syncs_delayed;
   for (int waited_ms = 0; waited_ms < dials().sync_delay_ms; waited_ms += 10) usleep(10'000);
 }

@@ -12,13 +12,15 @@ class Emitter final : public detail::PieceSink {
  public:
   Emitter(const WorkerEnvironment& env, BlobSender& sender) : env_(env), sender_(sender) {}
 
+  Epoch epoch() const override { return env_.view->epoch; }
+
   // Says which callback is about to run: the local step with this index, or else the round's own.
   static constexpr std::uint32_t after_local_steps = UINT32_MAX;
   void begin_call(std::uint32_t call) { call_ = call; }
 
   void emit(BlockId block, Round round, std::uint32_t output, Bytes piece) override {
     const PiecePlace place{round, call_, env_.order.position_of(block)};
-    sender_.send(Saved::Piece{env_.view->epoch, place, output}, block, std::move(piece));
+    sender_.send(Saved::Piece{epoch(), place, output}, block, std::move(piece));
   }
 
   // Whether a block must wait for the node's disk before it begins a round.
