@@ -22,6 +22,17 @@ Checkpoints stay shards, since they are replaced and not appended to.
 | What does a job with no outputs pay for having a log? | Two messages to each replica at its end | It is given replicas only then, and its commits do not wait for them. With a gathered list they are chosen at the start, so that they can connect early to all members. |
 | Does every block wait when the window is full? | Only one that may make a blob | Otherwise a checkpoint would stop blocks that it had already saved. |
 
+## A long list
+`bench/merges/gather.sh` times a job from its launch to a checked list in the program. The machines are local, with two workers each, and share the disk of an idle host.
+
+| seconds: median (worst) of three | machines | before (09b4144) | through the log (352e826) |
+| --- | --- | --- | --- |
+| an empty list | 4 | 0.08 (0.08) | 0.08 (0.08) |
+| 1 GB in 1,024 blocks | 1 | 3.32 (3.86) | 3.30 (3.66) |
+| the same | 8 | 4.66 (5.27) | 4.35 (5.52) |
+| the same | 16 | 4.49 (5.30) | 5.19 (5.43) |
+| 256 MB in 65,536 blocks | 8 | 2.13 (2.30) | 4.12 (5.37) |
+
 ## What the tests showed
 - **The coordinator made 89 calls to the ledger on 1,000 simulated machines, where 78 are allowed.** The new path took only 25 ms from the last block to the outcome.
   The coordinator makes 12 calls a second whatever it does, and the run's length depends on whether a connection happens to break before the failure timeout of 5 s is over.

@@ -27,6 +27,7 @@ std::string collect(TestCluster& c, Duration wait) {
   decide();
   c.pass(wait);
   if (const auto next = decide()) return "done on " + names_of(next->outcome->log.holders);
+  if (output.replicas().empty()) return "no replicas";
   return collector.is_on_last_try() ? "last try" : "waits for " + names_of(output.replicas());
 }
 
@@ -39,12 +40,12 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
     };
   };
   check_rows<std::string>(
-      {{"still running", {}, "waits for "},
+      {{"still running", {}, "no replicas"},
        {"one holder", finish, "waits for m1 m3"},
        {"two holders", on_two_machines([](TestCluster&) {}), "done on m1 m3"},
        {"a block has not finished",
         on_two_machines([](TestCluster& c) { c.heartbeats[2].progress.finished = false; }),
-        "waits for "},
+        "no replicas"},
        {"both lack the last round", on_two_machines([](TestCluster& c) {
           c.heartbeats[1].output.synced = c.heartbeats[3].output.synced = {Round(4), {1, 1}};
         }),
@@ -76,7 +77,7 @@ TEST(ResultCollector, EndsWithOneHolderOnlyIfNoSecondCanBeHad) {
                               fill_other_disks(c);
                               c.kill({3});
                             },
-                            "waits for m1"}},
+                            "no replicas"}},
                           [](TestCluster& c) { return collect(c, 1min); });
 }
 
