@@ -13,6 +13,7 @@ import baseline
 import census_speed
 import commit_cost
 import datasets
+import detection
 import drill
 import eddies
 import grids
@@ -42,6 +43,7 @@ BENCHMARKS = {
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
+    "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,

@@ -32,6 +32,14 @@ def last_start(events):
     return max({event["by"]: event["time"] for event in reversed(named(events, "command-started"))}.values())
 
 
+def seconds_to_replay(events):
+    """From each death until its blocks were given to other machines. A machine may note its death more than once."""
+    deaths = {event["by"]: event["time"] for event in reversed(named(events, "died"))}
+    recoveries = [event["time"] for event in events if event["event"] in ("replay", "rollback")]
+    return [next((round(time - death, 2) for time in recoveries if time > death), "never")
+            for death in sorted(deaths.values())]
+
+
 def row_of(job, events):
     ends = named(events, "command-ended")
     outcome = next((end["outcome"] for end in ends if "merges" in end["outcome"]), {})
@@ -61,6 +69,7 @@ def row_of(job, events):
         "to_last_exit": round(exits[-1] - last_start(events), 2) if exits else "",
         "disk_floor": " ".join(str(event["seconds"]) for event in named(events, "disk-floor")),
         "link_floor": " ".join(str(event["seconds"]) for event in named(events, "link-floor")),
+        "to_replay": " ".join(map(str, seconds_to_replay(events))),
         "catalog_bytes": " ".join({str(event["bytes"]) for event in named(events, "catalog")}),
     }
 

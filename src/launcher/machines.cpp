@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "protocol/plan_checks.hpp"
+#include "runtime/machine/event_log.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/thread_pools.hpp"
 #include "transport/sockets.hpp"
@@ -156,8 +157,10 @@ void Machines::inject(const Fault& fault, std::atomic<bool>& done) const {
   if (done) return;
   const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;
   if (fault.kind == Fault::Kind::kill) destroyed_[fault.machine] = true;
+  const MachineSetup& struck = machines_[fault.machine].setup;
+  EventLog(struck.log, struck.name).write(Event::died, "as the command line asks");
   bool victim = false;
-  for (const pid_t pid : machines_[fault.machine].setup.pids) {
+  for (const pid_t pid : struck.pids) {
     victim = victim || pid == getpid();
     if (pid > 0 && pid != getpid()) kill(pid, signal);
   }

@@ -55,6 +55,7 @@ std::string_view name_of(Event event) {
     case Event::value_differs: return "value-differs";
     case Event::value_forgotten: return "value-forgotten";
     case Event::launched: return "launched";
+    case Event::died: return "died";
     case Event::resumed: return "resumed";
     case Event::stopped: return "stopped";
     case Event::ended: return "ended";

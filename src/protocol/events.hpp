@@ -65,6 +65,7 @@ enum class Event : std::uint8_t {
 
   // The launcher
   launched,
+  died,  // A machine is struck by --kill or --freeze.
   resumed,
   stopped,
   ended,

@@ -8,7 +8,7 @@
 namespace bw::sim {
 namespace {
 
-constexpr Time struck_at = 2s;
+constexpr Time struck_at = 10s;
 
 // Neighbors exchange in every iteration, so that all soon wait for a machine that has died.
 Scenario short_iterations(std::size_t machines) {
@@ -17,6 +17,8 @@ Scenario short_iterations(std::size_t machines) {
                     .job_time = 2s};
   scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.settings.machines = machines;
+  for (std::size_t index = 0; index < machines; ++index)
+    scenario.late[index] = struck_at - 2s + index * 1ms;
   scenario.settings.save_bytes_per_second = 1e-3;  // With no commit, no loss can pause the job.
   // The stories inject their own faults. This one makes the checkers allow for that.
   scenario.faults = {{.kind = "clock-jump", .lasts = 2h}};
@@ -25,6 +27,8 @@ Scenario short_iterations(std::size_t machines) {
 
 struct Ending {
   Duration to_recovery{};  // from the fault; zero if there was none
+  Duration to_takeover{};
+  std::uint64_t datagrams = 0;  // of the last machine, in the second before the fault
   std::set<std::size_t> evicted;
   std::uint64_t recoveries = 0;
   std::uint64_t takeovers = 0;
@@ -41,8 +45,9 @@ void check_seeds(Scenario scenario, const std::function<void(World&)>& strike,
       }
       if (after.counters.recoveries > std::exchange(ending.recoveries, after.counters.recoveries))
         ending.to_recovery = world->now() - struck_at;
-      if (before->view->coordinator.instance != after.view->coordinator.instance)
-        ++ending.takeovers;
+      if (before->view->coordinator.instance == after.view->coordinator.instance) return;
+      ending.to_takeover = world->now() - struck_at;
+      ++ending.takeovers;
     }
     World* world = nullptr;
     Ending ending;
@@ -53,7 +58,12 @@ void check_seeds(Scenario scenario, const std::function<void(World&)>& strike,
     Watcher watcher;
     watcher.world = &run.world();
     run.world().add_observer(watcher);
-    run.world().timeline.at(struck_at, nullptr, [&] { strike(run.world()); });
+    World& world = run.world();
+    world.timeline.at(struck_at - 1s, nullptr, [&] { world.machines.back().node()->traffic = {}; });
+    world.timeline.at(struck_at, nullptr, [&] {
+      watcher.ending.datagrams = world.machines.back().node()->traffic.datagrams;
+      strike(world);
+    });
     const RunResult outcome = run.finish();
     ASSERT_FALSE(outcome.violation) << outcome.violation->text;
     ASSERT_GT(outcome.took, struck_at);
@@ -150,6 +160,39 @@ TEST(Detection, AMachineThatIsCutOffFromTheCoordinatorAloneCostsOneEviction) {
     });
   };
   check_seeds(short_iterations(8), cut, evicts({4}, 1s, 6s));
+}
+
+DeclaredJob merging_job(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  job.repeat(30, [&] {
+    const auto sum = job.merge([](const Tile& tile) { return tile.loud; }, std::plus<>());
+    job.each([sum](Tile& tile, const Block& block) { tile.loud += block.get(sum); });
+  });
+  return {detail::plan_of(job)};
+}
+
+TEST(Detection, Among1000SmallMachines) {
+  constexpr std::uint32_t machines = 1000;
+  Scenario scenario = short_iterations(machines);
+  scenario.declare = merging_job;
+  scenario.job_time = 3s;
+  scenario.hardware.costs = Costs::of_small_machines();
+  scenario.settings.timeouts = Timeouts::for_job(machines);
+  scenario.settings.schedule = {10, 10, 10};
+  for (auto& [index, late] : scenario.late)
+    late = Timeouts::join_spread(machines) * index / machines;
+  for (const std::size_t victim : {500, 0}) {
+    const auto check = [&](const Ending& ending) {
+      fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n",
+                 victim, ending.to_recovery / 1ms, ending.to_takeover / 1ms, ending.datagrams);
+      // A new coordinator must first hear from every member, which costs it a handshake each.
+      evicts({victim}, 150ms, victim == 0 ? 4s : 1s)(ending);
+      EXPECT_LE(ending.to_takeover, 1s);
+      EXPECT_LE(ending.datagrams, 100);
+    };
+    check_seeds(scenario, death_of({victim}), check, 1);
+  }
 }
 
 }  // namespace
