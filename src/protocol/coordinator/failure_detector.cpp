@@ -102,7 +102,7 @@ bool FailureDetector::on_suspicion(const Suspicion& suspicion) {
     peer.suspected_since =
         context_.now - std::min(suspicion.silent_for, context_.timeouts().failure / 2);
   }
-  if (urgent < std::clamp<std::size_t>(peers_.size() - 1, 2, 4) || peer.silent_at) return false;
+  if (urgent < 2 || peer.silent_at) return false;
   peer.silent_at = context_.now;
   return true;
 }

@@ -8,6 +8,9 @@ namespace {
 using Kind = Suspicion::Kind;
 
 constexpr int patience_in_delays = 4;
+// On each side of the ring: how many witnesses are wanted, and how far to go for them.
+constexpr std::size_t witnesses_wanted = 4;
+constexpr std::size_t max_reach = 16;
 
 }  // namespace
 
@@ -97,10 +100,16 @@ void Prober::choose_subjects() {
     needs_witnesses = needs_witnesses || (subject.has_answered && is_late(subject));
   };
   for (const NodeInfo& partner : partners_) watch(partner);
-  constexpr std::size_t neighbors_on_each_side = 3;
-  for (std::size_t step = 0; step < std::min(ring_.size(), neighbors_on_each_side); ++step) {
-    watch(*ring_[step]);
-    watch(*ring_[ring_.size() - 1 - step]);
+  if (!ring_.empty()) {
+    watch(*ring_.front());
+    watch(*ring_.back());
+  }
+  for (const bool is_forward : {true, false}) {
+    std::size_t wanted = needs_witnesses ? witnesses_wanted : 0;
+    for (std::size_t step = 0; wanted > 0 && step < std::min(ring_.size(), max_reach); ++step) {
+      const NodeInfo& node = *ring_[is_forward ? step : ring_.size() - 1 - step];
+      if (waited_for(choose(node, true)) < suspect_after()) --wanted;
+    }
   }
   for (auto& [instance, subject] : subjects_) {
     if (!chosen.contains(instance)) report(subject, Kind::withdrawn);
