@@ -216,7 +216,8 @@ class Job {
   // Adds `std::vector<Row> rows_of(State&)` of every block to a table (io/table.hpp). It may stand
   // in a loop. Rows are in the order in which such steps are reached, and within a step in the
   // declared order of the blocks. No block keeps them, and the file appears, complete, before run()
-  // calls `finish`. For CSV and NetCDF it takes no round; for Zarr, a scan and a redistribution.
+  // calls `finish`. For Zarr, and for a CSV in an object store, it takes a scan and a
+  // redistribution; otherwise no round.
   void write_table(const auto& table, auto rows_of) {
     const auto encode = [=](void* held, const Block& block, const EmitPiece& emit) {
       table.encode(detail::call(rows_of, block, state(held)), emit);

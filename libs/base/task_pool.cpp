@@ -8,7 +8,7 @@
 namespace bw {
 
 // Even on one core a second thread pays, since tasks wait for the disk.
-TaskPool::TaskPool() : max_threads_(std::clamp<std::size_t>(usable_cores(), 2, 16)) {}
+std::size_t TaskPool::threads_for_a_disk() { return std::clamp(usable_cores(), 2, 16); }
 
 void TaskPool::add(Task task) {
   std::unique_lock lock(mutex_);

@@ -15,7 +15,10 @@ class TaskPool {
  public:
   using Task = std::function<void()>;
 
-  TaskPool();
+  TaskPool() : TaskPool(threads_for_a_disk()) {}
+  explicit TaskPool(std::size_t threads) : max_threads_(threads) {}
+
+  static std::size_t threads_for_a_disk();
 
   // Waits while enough tasks are queued. Both throw what an earlier task has thrown.
   void add(Task task);

@@ -103,7 +103,7 @@ class Client {
   void make_bucket(const std::string& url) const;
 
   // A try whose reply was lost leaves an upload behind, which list_uploads() shows.
-  Upload begin_upload(const std::string& url) const;
+  Upload begin_upload(const std::string& url, const Headers& of_the_object = {}) const;
   Part put_part(const Upload& upload, int number, std::string_view bytes) const;
   Part copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
                  std::int64_t bytes) const;

@@ -47,8 +47,8 @@ std::string Client::copy(const std::string& from, const std::string& to,
   return send_copy({"PUT", to}, from, etag, patience_);
 }
 
-Upload Client::begin_upload(const std::string& url) const {
-  return {url, xml_text(send({"POST", url, {{"uploads", ""}}}).body, "UploadId")};
+Upload Client::begin_upload(const std::string& url, const Headers& of_the_object) const {
+  return {url, xml_text(send({"POST", url, {{"uploads", ""}}, of_the_object}).body, "UploadId")};
 }
 
 Part Client::put_part(const Upload& upload, int number, std::string_view bytes) const {

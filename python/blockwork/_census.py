@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _census_input, _engine, _identity, _node, _notebook, _options
+from . import _census_input, _engine, _identity, _node, _notebook, _options, _read_back
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -95,6 +95,9 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             return None
         if output is None:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
+        if not os.fspath(catalog).rstrip("/").endswith(".zarr"):
+            folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
+            catalog = _read_back.local_copy(os.fspath(catalog), folder)
         table = _read_csv(catalog) if Path(catalog).suffix == ".csv" else _read_variables(catalog)
     if "date" in table:
         with contextlib.suppress(ValueError):  # such as the 30th of February
@@ -130,10 +133,8 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     """A .nc or .zarr catalog, with the columns of a .csv one."""
     import cftime
     import pandas
-    import xarray
 
-    engine = "zarr" if os.path.isdir(path) else None
-    with xarray.open_dataset(path, engine=engine, decode_times=False, mask_and_scale=False) as catalog:
+    with _read_back.open_dataset(os.fspath(path), decode_times=False, mask_and_scale=False) as catalog:
         table = pandas.DataFrame({name: column.values for name, column in catalog.variables.items()})
         flags = catalog["polarity"].attrs
         words = dict(zip(flags["flag_values"], flags["flag_meanings"].replace("undefined", "").split(" ")))

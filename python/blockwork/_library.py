@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _input, _options, _outputs
+from . import _engine, _input, _options, _outputs, _read_back
 from ._job import Job
 from ._matching import Fields
 from ._result import Result
@@ -75,10 +75,7 @@ def load_xarray() -> None:
 
 def open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
     """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
-    import xarray
-
-    path = _outputs.absolute(path)
-    array = xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None)[name]
+    array = _read_back.open_dataset(_outputs.absolute(path))[name]
     if not array.dims or not importlib.util.find_spec("dask"):
         return array
     from dask.array.core import normalize_chunks

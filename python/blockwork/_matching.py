@@ -140,5 +140,5 @@ class Fields(Mapping[str, Any]):
         if not isinstance(path, (str, os.PathLike)) or not os.fspath(path).rstrip("/").endswith((".nc", ".zarr")):
             raise BadInput(f"`output` must be a path that ends in .zarr or .nc, and not {path!r}")
         target = os.path.realpath(_outputs.absolute(path))
-        if not os.path.isdir(os.path.dirname(target)):
+        if "://" not in os.fspath(path) and not os.path.isdir(os.path.dirname(target)):
             raise BadInput(f"cannot write {os.fspath(path)}: there is no folder {os.path.dirname(target)}")

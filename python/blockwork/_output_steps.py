@@ -32,8 +32,8 @@ class OutputSteps:
 
         The rows are a DataFrame, a dict of arrays, a structured array, or None. They are in the order
         in which such steps are reached, and within a step in the declared order of the blocks. No
-        block keeps them, and the file appears, complete, before `run` returns. For CSV and NetCDF
-        this takes no round; for Zarr, a scan and a redistribution.
+        block keeps them, and the file appears, complete, before `run` returns. For Zarr, and for
+        a CSV in an object store, this takes a scan and a redistribution; otherwise no round.
         """
         call = self._callback(rows_of, 1)
         self._plan.write_table(table._file, lambda state, lent: table._arrays(call(lent, state)))

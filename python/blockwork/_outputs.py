@@ -47,7 +47,7 @@ def _with_attributes(given: Any) -> tuple[Any, Attributes]:
 
 
 def absolute(path: str | os.PathLike) -> str:
-    return str(Path(os.path.expanduser(path)).absolute())
+    return os.fspath(path) if "://" in os.fspath(path) else str(Path(os.path.expanduser(path)).absolute())
 
 
 class _Column:

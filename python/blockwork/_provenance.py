@@ -45,6 +45,7 @@ def input_paths(declared: Iterable[Any], others: Iterable[Any]) -> list[str]:
     for source in {id(one): one for one in [*declared, *filter(_is_array, _input._flattened(others))]}.values():
         is_ours = isinstance(source, (Variable, Dataset))
         paths += source._raw.rereadable().paths() if is_ours else sorted(_identity.paths_of(source))
-        if "://" in (url := str(source.encoding.get("source") if hasattr(source, "variable") else "")):
-            paths.append(url)
+        encoding = source.encoding if hasattr(source, "variable") else {}
+        places = [encoding.get("source"), getattr(getattr(source, "store", None), "path", None)]
+        paths += [place for place in places if isinstance(place, str) and "://" in place]
     return [path if "://" in path else os.path.abspath(path) for path in paths]

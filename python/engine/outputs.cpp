@@ -8,6 +8,7 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <blockwork/io/excerpt.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
 #include <blockwork/io/whole_file.hpp>
@@ -127,6 +128,17 @@ void bind_field(nb::module_& module) {
            });
 }
 
+nb::object read_excerpt(const std::string& path, std::uint64_t offset, std::uint64_t max_bytes) {
+  std::optional<bw::Excerpt> excerpt;
+  {
+    const nb::gil_scoped_release waiting;
+    excerpt = bw::read_excerpt(path, offset, max_bytes);
+  }
+  if (!excerpt) return nb::none();
+  return nb::make_tuple(nb::bytes(excerpt->bytes.data(), excerpt->bytes.size()),
+                        excerpt->file_bytes);
+}
+
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
       .def("__init__", [](bw::WholeFile* self, const std::string& path,
@@ -148,6 +160,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_table(module);
   bind_field(module);
   bind_whole_file(module);
+  module.def("read_excerpt", read_excerpt);
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,
                    const std::map<std::string, std::string>& settings, const Names& inputs) {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 #include <blockwork/io/dataset.hpp>
+#include <blockwork/io/excerpt.hpp>
 #include <charconv>
 #include <cmath>
-#include <filesystem>
-#include <fstream>
+#include <sstream>
 
 namespace census {
 namespace {
@@ -22,9 +22,14 @@ std::vector<std::string_view> fields_of(std::string_view line) {
 }
 
 std::vector<MappedEddy> read_csv(const std::string& path, std::int64_t max_rows) {
-  std::ifstream file(path);
-  std::string line;
-  if (!std::getline(file, line)) throw bw::JobFailed(fmt::format("cannot read {}", path));
+  constexpr std::int64_t max_row_bytes = 256;
+  const auto read = [&](std::int64_t offset, std::int64_t max_bytes) {
+    if (std::optional<bw::Excerpt> excerpt = bw::read_excerpt(path, offset, max_bytes))
+      return *excerpt;
+    throw bw::JobFailed(fmt::format("cannot read {}", path));
+  };
+  const bw::Excerpt head = read(0, max_row_bytes);
+  std::string line(head.bytes.text().substr(0, head.bytes.text().find('\n')));
   std::vector<std::size_t> places;
   const std::vector<std::string_view> header = fields_of(line);
   places.reserve(mapped_columns.size());
@@ -32,10 +37,9 @@ std::vector<MappedEddy> read_csv(const std::string& path, std::int64_t max_rows)
     places.push_back(std::ranges::find(header, name) - header.begin());
   }
 
-  constexpr std::int64_t max_row_bytes = 256;
-  const std::int64_t start =
-      static_cast<std::int64_t>(std::filesystem::file_size(path)) - max_rows * max_row_bytes;
-  if (start > file.tellg()) std::getline(file.seekg(start), line);  // the rest of a row
+  const std::int64_t tail_bytes = std::min(head.file_bytes, (max_rows + 1) * max_row_bytes);
+  std::istringstream file(std::string(read(head.file_bytes - tail_bytes, tail_bytes).bytes.text()));
+  std::getline(file, line);  // the header, or the rest of a row
   std::vector<MappedEddy> rows;
   while (std::getline(file, line)) {
     const std::vector<std::string_view> fields = fields_of(line);

@@ -4,22 +4,69 @@
 // For Zarr the blocks find that out, and finish every chunk that lies within the rows of one step.
 // For NetCDF, which has one writer anyway and is not compressed, that writer makes all the chunks.
 
-#include <numeric>
-
-#include "io/output/array_table_writer.hpp"
+#include "io/output/array_writer.hpp"
+#include "io/output/chunked_table_writer.hpp"
 #include "io/output/compression.hpp"
-#include "io/output/table_chunks.hpp"
+#include "io/output/row_router.hpp"
+#include "io/output/table_base.hpp"
 
 namespace bw::io {
 namespace {
 
 constexpr std::size_t max_piece_rows = 1 << 14;
+constexpr std::int64_t max_chunk_rows = 1 << 17;
 
-Bytes piece_of(const LooseRows& rows) {
-  return make_piece(to_bytes(FinishedChunk()), {to_bytes(rows)}, Use::copy);
+// One column of a chunk of `length` rows, as ArrayWriter::write_chunk takes it.
+Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t column,
+                 ElementType type, std::int64_t length) {
+  thread_local std::vector<std::byte> chunk;
+  chunk.assign(length * type.bytes, {});
+  fill_chunk(slices, column, type.bytes, blosc_decode, chunk.data());
+  return encode_chunk(format, true, chunk, type);
 }
 
-class ArrayTable final : public TableBase, private RowChunker {
+class ColumnSink final : public ChunkSink {
+ public:
+  ColumnSink(TableBase& table, std::string attempt, DatasetDescription description)
+      : table_(table), attempt_(std::move(attempt)), description_(std::move(description)) {}
+
+  void begin(std::int64_t chunk_rows) override {
+    for (ArrayDescription& column : description_.arrays) column.chunk = {chunk_rows};
+    arrays_ = open_array_writer(table_.destination(), attempt_, description_);
+  }
+
+  void take(const FinishedChunk& chunk, const std::vector<Part>& parts, TaskPool& pool) override {
+    for (std::size_t column = 0; column < description_.arrays.size(); ++column) {
+      pool.add([this, column, chunk, part = parts.at(column)] {
+        arrays_->write_chunk(column, {chunk.index}, part);
+      });
+    }
+  }
+
+  void finish(const Slices& slices, TaskPool& pool) override {
+    for (std::size_t column = 0; column < description_.arrays.size(); ++column) {
+      pool.add([this, column, slices] {
+        const ArrayDescription& array = description_.arrays[column];
+        const Format format = table_.destination().format();
+        arrays_->write_chunk(column, {slices->front().chunk},
+                             {make_chunk(format, *slices, column, array.type, array.chunk[0])});
+      });
+    }
+  }
+
+  void publish(std::int64_t rows) override {
+    arrays_->publish(rows);
+    table_.on_published(rows);
+  }
+
+ private:
+  TableBase& table_;
+  const std::string attempt_;
+  DatasetDescription description_;
+  std::unique_ptr<ArrayWriter> arrays_;
+};
+
+class ArrayTable final : public TableBase {
  public:
   ArrayTable(const std::string& path, std::string dimension, Attributes attributes)
       : TableBase(path),
@@ -53,67 +100,27 @@ class ArrayTable final : public TableBase, private RowChunker {
   }
 
   const RowChunker* row_chunker() const override {
-    return destination().format() == Format::zarr ? this : nullptr;
+    return destination().format() == Format::zarr ? &router_ : nullptr;
   }
 
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
-    return open_array_table_writer(*this, attempt, description_);
+    return open_chunked_table_writer(destination(), max_chunk_rows,
+                                     std::make_unique<ColumnSink>(*this, attempt, description_));
   }
 
  private:
-  static PackedRows rows_in(const Bytes& piece) {
-    return std::get<PackedRows>(from_bytes<LooseRows>(open_piece(piece).parts.at(0).bytes));
-  }
-
-  std::int64_t count_rows(const Bytes& piece) const override { return rows_in(piece).count; }
-
-  void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
-            RoutedOutbox<Bytes>& outbox, const EmitPiece& emit) const override {
-    std::map<std::int64_t, std::vector<RowSlice>> chunks;
-    std::int64_t own_end = place.first;
-    for (const Bytes& piece : pieces) {
-      const PackedRows rows = rows_in(piece);
-      for (RowSlice& slice : slices_of(rows, own_end))
-        chunks[slice.chunk].push_back(std::move(slice));
-      own_end += rows.count;
-    }
-    for (const auto& [chunk, slices] : chunks) {
-      const std::int64_t begin = chunk * max_chunk_rows;
-      const std::int64_t end = begin + max_chunk_rows;
-      if (begin >= place.first && end <= own_end) {
-        finish(slices, emit);
-      } else if (begin >= place.step_begin && end <= place.step_end) {
-        // The chunks of a step are spread evenly over the blocks, and so over the machines.
-        const auto share = static_cast<double>(std::midpoint(begin, end) - place.step_begin) /
-                           static_cast<double>(place.step_end - place.step_begin);
-        const BlockId owner(static_cast<std::uint32_t>(share * block_count));
-        for (const RowSlice& slice : slices) outbox.send(owner, to_bytes(slice));
-      } else {
-        for (const RowSlice& slice : slices) emit(piece_of(slice));
-      }
-    }
-  }
-
-  void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const override {
-    std::map<std::int64_t, std::vector<RowSlice>> chunks;
-    for (const auto& [from, bytes] : inbox) {
-      auto slice = from_bytes<RowSlice>(bytes);
-      chunks[slice.chunk].push_back(std::move(slice));
-    }
-    for (const auto& [chunk, slices] : chunks) finish(slices, emit);
-  }
-
-  void finish(std::span<const RowSlice> slices, const EmitPiece& emit) const {
+  Bytes finish(std::span<const RowSlice> slices) const {
     std::vector<Bytes> chunks;
     for (const ArrayDescription& column : description_.arrays) {
       chunks.push_back(
           make_chunk(Format::zarr, slices, chunks.size(), column.type, max_chunk_rows));
     }
-    emit(make_piece(to_bytes(FinishedChunk(slices.front().chunk)), std::move(chunks), Use::adopt));
+    return piece_of(slices, std::move(chunks));
   }
 
   std::string dimension_;
   DatasetDescription description_;
+  RowRouter router_{max_chunk_rows, 0, std::bind_front(&ArrayTable::finish, this)};
 };
 
 }  // namespace

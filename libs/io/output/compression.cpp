@@ -68,7 +68,7 @@ Bytes compress_text(std::string_view text) {
   return Bytes::copy_of({out, size});
 }
 
-void decompress_text(const Bytes& compressed, std::span<char> out) {
+void decompress_text(const Bytes& compressed, std::span<std::byte> out) {
   thread_local const auto context = owned(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const std::size_t size = ZSTD_decompressDCtx(context.get(), out.data(), out.size(),
                                                compressed.data(), compressed.size());

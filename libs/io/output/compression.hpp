@@ -9,7 +9,7 @@ namespace bw::io {
 // Compresses the text of a CSV for its way to the writer, and restores it there. `out` has the size
 // of the text.
 Bytes compress_text(std::string_view text);
-void decompress_text(const Bytes& compressed, std::span<char> out);
+void decompress_text(const Bytes& compressed, std::span<std::byte> out);
 
 // Blosc, with a byte shuffle and Zstandard: a chunk of a Zarr store.
 inline constexpr int blosc_level = 1;

@@ -1,11 +1,12 @@
 // The workers print the lines, and compress them for the way. The writer's threads put each run of
-// pieces at its offset in the temporary file.
+// pieces at its offset in the draft. For an object store, see csv_chunks.hpp.
 
 #include <fcntl.h>
 
 #include "base/task_pool.hpp"
 #include "base/threads.hpp"
 #include "io/output/compression.hpp"
+#include "io/output/csv_chunks.hpp"
 #include "io/output/csv_printer.hpp"
 #include "io/output/direct_file.hpp"
 #include "io/output/table_base.hpp"
@@ -64,7 +65,8 @@ class CsvWriter final : public OutputWriter {
     pool_.add([this, pieces = std::exchange(batch_, {}), offset = size_, bytes = batch_bytes_] {
       const std::span<char> text = align_for_direct(text_buffer(bytes + page_bytes), offset, bytes);
       for (std::size_t at = 0; const auto& [size, part] : pieces) {
-        decompress_text(read_part(table_.destination(), part), text.subspan(at, size));
+        decompress_text(read_part(table_.destination(), part),
+                        as_writable_bytes(text.subspan(at, size)));
         at += size;
       }
       write_text(offset, {text.data(), text.size()});
@@ -97,6 +99,11 @@ class CsvTable final : public TableBase {
     TableBase::add_column(std::move(column));
     printer_.add_column(columns().back());
     destination_.set_mark(printer_.header());
+    router_ = make_text_router(printer_.header());
+  }
+
+  const RowChunker* row_chunker() const override {
+    return destination_.is_in_bucket() ? &router_ : nullptr;
   }
 
   void encode(std::span<const void* const> values, std::size_t count,
@@ -108,16 +115,20 @@ class CsvTable final : public TableBase {
       char* const begin = text_buffer(rows * printer_.max_row_chars()).data();
       const std::string_view text(begin, printer_.print(from_row(values, first), rows, begin));
       const Lines lines{static_cast<std::int64_t>(rows), text.size()};
-      emit(make_piece(to_bytes(lines), {compress_text(text)}, Use::copy));
+      emit(row_chunker() != nullptr
+               ? loose_text(text, lines.count)
+               : make_piece(to_bytes(lines), {compress_text(text)}, Use::copy));
     }
   }
 
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
+    if (row_chunker() != nullptr) return open_text_joiner(*this, attempt, printer_.header());
     return std::make_unique<CsvWriter>(*this, attempt, printer_.header());
   }
 
  private:
   CsvPrinter printer_;
+  RowRouter router_ = make_text_router("");
 };
 
 }  // namespace

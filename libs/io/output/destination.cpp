@@ -4,10 +4,12 @@
 
 #include <blockwork/errors.hpp>
 
+#include "io/output/bucket_area.hpp"
 #include "io/output/folder_area.hpp"
 #include "io/output/netcdf_writer.hpp"
 #include "io/output/provenance.hpp"
 #include "io/output/replacing.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 
@@ -22,8 +24,18 @@ Format format_of(std::string_view path) {
 Destination::Destination(std::string path) : path_(std::move(path)), format_(format_of(path_)) {
   if (format_ == Format::zarr && path_.ends_with('/')) path_.pop_back();
   if (format_ == Format::netcdf) require_netcdf(path_);
-  area_ = make_folder_area(*this);
+  if (objects::is_url(path_) && !objects::is_s3(path_)) {
+    throw BadInput(fmt::format("cannot write {}: give a path, or an s3:// URL", path_));
+  }
+  area_ = is_in_bucket() ? make_bucket_area(*this) : make_folder_area(*this);
   mark_ = "Blockwork output " + short_hash(area_->output_name());
+}
+
+bool Destination::is_in_bucket() const { return objects::is_s3(path_); }
+
+// It does not contain the output's name, which may already be as long as a name can be.
+std::string Destination::name_of_area() const {
+  return fmt::format(".blockwork-{}-{}-staged", context_.job, short_hash(area_->output_name()));
 }
 
 void Destination::check_for(const Provenance& provenance) {

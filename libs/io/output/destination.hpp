@@ -20,7 +20,9 @@ class Destination {
 
   const std::string& path() const { return path_; }  // as the user gave it
   Format format() const { return format_; }
+  bool is_in_bucket() const;
   StagingArea& area() const { return *area_; }
+  std::string name_of_area() const;
 
   // As those of Output.
   void check_for(const Provenance& provenance);

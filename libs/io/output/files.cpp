@@ -14,6 +14,12 @@ OpenFile::OpenFile(const Destination& destination, const fs::path& path, int fla
   destination.check(fd() >= 0);
 }
 
+std::uint64_t OpenFile::size() const {
+  const off_t end = ::lseek(fd(), 0, SEEK_END);
+  destination_.check(end >= 0);
+  return end;
+}
+
 void OpenFile::write(std::uint64_t offset, std::string_view data) const {
   for (std::size_t done = 0; done < data.size();) {
     const ssize_t count =

@@ -12,6 +12,7 @@ class OpenFile {
   OpenFile(const Destination& destination, const fs::path& path, int flags);  // those of open(2)
 
   int fd() const { return fd_.get(); }
+  std::uint64_t size() const;
 
   // Writes the data and starts its writeback, so that little is left for sync(). Threads may call
   // it at once.

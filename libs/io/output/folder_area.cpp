@@ -3,13 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
 #include <chrono>
 #include <set>
 
+#include "base/task_pool.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_draft.hpp"
 
@@ -19,9 +19,6 @@ namespace {
 // The markers are looked for again at this interval, since a machine that starts late adds its
 // marker late.
 constexpr auto marker_check_interval = std::chrono::seconds(1);
-
-// On a disk with less room than this, the copies could be what keeps the output from fitting.
-constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
 
 constexpr std::string_view attempt_prefix = "attempt-";
 
@@ -40,6 +37,8 @@ class FolderArea final : public StagingArea {
   }
 
   std::string output_name() const override { return target_.filename(); }
+  std::size_t threads() const override { return TaskPool::threads_for_a_disk(); }
+  Hash checksum(const Bytes& bytes) const override { return hash_of(bytes); }
 
   std::optional<Occupant> occupant() const override {
     return occupant_of(target_, destination_.format(), own_.st_uid);
@@ -126,11 +125,7 @@ class FolderArea final : public StagingArea {
     return is_shared_;
   }
 
-  bool has_room_for_copies() const override {
-    struct statvfs disk {};
-    return ::statvfs(root().c_str(), &disk) == 0 &&
-           disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
-  }
+  bool is_worth_copying(std::uint64_t /*bytes*/) const override { return false; }
 
   void store(std::span<const File> files) override {
     if (files.empty()) return;
@@ -153,12 +148,7 @@ class FolderArea final : public StagingArea {
   }
 
  private:
-  // The name does not contain the output's, which may already be as long as a name can be.
-  fs::path root() const {
-    return target_.parent_path() / fmt::format(".blockwork-{}-{}-staged",
-                                               destination_.context().job,
-                                               short_hash(output_name()));
-  }
+  fs::path root() const { return target_.parent_path() / destination_.name_of_area(); }
   fs::path marker() const {
     return root() / "markers" / short_hash(destination_.context().machine);
   }

@@ -71,7 +71,7 @@ class FolderDraft final : public Draft {
     for (const std::string& name : names_in(folder_)) remove_tree(folder_ / name);
   }
 
-  const fs::path& path() const override { return output_; }
+  const fs::path& path() override { return output_; }
 
   void put(const std::string& key, const Part& part) override {
     const fs::path place = make_place_for(key);
@@ -98,7 +98,7 @@ class FolderDraft final : public Draft {
     pool.wait_for_all();
     const OpenFile output(destination_, output_, O_RDONLY);
     if (destination_.format() == Format::csv) {
-      const std::string label = std::to_string(::lseek(output.fd(), 0, SEEK_END));
+      const std::string label = std::to_string(output.size());
       ::fsetxattr(output.fd(), label_name, label.data(), label.size(), 0);
     }
     output.sync();

@@ -6,7 +6,6 @@
 #include <hdf5.h>
 #include <netcdf.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 
 #include <map>
 #include <mutex>
@@ -188,7 +187,7 @@ class NetcdfWriter final : public ArrayWriter {
                              encoded.data()));
     }
     ::sync_file_range(handle_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    handle_.keep_disk_near(size());
+    handle_.keep_disk_near(handle_.size());
   }
 
   void publish(std::int64_t rows) override {
@@ -198,7 +197,8 @@ class NetcdfWriter final : public ArrayWriter {
       checked(H5Dset_extent(arrays_[i], &length));
     }
     if (!close()) destination_.fail("HDF5 could not close it");
-    destination_.check(::ftruncate(handle_.fd(), size()) == 0);  // frees what was reserved
+    destination_.check(::ftruncate(handle_.fd(), static_cast<off_t>(handle_.size())) ==
+                       0);  // frees what was reserved
     handle_.sync();
     draft_->publish();
   }
@@ -210,7 +210,7 @@ class NetcdfWriter final : public ArrayWriter {
     constexpr std::uint64_t header_bytes = 256 << 10;
     constexpr std::uint64_t index_bytes_per_chunk = 256;
     slack_bytes_ += index_bytes_per_chunk;
-    const std::uint64_t start = size();
+    const std::uint64_t start = handle_.size();
     const std::uint64_t end = start + bytes + header_bytes + slack_bytes_;
     rlimit limit{};
     if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && end > limit.rlim_cur) {
@@ -219,12 +219,6 @@ class NetcdfWriter final : public ArrayWriter {
     const int result = ::fallocate(handle_.fd(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(start),
                                    static_cast<off_t>(end - start));
     destination_.check(result == 0 || (errno != ENOSPC && errno != EDQUOT));
-  }
-
-  off_t size() const {
-    struct stat about {};
-    destination_.check(::fstat(handle_.fd(), &about) == 0);
-    return about.st_size;
   }
 
   bool close() {

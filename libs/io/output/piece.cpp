@@ -66,7 +66,8 @@ Piece open_piece(const Bytes& piece) {
 Bytes read_part(const Destination& destination, const Part& part) {
   if (part.file.empty()) return part.bytes;
   Bytes bytes = destination.area().load(part.file, part.offset, part.size);
-  if (hash_of(bytes) != part.hash) fail_for_bad_part(destination, part, bytes.size());
+  if (destination.area().checksum(bytes) != part.hash)
+    fail_for_bad_part(destination, part, bytes.size());
   destination.count_progress();
   return bytes;
 }
@@ -81,11 +82,11 @@ void fail_for_bad_part(const Destination& destination, const Part& part, std::si
 Bytes PieceStager::stage(StagingArea& area, Bytes piece, Epoch epoch, BlockId block) {
   if (!area.is_shared()) return piece;
   auto logged = from_bytes<LoggedPiece>(piece);
-  if (logged.use == Use::copy) return piece;
+  if (logged.use == Use::copy && !area.is_worth_copying(piece.size())) return piece;
   if (folder_.empty()) folder_ = "pieces-" + random_word();
   Receipt& receipt = logged.receipt.emplace(Receipt{epoch, block, folder_, pieces_++, {}});
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
-  for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), hash_of(part));
+  for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));
   if (logged.use == Use::copy) contents = {Bytes::joined(contents)};
 
   Bytes for_the_log = to_bytes(logged);

@@ -9,6 +9,8 @@
 #include <optional>
 #include <span>
 
+#include "base/require.hpp"
+
 namespace bw::io {
 
 namespace fs = std::filesystem;
@@ -39,11 +41,14 @@ class Draft {
   virtual ~Draft() = default;
 
   // Where the writer may make the output itself. There is nothing under this name at first.
-  virtual const fs::path& path() const = 0;
+  virtual const fs::path& path() = 0;
 
-  // Or else this adds a file to a Zarr store, after checking a staged part. Threads may call it at
-  // once.
-  virtual void put(const std::string& key, const Part& part) = 0;
+  // Or else it hands over the output's parts, which are checked if they were staged. Threads may
+  // call these at once. The first adds a file to a Zarr store. The second is for a single file in
+  // an object store, whose ranges must all have `range_bytes`, except the last.
+  static constexpr std::int64_t range_bytes = 8 << 20;
+  virtual void put(const std::string& /*key*/, const Part& /*part*/) { BW_REQUIRE(false); }
+  virtual void put_range(std::int64_t /*index*/, const Part& /*part*/) { BW_REQUIRE(false); }
 
   // Makes the output durable and gives it its name, if replacing.hpp allows that.
   virtual void publish() = 0;
@@ -55,6 +60,8 @@ class StagingArea {
 
   virtual std::string output_name() const = 0;  // without its folder
   virtual std::optional<Occupant> occupant() const = 0;
+  virtual Hash checksum(const Bytes& bytes) const = 0;  // of a staged part
+  virtual std::size_t threads() const = 0;  // that a writer needs to keep the storage busy
 
   // ---- In a launcher
 
@@ -78,11 +85,11 @@ class StagingArea {
 
   // Whether every machine of the job sees the area.
   virtual bool is_shared() = 0;
-  // Whether there is plenty of room for pieces that the output will be a copy of.
-  virtual bool has_room_for_copies() const = 0;
+  // Whether to stage a piece of this size, given that the output will be a copy of it.
+  virtual bool is_worth_copying(std::uint64_t bytes) const = 0;
 
   // Makes these files durable. A name is a folder, a slash and the file's own name, and is never
-  // used again. If it throws, it leaves none of them.
+  // used again.
   using File = std::pair<std::string, Bytes>;
   virtual void store(std::span<const File> files) = 0;
 };

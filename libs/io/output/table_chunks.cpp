@@ -1,30 +1,47 @@
 #include "io/output/table_chunks.hpp"
 
-#include "io/output/compression.hpp"
-
 namespace bw::io {
 
-std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row) {
+Bytes piece_of(const LooseRows& rows) {
+  return make_piece(to_bytes(TableHeader()), {to_bytes(rows)}, Use::copy);
+}
+
+Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns) {
+  const FinishedChunk chunk{whole_chunk.front().chunk, lines_that_begin_in(whole_chunk)};
+  return make_piece(to_bytes(TableHeader(chunk)), std::move(columns), Use::adopt);
+}
+
+std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,
+                                std::int64_t chunk_rows) {
   std::vector<RowSlice> slices;
   for (std::int64_t row = first_row; row < first_row + rows.count; row = slices.back().end()) {
-    slices.push_back({rows, first_row, row / max_chunk_rows});
+    slices.push_back({rows, first_row, row / chunk_rows, chunk_rows});
   }
   return slices;
 }
 
-Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t column,
-                 ElementType type, std::int64_t length) {
-  thread_local std::vector<std::byte> chunk;
-  thread_local std::vector<std::byte> values;
-  chunk.assign(length * type.bytes, {});
-  for (const RowSlice& slice : slices) {
-    values.resize(slice.rows.count * type.bytes);
-    blosc_decode(slice.rows.columns.at(column), values);
-    std::memcpy(chunk.data() + slice.begin() % max_chunk_rows * type.bytes,
-                values.data() + (slice.begin() - slice.first_row) * type.bytes,
-                (slice.end() - slice.begin()) * type.bytes);
+std::int64_t lines_that_begin_in(std::span<const RowSlice> chunk) {
+  std::int64_t lines = 0;
+  for (const RowSlice& slice : chunk) {
+    if (slice.begin() == slice.first_row) lines += slice.rows.lines;
   }
-  return encode_chunk(format, true, chunk, type);
+  return lines;
+}
+
+void fill_chunk(std::span<const RowSlice> slices, std::size_t column, std::size_t value_bytes,
+                Unpack unpack, std::byte* chunk) {
+  thread_local std::vector<std::byte> values;
+  for (const RowSlice& slice : slices) {
+    std::byte* const place = chunk + slice.begin() % slice.chunk_rows * value_bytes;
+    const std::size_t bytes = (slice.end() - slice.begin()) * value_bytes;
+    if (slice.end() - slice.begin() == slice.rows.count) {
+      unpack(slice.rows.columns.at(column), {place, bytes});
+      continue;
+    }
+    values.resize(slice.rows.count * value_bytes);
+    unpack(slice.rows.columns.at(column), values);
+    std::memcpy(place, values.data() + (slice.begin() - slice.first_row) * value_bytes, bytes);
+  }
 }
 
 }  // namespace bw::io

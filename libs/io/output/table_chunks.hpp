@@ -1,17 +1,19 @@
 #pragma once
 
-// How the rows of a table travel, and become the chunks of a NetCDF file or a Zarr store.
+// How the rows of a table travel on their way to chunks that are all of one length. The chunks of
+// a CSV are of one length in bytes, so there a "row" is one byte of its text.
 
-#include "io/output/array_writer.hpp"
+#include <variant>
+
+#include "io/output/piece.hpp"
 
 namespace bw::io {
-
-inline constexpr std::int64_t max_chunk_rows = 1 << 17;
 
 // Some rows as a block has made them, with each column compressed for the way.
 struct PackedRows {
   std::int64_t count = 0;
   std::vector<Bytes> columns;
+  std::int64_t lines = 0;  // of a CSV, whose one column is its text
 };
 
 // Those rows of a block that belong to one chunk.
@@ -19,26 +21,36 @@ struct RowSlice {
   PackedRows rows;
   std::int64_t first_row = 0;  // of `rows`, in the table
   std::int64_t chunk = 0;
+  std::int64_t chunk_rows = 0;
 
-  std::int64_t begin() const { return std::max(first_row, chunk * max_chunk_rows); }
-  std::int64_t end() const {
-    return std::min(first_row + rows.count, (chunk + 1) * max_chunk_rows);
-  }
+  std::int64_t begin() const { return std::max(first_row, chunk * chunk_rows); }
+  std::int64_t end() const { return std::min(first_row + rows.count, (chunk + 1) * chunk_rows); }
 };
 
 // Rows that the writer must put into chunks itself. PackedRows follow the rows of the piece before,
 // while a slice says where it belongs.
 using LooseRows = std::variant<PackedRows, RowSlice>;
 
-// The header of a table's piece. If it names a chunk, the parts are that chunk of every column.
+struct FinishedChunk {
+  std::int64_t index = 0;
+  std::int64_t lines = 0;  // of the PackedRows that begin in it
+};
+
+// If the header of a table's piece names a chunk, the parts are that chunk of every column.
 // Otherwise the one part is LooseRows.
-using FinishedChunk = std::optional<std::int64_t>;
+using TableHeader = std::optional<FinishedChunk>;
+Bytes piece_of(const LooseRows& rows);
+Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns);
 
 // A slice for each chunk that the rows reach into.
-std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row);
+std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,
+                                std::int64_t chunk_rows);
 
-// One column of a chunk of `length` rows, as ArrayWriter::write_chunk takes it.
-Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t column,
-                 ElementType type, std::int64_t length);
+std::int64_t lines_that_begin_in(std::span<const RowSlice> chunk);
+
+// Copies one column of the slices to their places in `chunk`.
+using Unpack = void (*)(const Bytes& packed, std::span<std::byte> out);
+void fill_chunk(std::span<const RowSlice> slices, std::size_t column, std::size_t value_bytes,
+                Unpack unpack, std::byte* chunk);
 
 }  // namespace bw::io

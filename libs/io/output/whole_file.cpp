@@ -18,7 +18,7 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
   io::StagingArea& area = destination_->area();
   const std::string attempt = "attempt-" + io::random_word();
   const auto clean_up = [&] {
-    area.erase(attempt);  // no other process knows of it, so it needs no fence
+    area.erase(area.fence(attempt));
     area.leave(true);
   };
   try {

@@ -18,7 +18,9 @@ class ZarrWriter final : public ArrayWriter {
  public:
   ZarrWriter(const Destination& destination, const std::string& attempt,
              DatasetDescription description)
-      : description_(std::move(description)), draft_(destination.area().open(attempt)) {}
+      : description_(std::move(description)),
+        threads_(destination.area().threads()),
+        draft_(destination.area().open(attempt)) {}
 
   // The key has no slashes, since with those most chunks would need a directory of their own to be
   // made and synced.
@@ -30,7 +32,7 @@ class ZarrWriter final : public ArrayWriter {
 
   void publish(std::int64_t rows) override {
     json arrays = json::object();
-    TaskPool pool;
+    TaskPool pool(threads_);
     for (std::size_t index = 0; index < description_.arrays.size(); ++index) {
       ArrayDescription array = description_.arrays[index];
       if (description_.is_table) array.shape = {rows};
@@ -61,6 +63,7 @@ class ZarrWriter final : public ArrayWriter {
   }
 
   const DatasetDescription description_;
+  const std::size_t threads_;
   const std::unique_ptr<Draft> draft_;
 };
 

@@ -1,0 +1,78 @@
+#include "io/output/bucket.hpp"
+
+#include <fmt/format.h>
+
+#include "objects/signing.hpp"
+
+namespace bw::io {
+namespace {
+
+void send(const std::vector<objects::Request>& requests) {
+  std::exception_ptr failure;
+  objects::send_all(requests, {}, [&](std::size_t i, const objects::Reply& reply, auto& error) {
+    try {
+      if (error) std::rethrow_exception(error);
+      const bool is_absent = reply.status == 404 && requests[i].method == "DELETE";
+      if (!reply.is_ok() && !is_absent) objects::refuse(requests[i].url, reply);
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+  });
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace
+
+std::string claim_url(const Destination& destination) {
+  return destination.path() + "/.blockwork-claim";
+}
+
+std::string claim_text(const Destination& destination) {
+  return fmt::format("{} is being published by the job {}\n", destination.mark(),
+                     destination.context().job);
+}
+
+Hash md5_of(const Bytes& bytes) {
+  const std::string digits = objects::md5_in_hex(bytes.text());
+  return {std::stoull(digits.substr(0, 16), nullptr, 16),
+          std::stoull(digits.substr(16), nullptr, 16)};
+}
+
+bool is_etag_of(const std::string& etag, Hash md5) {
+  return etag.find(fmt::format("{:016x}{:016x}", md5.high, md5.low)) != std::string::npos;
+}
+
+void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents) {
+  std::vector<objects::Request> requests;
+  for (const auto& [url, contents] : urls_and_contents) {
+    requests.push_back({.method = "PUT", .url = url, .body = contents.text()});
+  }
+  send(requests);
+}
+
+void remove_all(std::span<const std::string> urls) {
+  std::vector<objects::Request> requests;
+  for (const std::string& url : urls) requests.push_back({"DELETE", url});
+  send(requests);
+}
+
+std::vector<std::string> urls_under(const std::string& prefix) {
+  std::vector<std::string> urls;
+  for (objects::Object& object : objects::Client().list(prefix).objects) {
+    urls.push_back(std::move(object.url));
+  }
+  return urls;
+}
+
+void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
+  const objects::Client client;
+  std::vector<std::string> urls = urls_under(attempt_prefix);
+  std::erase(urls, attempt_prefix + alive_name);
+  for (const std::string& url : urls) {
+    if (!url.substr(attempt_prefix.size()).starts_with(upload_prefix)) continue;
+    if (const auto id = client.get(url)) client.abort_upload({destination.path(), id->bytes});
+  }
+  remove_all(urls);
+}
+
+}  // namespace bw::io

@@ -1,0 +1,173 @@
+#include "io/output/bucket_area.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "io/output/bucket.hpp"
+#include "io/output/bucket_draft.hpp"
+
+namespace bw::io {
+namespace {
+
+// A request takes as long as sending this much to the replicas.
+constexpr std::uint64_t min_bytes_to_stage_a_copy = 256 << 10;
+
+class BucketArea final : public StagingArea {
+ public:
+  explicit BucketArea(const Destination& destination) : destination_(destination) {
+    if (!objects::S3Name::of(url()).key.empty()) return;
+    throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
+  }
+
+  std::string output_name() const override { return url().substr(url().rfind('/') + 1); }
+  std::size_t threads() const override { return requests_at_once; }
+  Hash checksum(const Bytes& bytes) const override { return md5_of(bytes); }
+
+  std::optional<Occupant> occupant() const override {
+    std::optional<Occupant> found =
+        destination_.format() == Format::zarr ? occupying_store() : occupying_file();
+    if (!found) return found;
+    found->holds = [this](const std::string& input) {
+      return input == url() || input.starts_with(url() + "/");
+    };
+    return found;
+  }
+
+  // Every machine sees the store. The marker only shows at once whether we may write to it.
+  void enter() override {
+    const std::string marker = root() + "markers/" + short_hash(destination_.context().machine);
+    client_.put(marker, "");
+    client_.remove(marker);
+    is_shared_ = true;
+    if (destination_.format() != Format::zarr) return;
+    const std::optional<objects::Contents> claim = client_.get(claim_url(destination_));
+    if (!claim || claim->bytes == claim_text(destination_)) return;
+    throw BadInput(fmt::format("cannot write {}: {}", url(), claimed_by_another));
+  }
+
+  void leave(bool is_over) noexcept override try {
+    if (!is_over) return;
+    remove_all(urls_under(root() + "markers/"));
+    if (destination_.format() != Format::zarr) return;
+    // A writer that had stalled may have made it after another had published.
+    const std::optional<objects::Contents> claim = client_.get(claim_url(destination_));
+    if (claim && claim->bytes == claim_text(destination_) && attempts().empty()) {
+      client_.remove(claim->object.url);
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they only take up space
+  }
+
+  void begin_attempt(const std::string& name) override {
+    asking_the_store(destination_, [&] { client_.put(alive(name), ""); });
+  }
+
+  std::unique_ptr<Draft> open(const std::string& attempt) override {
+    return make_bucket_draft(destination_, root(), root() + attempt + "/");
+  }
+
+  // Some servers list a folder that has been emptied, so it is the objects that are listed.
+  std::vector<std::string> attempts() const override {
+    std::set<std::string> names;
+    for (const std::string& file : files_under("attempt-")) {
+      names.insert(file.substr(0, file.find('/')));
+    }
+    return {names.begin(), names.end()};
+  }
+
+  // A writer checks that its attempt is alive after it has made all that it publishes from. So
+  // whatever it may still use is listed here.
+  std::string fence(const std::string& attempt) override {
+    asking_the_store(destination_, [&] {
+      client_.remove(alive(attempt));
+      empty_attempt(destination_, root() + attempt + "/");
+    });
+    return attempt;
+  }
+
+  void erase(const std::string& /*fenced*/) noexcept override {}  // fencing has left nothing
+
+  Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const override {
+    return asking_the_store(destination_, [&] {
+      const std::optional<Excerpt> excerpt = read_excerpt(root() + file, offset, size);
+      return excerpt ? excerpt->bytes : Bytes();
+    });
+  }
+
+  void remove_files_if(const std::function<bool(const std::string&)>& is_garbage) override {
+    std::vector<std::string> urls;
+    for (const std::string& file : files_under("pieces-")) {
+      if (is_garbage(file)) urls.push_back(root() + file);
+    }
+    asking_the_store(destination_, [&] { remove_all(urls); });
+  }
+
+  bool is_shared() override { return is_shared_; }
+  bool is_worth_copying(std::uint64_t bytes) const override {
+    return bytes >= min_bytes_to_stage_a_copy;
+  }
+
+  // After a failure this worker's pieces travel in the log, so that each does not wait as long.
+  void store(std::span<const File> files) override {
+    std::vector<File> objects(files.begin(), files.end());
+    for (auto& [name, contents] : objects) name.insert(0, root());
+    is_shared_ = false;
+    asking_the_store(destination_, [&] { put_all(objects); });
+    is_shared_ = true;
+  }
+
+ private:
+  const std::string& url() const { return destination_.path(); }
+  std::string root() const {
+    return url().substr(0, url().rfind('/') + 1) + destination_.name_of_area() + "/";
+  }
+  std::string alive(const std::string& attempt) const {
+    return root() + attempt + "/" + alive_name;
+  }
+
+  std::vector<std::string> files_under(const std::string& prefix) const {
+    std::vector<std::string> files =
+        asking_the_store(destination_, [&] { return urls_under(root() + prefix); });
+    for (std::string& file : files) file.erase(0, root().size());
+    return files;
+  }
+
+  static Occupant known_by(const objects::Object& object) {
+    return {.stamp = object.etag, .head = [url = object.url](std::size_t max_bytes) {
+              return read_excerpt(url, 0, max_bytes).value_or(Excerpt()).bytes;
+            }};
+  }
+
+  std::optional<Occupant> occupying_file() const {
+    const std::optional<objects::Object> object = client_.head(url());
+    if (!object) return std::nullopt;
+    Occupant found = known_by(*object);
+    found.is_empty = object->bytes == 0;
+    found.is_labelled = destination_.format() == Format::csv &&
+                        !objects::send_one({"HEAD", url()}, {}).header(label_header).empty();
+    return found;
+  }
+
+  // A store that is being published has its claim from before its first object until after its
+  // last, so the questions are asked in this order.
+  std::optional<Occupant> occupying_store() const {
+    if (client_.list(url() + "/", {.max_pages = 1}).objects.empty()) return std::nullopt;
+    const bool is_claimed = client_.head(claim_url(destination_)).has_value();
+    const std::string root_metadata = url() + "/zarr.json";
+    Occupant found = known_by(client_.head(root_metadata).value_or(objects::Object{root_metadata}));
+    found.is_labelled = is_claimed;
+    return found;
+  }
+
+  const Destination& destination_;
+  const objects::Client client_;
+  bool is_shared_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<StagingArea> make_bucket_area(const Destination& destination) {
+  return std::make_unique<BucketArea>(destination);
+}
+
+}  // namespace bw::io

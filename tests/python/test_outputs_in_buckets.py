@@ -1,0 +1,43 @@
+"""Outputs in an object store, and the results that read them back."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from harness import blockwork
+
+import blockwork as bw
+
+SST = xr.DataArray(np.random.default_rng(1).random((4, 30, 40)), {"y": np.arange(30.)}, ("time", "y", "x"), "sst")
+
+
+@pytest.mark.parametrize("ending", [".nc", ".zarr"])
+def test_library_calls_write_there_and_their_results_can_be_used(s3, tmp_path, ending):
+    doubled = bw.map_overlap(lambda cells: 2 * cells, SST, depth=0, output=f"s3://bucket/a b/twice{ending}", processes=2)
+    assert not doubled.variable._in_memory
+    mean = bw.reduce(doubled, "mean", "time", output=f"s3://bucket/mean{ending}", processes=2)
+    xr.testing.assert_allclose(mean, 2 * SST.mean("time"))
+    for _ in range(2):
+        bw.reduce(SST, "max", SST.dims, output=f"s3://bucket/max{ending}", processes=2)
+    assert xr.load_dataset(s3.download(f"s3://bucket/max{ending}", tmp_path / f"max{ending}")).sst == SST.max()
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        bw.reduce(doubled, "mean", "time", output=f"s3://bucket/a b/twice{ending}", processes=2)
+    assert not [url for url in s3.list() if ".blockwork" in url] and not s3.open_uploads()
+
+
+def test_a_table_with_other_columns_replaces_an_earlier_one(run, s3):
+    for name in "first", "second":
+        table, job = bw.Table("s3://bucket/table.csv", {name: "i4"}), bw.Job(cells=4, blocks=2)
+        job.load(np.arange(4))
+        job.write_table(table, lambda cells: {name: cells})
+        run(job)
+        assert table.row_count == 4 and s3.get("s3://bucket/table.csv") == f"{name}\n0\n1\n2\n3\n".encode()
+
+
+@pytest.mark.parametrize("ending", [".csv", ".nc", ".zarr"])
+def test_the_census_returns_the_catalog_that_it_has_sent(s3, tmp_path, ending):
+    blockwork("synth 2,1,128,128 -o", tmp_path / "sea.nc").check_returncode()
+    local, sent = (bw.census(tmp_path / "sea.nc", output=f"{place}/catalog{ending}", processes=2)
+                   for place in (tmp_path, "s3://bucket"))
+    assert len(local) > 0
+    pd.testing.assert_frame_equal(local, sent, check_like=True)
