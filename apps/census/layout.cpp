@@ -86,11 +86,13 @@ class Chooser {
     if (const auto given = request_.window_snapshots) {
       return {std::clamp<std::int64_t>(*given / longest, 1, all_rows), std::min(longest, *given)};
     }
+    // Workers that share a core take turns, so further ones need no longer window to stay busy.
+    const std::int64_t running = workers_ / resources_.workers_per_core;
     const std::int64_t worker_cells =
         resources_.over_network ? window_cells_per_networked_worker : window_cells_per_worker;
     const std::int64_t snapshots =
-        round_up(std::max(divide_up(workers_, max_workers_per_snapshot),
-                          divide_up(workers_ * worker_cells, per_snapshot(cells_))),
+        round_up(std::max(divide_up(running, max_workers_per_snapshot),
+                          divide_up(running * worker_cells, per_snapshot(cells_))),
                  chunk_[time_axis]);
     const std::int64_t rows =
         std::min(all_rows,

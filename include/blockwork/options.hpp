@@ -30,6 +30,7 @@ struct Resources {
   int workers = 1;                 // on each machine
   std::uint64_t memory_bytes = 0;  // of each machine
   bool over_network = false;       // the machines are not all on this host
+  int workers_per_core = 1;        // more if such machines have fewer cores than workers
 };
 
 // How to run a job. The same for every program that is built on the library.

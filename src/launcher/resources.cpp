@@ -51,10 +51,13 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
 Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node) {
   const int on_this_host = node ? 1 : std::max(options.machines, 1);
   const int asked = node && node->processes > 0 ? node->processes : options.processes;
+  const int workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host);
+  const bool over_network = node && node->machines > 1;
   return {.machines = node ? node->machines : on_this_host,
-          .workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host),
+          .workers = workers,
           .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
-          .over_network = node && node->machines > 1};
+          .over_network = over_network,
+          .workers_per_core = over_network ? std::max(workers / usable_cores(), 1) : 1};
 }
 
 // A job that was refused for want of memory may be launched again with more, on the same ledger. So

@@ -108,6 +108,17 @@ TEST(CensusLayout, OverANetworkEachMachineHasWholeSnapshots) {
   }
 }
 
+TEST(CensusLayout, WorkersThatShareACoreDoNotLengthenTheWindow) {
+  const bw::Resources cluster{.machines = 256,
+                              .workers = 16,
+                              .memory_bytes = 3ULL << 30,
+                              .over_network = true,
+                              .workers_per_core = 16};
+  const Chunked source(full_size, {1, 1, 1, 1});
+  const bw::Decomposition window(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).grid);
+  EXPECT_EQ(window.blocks()[time_axis], cluster.machines);
+}
+
 TEST(CensusLayout, OnSeveralMachinesEachWorkerHasSlicesOfItsOwn) {
   const auto snapshots_in_window = [](const bw::Coords& chunk, const bw::Resources& resources,
                                       std::int64_t rows = 64) {

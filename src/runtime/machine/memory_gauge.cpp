@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/arithmetic.hpp"
+#include "base/threads.hpp"
 #include "protocol/timeouts.hpp"
 
 namespace bw {
@@ -20,7 +22,8 @@ constexpr std::uint64_t batches_in_share = 64;
 // An upper bound on how fast a process can get new pages.
 constexpr double max_growth_bytes_per_second = 10e9;
 
-// Walking a process's pages takes at most this fraction of its time.
+// Walking a process's pages takes at most this fraction of the time. Far from the limit, that is
+// for all the workers that share a core together.
 constexpr int rest_per_walk = 300;
 constexpr int rest_per_walk_near_limit = 40;
 
@@ -55,7 +58,11 @@ ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   if (size.bytes() * processes < machine.limit_bytes() / 4 && walked_at_ == Clock::time_point()) {
     return {size.bytes(), size.anonymous_bytes};
   }
-  const int rest = machine.is_filling_up() ? rest_per_walk_near_limit : rest_per_walk;
+  static const std::int64_t cores = usable_cores();
+  const std::int64_t rest =
+      machine.is_filling_up()
+          ? rest_per_walk_near_limit
+          : rest_per_walk * divide_up(static_cast<std::int64_t>(machine.workers()), cores);
   if (const Clock::time_point now = Clock::now(); now - walked_at_ > walk_time_ * rest) {
     const auto processor_time = thread_processor_time();
     proportional_bytes_ = proportional_size(dir_).value_or(size.bytes());
