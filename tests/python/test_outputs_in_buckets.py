@@ -13,7 +13,8 @@ SST = xr.DataArray(np.random.default_rng(1).random((4, 30, 40)), {"y": np.arange
 
 @pytest.mark.parametrize("ending", [".nc", ".zarr"])
 def test_library_calls_write_there_and_their_results_can_be_used(s3, tmp_path, ending):
-    doubled = bw.map_overlap(lambda cells: 2 * cells, SST, depth=0, output=f"s3://bucket/a b/twice{ending}", processes=2)
+    doubled = bw.map_overlap(lambda cells: 2 * cells, SST, depth=0, output=f"s3://bucket/a b/twice{ending}",
+                             processes=2)
     assert not doubled.variable._in_memory
     mean = bw.reduce(doubled, "mean", "time", output=f"s3://bucket/mean{ending}", processes=2)
     xr.testing.assert_allclose(mean, 2 * SST.mean("time"))
