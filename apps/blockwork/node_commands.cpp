@@ -1,10 +1,7 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "commands.hpp"
 #include "launcher/job_dir.hpp"
-#include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 #include "transport/sockets.hpp"
@@ -15,7 +12,7 @@ namespace {
 // The options that CLI11 passes on as text, to be parsed here.
 struct Texts {
   std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key,
-      sequence_dir;
+      sequence_dir, peers;
   bool claims_parent = false;
 };
 
@@ -35,6 +32,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
                  "a new directory that all machines share, for a program that runs several jobs");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
+  app.add_option("--peers", texts.peers, "HOST[:PORT],... of a few machines, through which the others join (all ask the ledger)");
   app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
@@ -50,16 +48,21 @@ std::uint16_t port_from(std::string_view text) {
   return bw::whole_number(text, 1, UINT16_MAX, "a port");
 }
 
-bw::Network network_from(const Texts& texts) {
-  bw::Network network;
-  std::string host = texts.listen;
+// Takes HOST or HOST:PORT. The port is 0 if there is none.
+bw::Address split_port(std::string host) {
+  std::uint16_t port = 0;
   const std::size_t colon = host.rfind(':');
   if (colon != std::string::npos && (colon == host.find(':') || host[colon - 1] == ']')) {
-    network.node_port = port_from(host.substr(colon + 1));
+    port = port_from(host.substr(colon + 1));
     host.resize(colon);
   }
   std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
-  network.listen = bw::resolve_host(host);
+  return {host, port};
+}
+
+bw::Network network_from(const Texts& texts) {
+  const auto [host, port] = split_port(texts.listen);
+  bw::Network network{.listen = bw::resolve_host(host), .node_port = port};
   network.advertise = texts.advertise.empty() ? network.listen : bw::resolve_host(texts.advertise);
   if (network.advertise == "0.0.0.0" || network.advertise == "::") {
     throw bw::BadInput("other machines cannot dial " + host + "; add --advertise HOST");
@@ -108,14 +111,28 @@ void link_logs(const bw::NodeOptions& node, const std::string& logs) {
   bw::fs::create_directory_symlink(whole_path(logs), bw::fs::path(node.dir) / "logs", ignored);
 }
 
-// Hundreds of machines must not all turn to the same member of etcd, nor at the same moment.
-void take_turn_at_etcd(bw::NodeOptions& node) {
-  constexpr int turns = 1024;
-  const std::size_t draw = std::hash<std::string>()(node.name);
-  Words& members = node.ledger.endpoints;
-  std::ranges::rotate(members, members.begin() + static_cast<int>(draw % members.size()));
-  std::this_thread::sleep_for(bw::Timeouts::join_spread(node.machines) *
-                              static_cast<int>(draw / members.size() % turns) / turns);
+// The usual port is the last of --ports, or else one that follows from the job's name and lies
+// below those that Linux hands out by itself.
+std::vector<bw::Address> peers_from(const Texts& texts, const bw::NodeOptions& node) {
+  const std::uint16_t usual_port = node.network.last_port != 0 ? node.network.last_port
+      : 20000 + bw::hash_of(bw::Bytes::copy_of(node.ledger.key)).low % 12000;
+  std::vector<bw::Address> peers;
+  for (const std::string& text : texts.peers.empty() ? Words() : bw::split(texts.peers, ',')) {
+    const auto [host, port] = split_port(text);
+    try {
+      peers.push_back({bw::resolve_host(host), port != 0 ? port : usual_port});
+    } catch (const bw::BadInput& error) {  // its name may have gone with the machine
+      bw::say(fmt::format("{}; it is left out of --peers", error.what()));
+    }
+  }
+  return peers;
+}
+
+// Hundreds of machines must not all turn to the same peer, or to the same member of etcd.
+void begin_with_own_choice(auto& list, const std::string& machine) {
+  if (list.empty()) return;
+  const std::size_t first = std::hash<std::string>()(machine) % list.size();
+  std::ranges::rotate(list, list.begin() + static_cast<int>(first));
 }
 
 }  // namespace
@@ -132,7 +149,9 @@ int node(const Words& words) {
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
-  if (!node.ledger.endpoints.empty()) take_turn_at_etcd(node);
+  node.peers = peers_from(texts, node);
+  begin_with_own_choice(node.peers, node.name);
+  begin_with_own_choice(node.ledger.endpoints, node.name);
   if (texts.claims_parent) {
     bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
   }

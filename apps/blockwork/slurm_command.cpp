@@ -163,6 +163,14 @@ class Allocation {
     return dir_.logs() / fmt::format("{}.{}", step.machine, stream);
   }
 
+  // These share the inspection of the input, which has 16 parts, and each greets a few dozen others.
+  std::string peers() const {
+    Words hosts;
+    for (const Step& step : steps_) hosts.push_back(step.node.address);
+    hosts.resize(std::min(hosts.size(), std::max<std::size_t>(16, hosts.size() / 32)));
+    return fmt::format("{}", fmt::join(hosts, ","));
+  }
+
   Words command_for(const Step& step) const {
     const fs::path stores =
         request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
@@ -177,7 +185,7 @@ class Allocation {
                                std::to_string(processes), "--store", stores / step.machine,
                                "--logs", dir_.logs(), "--secret", dir_.secret(), "--ledger",
                                dir_.ledger(), "--private-parent"});
-    words.insert(words.end(), {"--jobs-dir", dir_.path()});
+    words.insert(words.end(), {"--jobs-dir", dir_.path(), "--peers", peers()});
     if (!request_.share_with.empty())
       words.insert(words.end(), {"--share-with", request_.share_with});
     words.emplace_back("--");

@@ -40,6 +40,7 @@ def parse_options():
     parser.add_argument("--ports", help="FROM:TO")
     parser.add_argument("--job-options", type=str.split, default=[], help="for every job, such as a --failure-timeout")
     parser.add_argument("--founder", type=int, default=1)
+    parser.add_argument("--peers", type=int, default=32, help="how many hosts the others join through; 0 for none")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
     parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
     parser.add_argument("runs", nargs="+")
@@ -52,7 +53,9 @@ def parse_options():
 def node_command(options, job, load, store):
     blockwork, keys = options.bundle / "bin/blockwork", options.keys
     ledger = ",".join(f"https://{host}:2379" for host in options.ledger)
-    optional = {"--processes": options.processes, "--ports": options.ports}
+    # Of several machines on one host, the first to start is the peer.
+    peers = list(dict.fromkeys([options.hosts[options.founder % options.machines], *options.hosts]))[:options.peers]
+    optional = {"--processes": options.processes, "--ports": options.ports, "--peers": ",".join(peers)}
     return [str(word) for word in [
         blockwork, "node", "--name", f"m{options.index}", "--listen", options.host, "--store", store,
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
@@ -129,7 +132,7 @@ def take_part(options, job, run, folder):
                *faults.freeze_options(fault_names)]
     begins_at = barrier.wait(options.ledger[0], job, options.machines)
     with faults.network_for(fault_names, options):
-        founders_head_start = 1 + options.machines / 125  # a large job's machines wait for their turns at etcd
+        founders_head_start = 1
         head_start = founders_head_start if options.index == options.founder else 0
         time.sleep(max(begins_at + founders_head_start - head_start - time.time(), 0))
         before = processor_seconds()

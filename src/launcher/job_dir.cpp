@@ -24,10 +24,11 @@ struct nlohmann::adl_serializer<std::optional<T>> {
 namespace bw {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
-                                   processes, share_with)
+                                   processes, share_with, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
                                    machines, processes, ledger, own_etcd, node, resources)

@@ -29,6 +29,7 @@ struct NodeOptions {
   int machines = 1;
   int processes = 0;
   std::string share_with;
+  std::vector<Address> peers;  // where they greet, in the order in which this machine asks them
 };
 
 struct JobFile {

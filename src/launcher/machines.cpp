@@ -105,10 +105,12 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   Fd theirs;
   std::tie(events_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
+  std::vector<int> kept{theirs.get()};
+  if (job.joining.greets_on >= 0) kept.push_back(job.joining.greets_on);
   const auto fork_nodes = [&] {
     const NoOpenMpPool no_pool;
     for (Machine& machine : machines_) {
-      machine.node = spawn({theirs.get()}, [&] { run_node(job, machine.setup, theirs.get()); });
+      machine.node = spawn(kept, [&] { run_node(job, machine.setup, theirs.get()); });
     }
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "launcher/failed_start.hpp"
+#include "launcher/joining.hpp"
 #include "launcher/resources.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
@@ -285,7 +286,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
       .setup = {plan, settings, secret, file.ledger, input,
                 static_cast<std::uint16_t>(file.processes),
                 static_cast<double>(workers_on_host(file)) / usable_cores(),
-                read_cache_bytes(options, file), own_resources(options, file.node).memory_bytes},
+                read_cache_bytes(options, file), own_resources(options, file.node).memory_bytes, {}, file.node ? join(*file.node) : Joining()},
       .etcd = std::move(etcd),
       .dir_is_new = !resumed && !file.node && options.dir.empty(),
       .resumed = resumed.has_value(),

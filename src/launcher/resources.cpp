@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "launcher/job_dir.hpp"
+#include "launcher/joining.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/memory.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
@@ -29,8 +29,7 @@ std::optional<Resources> recorded_resources(const RunOptions& options, const Han
 }
 
 // A job cannot begin without its ledger either, so this waits for it.
-Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
-  const auto registers = storage::open_registers(node.ledger, node.share_with);
+Resources resources_of_cluster(storage::Registers& registers, const NodeOptions& node, const Resources& own) {
   check_ledger(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
     const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
@@ -38,11 +37,11 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
     const std::optional<Ledger::Entry> entry = ledger->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
-  const Duration retry = Timeouts::shared_work_max_poll + Timeouts::join_backoff(node.machines);
-  for (bool has_said = false;; std::this_thread::sleep_for(retry)) {
-    if (const auto agreed = agree_on_resources(*registers, node.name, own, has_begun))
+  for (bool has_said = false;;) {
+    if (const auto agreed = agree_on_resources(registers, node.name, own, has_begun))
       return *agreed;
     if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");
+    std::this_thread::sleep_for(Timeouts::shared_work_max_poll + draw_ledger_backoff(node));
   }
 }
 
@@ -86,9 +85,16 @@ Resources RunOptions::resources() const {
   const Handover handover = Handover::from_environment();
   if (handover.node && given_out) return *given_out;
   given_out = recorded_resources(*this, handover);
-  if (!given_out) {
-    const Resources own = own_resources(*this, handover.node);
-    given_out = handover.node ? resources_of_cluster(*handover.node, own) : own;
+  const Resources own = own_resources(*this, handover.node);
+  const Bytes topic = Bytes::copy_of("resources");
+  if (given_out) {
+    offer(topic, to_bytes(*given_out));
+  } else if (handover.node) {
+    given_out = from_bytes<Resources>(agree_on(*handover.node, topic, [&](auto& registers) {
+      return to_bytes(resources_of_cluster(registers, *handover.node, own));
+    }));
+  } else {
+    given_out = own;
   }
   return *given_out;
 }

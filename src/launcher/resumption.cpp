@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "launcher/joining.hpp"
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
@@ -23,7 +24,7 @@ void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
   const StopSignals signals;  // Python's own handler would not run until the wait was over
   say("the ledger does not answer; waiting for it");
   for (bool answered = false; !answered;) {
-    std::this_thread::sleep_for(Timeouts::ledger_retry);
+    std::this_thread::sleep_for(Timeouts::ledger_retry + draw_ledger_backoff(*job.file.node));
     answered = ledger.refresh();
     if (StopSignals::count() == 0) continue;
     throw JobFailed(fmt::format(
@@ -104,6 +105,11 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   // A machine that is new to the job holds no result, so it starts its node without reading the
   // ledger first.
   if (!job.resumed && !job.was_here_before) return {};
+  // Nor does one whose peer has seen the job go on from where this machine left it.
+  if (const Joining& joining = job.setup.joining; joining.peer && joining.record && !job.from_start) {
+    const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+    if (!seen || (!seen->outcome && seen->version <= joining.record->version)) return {};
+  }
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {

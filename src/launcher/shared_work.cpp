@@ -5,7 +5,7 @@
 #include <blockwork/block.hpp>
 #include <thread>
 
-#include "launcher/job_dir.hpp"
+#include "launcher/joining.hpp"
 #include "runtime/fingerprint.hpp"
 
 namespace bw {
@@ -123,8 +123,10 @@ std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const Compu
     return results;
   }
   const NodeOptions node = *Handover::from_environment().node;
-  return SharedWork(*storage::open_registers(node.ledger, node.share_with), node.name, compute, {})
-      .run(to_bytes(topic, parts, program_contents()), parts);
+  const Bytes work = to_bytes(topic, parts, program_contents());
+  return from_bytes<std::vector<Bytes>>(agree_on(node, work, [&](storage::Registers& registers) {
+    return to_bytes(SharedWork(registers, node.name, compute, {}).run(work, parts));
+  }));
 }
 
 bool has_several_hosts() {

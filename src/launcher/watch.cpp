@@ -35,9 +35,8 @@ class Watch {
         display_(job.setup.plan, job.dir) {}
 
   void until_ended() {
-    // The node reports the end of the job at once, so polling serves only the display. It is rarer
-    // in a large job, so that hundreds of launchers do not keep the ledger busy.
-    const auto poll_interval = job_.file.node ? 500ms + 10ms * job_.file.machines : 100ms;
+    // The node reports the end of the job at once, so polling serves only the display.
+    const auto poll_interval = job_.file.node ? 500ms : 100ms;
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines_.any_running();
@@ -46,7 +45,7 @@ class Watch {
       if (event.refusal) throw_failure(event.refusal->kind, event.refusal->reason);
       if (event.record) ledger_.learn(std::move(*event.record));
       if (job_.etcd) job_.etcd->supervise();
-      const Status status = look();
+      const Status status = look(event.ended || !any_running || polls_ledger());
       display_.show(status, machines_.completion(), machines_.input_counters());
       if (ledger_.latest().ended()) return;
       if (Clock::now() >= next_profile) {
@@ -61,8 +60,18 @@ class Watch {
   }
 
  private:
-  Status look() {
-    const bool answers = ledger_.latest().ended() || ledger_.refresh();
+  // In a large job only the first few members do. The others show what their nodes pass on.
+  bool polls_ledger() const {
+    constexpr int max_pollers = 32;
+    if (job_.setup.joining.peer) return false;
+    if (!job_.file.node || job_.file.machines <= max_pollers) return true;
+    const std::optional<Record>& record = ledger_.latest().record;
+    const auto self = record ? record->view->find(job_.file.node->name) : std::nullopt;
+    return self && self->value < max_pollers;
+  }
+
+  Status look(bool reads_ledger) {
+    const bool answers = ledger_.latest().ended() || !reads_ledger || ledger_.refresh();
     const std::optional<Record>& record = ledger_.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
       throw BadInput(
@@ -80,6 +89,8 @@ class Watch {
     }
     Status status = status_of(ledger_.latest());
     status.ledger_answers = answers;
+    // The record alone does not say when a recovery is over.
+    if (!reads_ledger && status.state == JobState::recovering) status.state = JobState::running;
     return status;
   }
 

@@ -20,7 +20,8 @@ class Node {
   Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool is_bootstrap_node,
        NodeHost& host);
 
-  void start();
+  // `known` is a record that the ledger has held, however long ago. It saves reading the ledger.
+  void start(std::optional<Record> known = std::nullopt);
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);

@@ -220,15 +220,11 @@ struct Timeouts {
   static constexpr Duration first_etcd_read = 1s;
   // How long to wait once every member of etcd has been tried in vain.
   static constexpr Duration etcd_retry = 25ms;
-  // Joining costs each member of etcd about 7 ms of a processor, mostly for TLS. If all machines of
-  // a large job came at once, all would time out and begin again, for ever. So their first requests
-  // are spread over this time, and one that has failed waits for a while longer.
-  static constexpr Duration join_spread(std::uint32_t machines) {
+  // Joining through etcd costs each of its members about 7 ms of a processor, mostly for TLS. If
+  // hundreds that have timed out came back together, they would time out again, for ever.
+  static constexpr Duration ledger_backoff(std::uint32_t machines, std::uint64_t random) {
     constexpr std::uint32_t machines_at_once = 128;
-    return 8ms * (std::max(machines, machines_at_once) - machines_at_once);
-  }
-  static constexpr Duration join_backoff(std::uint32_t machines) {
-    return join_spread(machines) / 3;
+    return 8ms * (random % (std::max(machines, machines_at_once) - machines_at_once + 1));
   }
 
   // ---- The launcher

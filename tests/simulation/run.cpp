@@ -38,14 +38,22 @@ RunResult Run::finish() {
     const auto late = scenario_.late.find(machine.index);
     const Duration delay =
         late != scenario_.late.end() ? late->second : world_.random.between(0ms, 20ms);
-    world_.timeline.after(delay, [&machine] {
-      if (machine.powered() && !machine.up()) machine.boot();
-    });
+    world_.timeline.after(delay, [this, &machine] { launch(machine, world_.now()); });
   }
   faults_.start();
   each_second();
   while (!over()) world_.timeline.run_next();
   return {world_.violation(), world_.events(), world_.timeline.digest(), world_.now()};
+}
+
+// The launcher waits a while for its peer before it starts the node.
+void Run::launch(Machine& machine, Time began_at) {
+  if (machine.peer() != nullptr && !machine.would_be_greeted() &&
+      world_.now() - began_at < Timeouts().first_contact() / 2) {
+    world_.timeline.after(Timeouts::accept_retry, [=, this, &machine] { launch(machine, began_at); });
+  } else if (machine.powered() && !machine.up()) {
+    machine.boot();
+  }
 }
 
 void Run::each_second() {

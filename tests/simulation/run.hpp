@@ -21,6 +21,7 @@ class Run {
   World& world() { return world_; }
 
  private:
+  void launch(Machine& machine, Time began_at);
   void each_second();
   bool over();
 

@@ -132,7 +132,7 @@ std::size_t LeaderElection::rank() const {
 // Writes the job's first record, if there is none.
 void LeaderElection::bootstrap() {
   const Duration backoff =
-      ledger_.unreachable() ? Timeouts::join_backoff(context_.settings.machines) : Duration();
+      ledger_.unreachable() ? Timeouts::ledger_backoff(context_.settings.machines, context_.self.instance.value) : Duration();
   ledger_.refresh(backoff + std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;

@@ -4,8 +4,7 @@
 
 namespace bw {
 
-// What a node tells its launcher. It is sent as a datagram, which may be lost, since the launcher
-// can also read the ledger.
+// What a node tells its launcher. It is sent as a datagram, so a very large record is lost.
 struct NodeEvent {
   std::optional<Failure> refusal{};  // why the node cannot take part in the job
   // Passing this on saves hundreds of launchers from reading the ledger all at once.
@@ -14,8 +13,8 @@ struct NodeEvent {
   std::optional<Hash> output{};  // see NodeHost::output_grew
 };
 
-// Neither of these blocks.
-void send_event(int socket, NodeEvent notice);
+// Neither of these blocks. Sending returns false if it is worth trying again.
+bool send_event(int socket, NodeEvent notice);
 std::optional<NodeEvent> receive_event(int socket);
 
 }  // namespace bw

@@ -10,6 +10,7 @@
 #include "protocol/node.hpp"
 #include "runtime/machine/blob_checker.hpp"
 #include "runtime/machine/event_log.hpp"
+#include "runtime/machine/greeter.hpp"
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/workers.hpp"
 #include "transport/tcp/tcp_transport.hpp"
@@ -64,11 +65,13 @@ class NodeProcess final : public NodeHost {
                     note(Event::worker_ended, what);
                     node_.on_worker_lost(crash);
                   }}),
-        node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {}
+        node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {
+ if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
+}
 
-  void run() {
+  void run(const Joining& joining) {
     note(Event::node_started, node_name(self_.address));
-    node_.start();
+    node_.start(joining.record);
     schedule_tick();
     io_.run();
   }
@@ -94,10 +97,7 @@ class NodeProcess final : public NodeHost {
 
   void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }
 
-  void ended(const Record&) override {
-    pass_on_record();
-    send_event(event_socket_, {.ended = true});
-  }
+  void ended(const Record&) override { pass_on_record(); }
 
   void note(Event event, const std::string& detail) override {
     log_.write(event, detail);
@@ -154,15 +154,19 @@ class NodeProcess final : public NodeHost {
       workers_.tick();
       node_.tick();
       pass_on_record();
+      if (greeter_) greeter_->tick(node_.record());
       schedule_tick();
     });
   }
 
+  // Most launchers do not read the ledger, so what could not be sent is tried again.
   void pass_on_record() {
     const Record& record = node_.record();
-    if (has_own_launcher_ && std::exchange(passed_on_, record.version) != record.version) {
-      send_event(event_socket_, {.record = record});
-    }
+    if (has_own_launcher_ && passed_on_ != record.version &&
+        send_event(event_socket_, {.record = record}))
+      passed_on_ = record.version;
+    if (record.outcome && !has_told_of_end_)
+      has_told_of_end_ = send_event(event_socket_, {.ended = true});
   }
 
   // A compare-and-swap is tried again only after a read has been answered, so the launcher sees
@@ -188,6 +192,7 @@ class NodeProcess final : public NodeHost {
   bool has_own_launcher_;
   const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
+  bool has_told_of_end_ = false;
   std::uint64_t failing_at_ = 0;  // the version that `failed_swaps_` have tried to follow
   std::uint64_t failed_swaps_ = 0;
   NodeInfo self_;
@@ -200,6 +205,7 @@ class NodeProcess final : public NodeHost {
   ProbeSocket probes_;
   TcpTransport transport_;
   std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;
+  std::optional<Greeter> greeter_;
   Workers workers_;
   std::optional<Clock::time_point> leave_at_;
   Node node_;
@@ -228,7 +234,7 @@ void run_node(const JobSetup& job, const MachineSetup& machine, int event_socket
   keep_freed_blobs(job.memory_bytes);
   machine.pids[0] = getpid();
   try {
-    NodeProcess(job, machine, event_socket, listen_as_node(machine.network)).run();
+    NodeProcess(job, machine, event_socket, listen_as_node(machine.network)).run(job.joining);
   } catch (const BadInput& error) {
     send_event(event_socket, {Failure{OutcomeKind::bad_input, machine.name + ": " + error.what()}});
   } catch (const JobFailed& error) {

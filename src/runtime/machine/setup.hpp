@@ -20,6 +20,19 @@ struct FaultTrigger {
   std::function<void()> trip;
 };
 
+// The resources and the results of shared work, by the hash of their topic.
+using Agreed = std::map<Hash, Bytes>;
+
+// What a launcher under `blockwork node` has found out for its node (launcher/joining.hpp).
+struct Joining {
+  std::optional<Record> record{};  // one that the ledger has held
+  std::optional<Address> peer{};   // the node that it came from, if any did
+  // If this machine is a peer itself: its listening socket, and what its Greeter needs.
+  int greets_on = -1;
+  Secret secret{};
+  Agreed agreed{};
+};
+
 // What every process of a job on this host is given. They inherit it by fork.
 struct JobSetup {
   const detail::Plan& plan;
@@ -32,6 +45,7 @@ struct JobSetup {
   std::uint64_t read_cache_bytes = 0;          // on each machine
   std::uint64_t memory_bytes = 0;              // of each machine
   std::vector<FaultTrigger> fault_triggers{};  // by rising round
+  Joining joining{};
 
   int cores_per_worker() const { return std::max(1, static_cast<int>(1.001 / workers_per_core)); }
   // How many threads each worker may give to OpenMP and the like.

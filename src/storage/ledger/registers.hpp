@@ -23,6 +23,9 @@ class Registers {
   // Writes it unless it has been written, and returns the value that it then has for good.
   virtual std::optional<Bytes> propose(const std::string& name, const Bytes& value,
                                        Durable durable) = 0;
+
+  // The ledger's record, where reading it here saves a new connection. Otherwise it is empty.
+  virtual Bytes read_record() { return {}; }
 };
 
 // Claims a ledger's directory as claim_directory does, while it is still empty, and throws BadInput

@@ -16,9 +16,6 @@ Scenario on_small_machines(std::uint32_t machines) {
   scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.settings = {.machines = machines, .timeouts = Timeouts::for_job(machines)};
-  // The launchers spread the joins. Without that the job never begins, as on separate machines.
-  for (std::uint32_t index = 1; index < machines; ++index)
-    scenario.late[index] = Timeouts::join_spread(machines) * index / machines;
   return scenario;
 }
 
@@ -82,6 +79,18 @@ TEST(Overload, AJobOf1000SmallMachinesEvictsNobody) {
       "worst\n",
       Seconds(outcome.took).count(), 100 * (Seconds(core.used()) / outcome.took),
       core.worst_backlog() / 1ms);
+}
+
+TEST(Overload, OnlyThePeersOf1000MachinesCallTheLedger) {
+  Scenario scenario = on_small_machines(1000);
+  scenario.hardware.peers = 32;
+  sim::Run run(scenario, false);
+  const RunResult outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_EQ(run.world().ledger.record()->view->count_alive(), 1000);
+  const auto has_called = [](Machine& machine) { return machine.node()->traffic.ledger_calls > 0; };
+  constexpr int successors = 3;
+  EXPECT_LE(std::ranges::count_if(run.world().machines, has_called), 32 + successors);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ bool LedgerService::compare_and_swap(std::uint64_t expected_version, const Bytes
                                      Time sent_at) {
   if (expected_version != entry_.version) return false;
   record_sent_at_ = sent_at;
+  if (world_.hardware.stale_greetings) past_records_.push_back(record);
   entry_.record = record;
   ++entry_.version;
   largest_record_bytes_ = std::max(largest_record_bytes_, record.size());
@@ -20,6 +21,10 @@ bool LedgerService::compare_and_swap(std::uint64_t expected_version, const Bytes
   if (world_.tracing()) world_.trace("ledger {}", describe(*record_));
   world_.tell(&Observer::on_record, before ? &*before : nullptr, *record_);
   return true;
+}
+
+Record LedgerService::any_past_record() {
+  return decode_record(past_records_[world_.random.below(past_records_.size())]);
 }
 
 void LedgerService::write_status(const Bytes& coordinator_status) {

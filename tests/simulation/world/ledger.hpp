@@ -23,6 +23,7 @@ class LedgerService {
 
   const Record* record() const { return record_ ? &*record_ : nullptr; }
   const std::optional<CoordinatorStatus>& coordinator_status() const { return status_; }
+  Record any_past_record();  // only with Hardware::stale_greetings
   std::size_t largest_record_bytes() const { return largest_record_bytes_; }
 
   bool compare_and_swap(std::uint64_t expected_version, const Bytes& record, Time sent_at);
@@ -34,6 +35,7 @@ class LedgerService {
   World& world_;
   Ledger::Entry entry_;
   std::optional<Record> record_;
+  std::vector<Bytes> past_records_;
   Time record_sent_at_{};
   std::optional<CoordinatorStatus> status_;
   std::size_t largest_record_bytes_ = 0;

@@ -10,6 +10,17 @@ Machine::Machine(World& world, std::size_t index)
 
 Time Machine::clock() const { return world_.now() + clock_offset_; }
 
+Machine* Machine::peer() const {
+  const std::size_t peers = world_.hardware.peers;
+  return peers > 0 && index >= peers ? &world_.machines[index % peers] : nullptr;
+}
+
+bool Machine::would_be_greeted() const {
+  if (peer() == nullptr || !peer()->up()) return false;
+  const Record& record = peer()->node()->record();
+  return record.view && !record.outcome;
+}
+
 void Machine::boot() {
   BW_REQUIRE(!up());
   powered_ = true;

@@ -41,6 +41,10 @@ class Machine {
   NodeProcess* node() { return nodes_.empty() ? nullptr : &nodes_.back(); }  // the latest
   std::deque<NodeProcess>& nodes() { return nodes_; }                        // the dead too
 
+  // The machine through which this one joins, if it has one, and whether that would greet it now.
+  Machine* peer() const;
+  bool would_be_greeted() const;
+
   void boot();
   // Its peers' connections break at once, and unsynced writes survive.
   void kill();

@@ -16,7 +16,13 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
 void NodeProcess::start() {
   NodeHost& host = *this;
   node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
-  node_->start();
+  std::optional<Record> known;
+  if (machine.would_be_greeted()) {
+    const Costs& costs = world_.hardware.costs;
+    machine.peer()->processor.charge(world_.now(), 2 * (costs.handshake + costs.packet));
+    known = world_.hardware.stale_greetings ? world_.ledger.any_past_record() : machine.peer()->node()->record();
+  }
+  node_->start(std::move(known));
   world_.timeline.after(world_.random.between(0ms, Timeouts::tick), *this, [this] { tick(); });
 }
 

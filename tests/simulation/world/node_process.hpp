@@ -15,6 +15,7 @@ class NodeProcess final : public Process, private NodeHost {
   const Time booted;
 
   void start();
+  const Record& record() const { return node_->record(); }
   void kill();  // its workers too
   void save_soon();
 

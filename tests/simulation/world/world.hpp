@@ -21,6 +21,8 @@ struct Hardware {
   bool fixed_ports = true;                // a restarted node has its old address
   std::uint32_t memory_short_one_in = 0;  // of the times that a worker asks; 0 for never
   Costs costs{};
+  std::uint32_t peers = 0;       // the first so many machines greet the others; see `--peers`
+  bool stale_greetings = false;  // with any record that the ledger has ever held
   std::uint32_t datagrams_lost_percent = 0;  // 100 for a network that blocks them
 };
 

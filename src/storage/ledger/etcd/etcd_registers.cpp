@@ -1,6 +1,7 @@
 // Each register is like a ledger's record that never gets beyond its first version.
 
 #include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/checked_value.hpp"
 #include "storage/ledger/etcd/gateway.hpp"
 #include "storage/ledger/etcd/wire.hpp"
 #include "storage/ledger/registers.hpp"
@@ -11,7 +12,7 @@ namespace {
 class EtcdRegisters final : public Registers {
  public:
   explicit EtcdRegisters(const LedgerPlace& place)
-      : prefix_(place.key + "/registers/"), gateway_(place, Timeouts::ledger_call / 2) {}
+      : job_(place.key), prefix_(place.key + "/registers/"), gateway_(place, Timeouts::ledger_call / 2) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
@@ -29,6 +30,12 @@ class EtcdRegisters final : public Registers {
     return found && !found->empty() ? found : std::nullopt;
   }
 
+  Bytes read_record() override {
+    const std::optional<EtcdReply> reply = call(read_request(job_, 0));
+    if (!reply) return {};
+    return unwrap_checked(reply->record.version, reply->record.bytes).value_or(Bytes());
+  }
+
  private:
   std::optional<EtcdReply> call(const std::string& request) {
     const auto answer =
@@ -36,6 +43,7 @@ class EtcdRegisters final : public Registers {
     return answer.body ? parse_reply(*answer.body) : std::nullopt;
   }
 
+  const EtcdKeys job_;
   const std::string prefix_;
   Gateway gateway_;
 };

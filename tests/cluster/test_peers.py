@@ -1,0 +1,78 @@
+"""Machines that join a job through their peers, and not through the ledger."""
+
+import socket
+
+import pytest
+from harness import BLOCKWORK, blockwork, wait_until, words
+from test_datasets import JOB, delivered, needs_strace, write_days
+
+FALLBACK = "none of --peers answers"
+
+
+@pytest.fixture
+def port():
+    with socket.create_server(("127.0.0.2", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+@pytest.fixture
+def start(jobs, port):
+    """Starts machine m0, m1 and so on, of which m0 is the peer."""
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+
+    def start(number, program, processes=1, machines=3, prefix="", ledger="ledger", peers="", secret="secret"):
+        dir = jobs.folder / f"m{number}"
+        return jobs.spawn(words(
+            prefix, BLOCKWORK, f"node --machines {machines} --processes {processes} --name m{number} --store", dir,
+            f"--listen 127.0.0.{2 + number} --secret {secret} --job test --ledger {ledger}",
+            f"--peers {peers}127.0.0.2:{port} --", *program, "--json"), dir)
+
+    return start
+
+
+@needs_strace
+def test_the_others_get_the_resources_the_index_and_the_record_from_a_peer(jobs, start):
+    paths, total = write_days(jobs.folder, 8)
+    program = [JOB, "sst", *paths]
+    nodes = [start(number, program, processes=2, prefix=f"strace -f --seccomp-bpf -e trace=openat -o trace{number}",
+                   peers="127.0.0.99,no-such-host.invalid,") for number in (1, 2)]
+    outcome = delivered([*nodes, start(0, program)])
+    assert (outcome["sum"], outcome["workers"]) == (total, 1)
+    assert not any(FALLBACK in node.stderr for node in nodes)
+    assert not any("ledger/registers" in (jobs.folder / f"trace{number}").read_text() for number in (1, 2))
+
+
+def test_without_its_peers_a_job_begins_through_the_ledger(jobs, start):
+    paths, total = write_days(jobs.folder, 8)
+    nodes = [start(number, [JOB, "sst", *paths], machines=2) for number in (1, 2)]
+    assert delivered(nodes)["sum"] == total
+    assert all(FALLBACK in node.stderr for node in nodes)
+
+
+def test_a_peer_does_not_bring_a_machine_into_another_job(jobs, start):
+    paths, total = write_days(jobs.folder, 8)
+    assert blockwork("secret", jobs.folder / "other-secret").returncode == 0
+    (jobs.folder / "linger").touch()
+    peer = start(0, [JOB, "sst", *paths], machines=1)
+    peer.wait_for(lambda status: status["state"] == "running")
+    other_input = start(1, [JOB, "sst", *paths[:4]], machines=1)
+    other_secret = start(2, [JOB, "sst", *paths], machines=1, secret="other-secret")
+    other_ledger = start(3, [JOB, "sst", *paths], machines=1, ledger="other-ledger")
+    for node in (other_input, other_secret):
+        assert node.wait() == 2 and "another program, plan" in node.stderr
+    wait_until(lambda: FALLBACK in other_ledger.stderr, "it to give up on the peer")
+    assert FALLBACK in other_secret.stderr and FALLBACK not in other_input.stderr
+    (jobs.folder / "linger").unlink()
+    assert peer.outcome()["sum"] == other_ledger.outcome()["sum"] == total
+
+
+def test_a_job_is_resumed_through_its_peer(jobs, start):
+    paths, total = write_days(jobs.folder, 8)
+    (jobs.folder / "linger").touch()
+    nodes = [start(number, [JOB, "sst", *paths, "--commit 4"]) for number in range(3)]
+    nodes[0].wait_for(lambda status: status["committed_round"])
+    jobs.end_all()
+    (jobs.folder / "linger").unlink()
+    nodes = [jobs.resume(node) for node in nodes]
+    assert delivered(nodes)["sum"] == total
+    assert not any(FALLBACK in node.stderr for node in nodes)
