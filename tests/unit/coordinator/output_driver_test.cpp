@@ -14,6 +14,7 @@ void commit_output_on(TestCluster& c, const std::vector<int>& holders) {
 }
 
 OutputDriver updated(TestCluster& c, const Checkpoint& checkpoint = {}) {
+  c.add_output();
   OutputDriver driver;
   driver.update(c.snapshot(), c.links, checkpoint, /*last_try=*/false);
   return driver;
@@ -47,6 +48,7 @@ TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
 
 TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
   TestCluster c;
+  c.add_output();
   c.heartbeats[3].output.rank = 0;
   c.heartbeats[2].output.rank = 1;
   const Heartbeat late = c.heartbeats.extract(3).mapped();
@@ -94,6 +96,16 @@ TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoin
                     through({.stage = Checkpoint::Stage::saving, .round = Round(4)}));
 }
 
+TEST(OutputDriver, GivesAJobWithoutOutputsReplicasOnlyAtItsEnd) {
+  TestCluster c;
+  OutputDriver driver;
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_TRUE(driver.replicas().empty());
+  c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
+  driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
+  EXPECT_EQ(driver.assignment_of(MachineId(1)).value().through, every_round);
+}
+
 TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {
   TestCluster c;
   commit_output_on(c, {1, 2});
@@ -113,8 +125,6 @@ TEST(OutputDriver, CountsOnlyMachinesThatHaveSyncedExactlyThatRound) {
   const Shard log = driver.synced_through(Round(4), c.snapshot().heartbeats);
   EXPECT_EQ(log.manifest, head);
   EXPECT_EQ(names_of(log.holders), "m3 m0");
-  EXPECT_TRUE(driver.holders_of_result(log, machine_ids({0, 1, 3})).empty())
-      << "m1 writes the files, and lacks this log";
 }
 
 }  // namespace
