@@ -32,7 +32,9 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
                  "a new directory that all machines share, for a program that runs several jobs");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
-  app.add_option("--peers", texts.peers, "HOST[:PORT],... of a few machines, through which the others join (all ask the ledger)");
+  app.add_option(
+      "--peers", texts.peers,
+      "HOST[:PORT],... of a few machines, through which the others join (all ask the ledger)");
   app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
@@ -114,8 +116,10 @@ void link_logs(const bw::NodeOptions& node, const std::string& logs) {
 // The usual port is the last of --ports, or else one that follows from the job's name and lies
 // below those that Linux hands out by itself.
 std::vector<bw::Address> peers_from(const Texts& texts, const bw::NodeOptions& node) {
-  const std::uint16_t usual_port = node.network.last_port != 0 ? node.network.last_port
-      : 20000 + bw::hash_of(bw::Bytes::copy_of(node.ledger.key)).low % 12000;
+  const std::uint16_t usual_port =
+      node.network.last_port != 0
+          ? node.network.last_port
+          : 20000 + bw::hash_of(bw::Bytes::copy_of(node.ledger.key)).low % 12000;
   std::vector<bw::Address> peers;
   for (const std::string& text : texts.peers.empty() ? Words() : bw::split(texts.peers, ',')) {
     const auto [host, port] = split_port(text);

@@ -163,7 +163,8 @@ class Allocation {
     return dir_.logs() / fmt::format("{}.{}", step.machine, stream);
   }
 
-  // These share the inspection of the input, which has 16 parts, and each greets a few dozen others.
+  // These share the inspection of the input, which has 16 parts, and each greets a few dozen
+  // others.
   std::string peers() const {
     Words hosts;
     for (const Step& step : steps_) hosts.push_back(step.node.address);

@@ -18,7 +18,8 @@ std::unique_ptr<storage::Registers> registers;
 // Machines that were given different ledgers must not take each other's records.
 Secret secret_for_greetings(const NodeOptions& node) {
   const std::set<std::string> members(node.ledger.endpoints.begin(), node.ledger.endpoints.end());
-  return Secret::load(node.secret, to_bytes(node.ledger.dir.string(), members, node.ledger.key).text());
+  return Secret::load(node.secret,
+                      to_bytes(node.ledger.dir.string(), members, node.ledger.key).text());
 }
 
 // A peer takes its port at once, so that others wait for it while it inspects the input. Of several
@@ -62,9 +63,12 @@ void offer(const Bytes& topic, Bytes value) { offered[hash_of(topic)] = std::mov
 
 Joining join(const NodeOptions& node) {
   ask_once(node);
-  Joining joining{.greets_on = greets_on.get(), .secret = secret.value_or(Secret()), .agreed = offered};
+  Joining joining{
+      .greets_on = greets_on.get(), .secret = secret.value_or(Secret()), .agreed = offered};
   if (greeting && greeting->job == node.ledger.key) joining.peer = greeting->node;
-  const Bytes record = joining.peer ? greeting->record : registers && !greeting ? registers->read_record() : Bytes();
+  const Bytes record = joining.peer             ? greeting->record
+                       : registers && !greeting ? registers->read_record()
+                                                : Bytes();
   try {
     if (!record.empty()) joining.record = decode_record(record);
   } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): the node reads it, and says so

@@ -280,18 +280,24 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
   write_job_file(dir, file);
 
-  return {
-      .dir = std::move(dir),
-      .file = file,
-      .setup = {plan, settings, secret, file.ledger, input,
-                static_cast<std::uint16_t>(file.processes),
-                static_cast<double>(workers_on_host(file)) / usable_cores(),
-                read_cache_bytes(options, file), own_resources(options, file.node).memory_bytes, {}, file.node ? join(*file.node) : Joining()},
-      .etcd = std::move(etcd),
-      .dir_is_new = !resumed && !file.node && options.dir.empty(),
-      .resumed = resumed.has_value(),
-      .from_start = resumed && handover.from_start,
-      .was_here_before = was_here_before};
+  return {.dir = std::move(dir),
+          .file = file,
+          .setup = {plan,
+                    settings,
+                    secret,
+                    file.ledger,
+                    input,
+                    static_cast<std::uint16_t>(file.processes),
+                    static_cast<double>(workers_on_host(file)) / usable_cores(),
+                    read_cache_bytes(options, file),
+                    own_resources(options, file.node).memory_bytes,
+                    {},
+                    file.node ? join(*file.node) : Joining()},
+          .etcd = std::move(etcd),
+          .dir_is_new = !resumed && !file.node && options.dir.empty(),
+          .resumed = resumed.has_value(),
+          .from_start = resumed && handover.from_start,
+          .was_here_before = was_here_before};
 }
 
 }  // namespace bw

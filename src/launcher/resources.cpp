@@ -29,7 +29,8 @@ std::optional<Resources> recorded_resources(const RunOptions& options, const Han
 }
 
 // A job cannot begin without its ledger either, so this waits for it.
-Resources resources_of_cluster(storage::Registers& registers, const NodeOptions& node, const Resources& own) {
+Resources resources_of_cluster(storage::Registers& registers, const NodeOptions& node,
+                               const Resources& own) {
   check_ledger(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
     const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)

@@ -106,7 +106,8 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   // ledger first.
   if (!job.resumed && !job.was_here_before) return {};
   // Nor does one whose peer has seen the job go on from where this machine left it.
-  if (const Joining& joining = job.setup.joining; joining.peer && joining.record && !job.from_start) {
+  if (const Joining& joining = job.setup.joining;
+      joining.peer && joining.record && !job.from_start) {
     const std::optional<Record> seen = read_record_copy(job.dir.last_record());
     if (!seen || (!seen->outcome && seen->version <= joining.record->version)) return {};
   }

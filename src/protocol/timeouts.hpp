@@ -214,7 +214,8 @@ struct Timeouts {
   // hundreds that have timed out came back together, they would time out again, for ever.
   static constexpr Duration ledger_backoff(std::uint32_t machines, std::uint64_t random) {
     constexpr std::uint32_t machines_at_once = 128;
-    return 8ms * (random % (std::max(machines, machines_at_once) - machines_at_once + 1));
+    const std::uint32_t excess = std::max(machines, machines_at_once) - machines_at_once;
+    return 4ms * (excess + random % (2 * excess + 1));
   }
 
   // ---- The launcher

@@ -50,7 +50,8 @@ RunResult Run::finish() {
 void Run::launch(Machine& machine, Time began_at) {
   if (machine.peer() != nullptr && !machine.would_be_greeted() &&
       world_.now() - began_at < Timeouts().first_contact() / 2) {
-    world_.timeline.after(Timeouts::accept_retry, [=, this, &machine] { launch(machine, began_at); });
+    world_.timeline.after(Timeouts::accept_retry,
+                          [=, this, &machine] { launch(machine, began_at); });
   } else if (machine.powered() && !machine.up()) {
     machine.boot();
   }

@@ -153,7 +153,9 @@ std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const M
 // Writes the job's first record, if there is none.
 void LeaderElection::bootstrap() {
   const Duration backoff =
-      ledger_.unreachable() ? Timeouts::ledger_backoff(context_.settings.machines, context_.self.instance.value) : Duration();
+      ledger_.unreachable()
+          ? Timeouts::ledger_backoff(context_.settings.machines, context_.self.instance.value)
+          : Duration();
   ledger_.refresh(backoff + std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;

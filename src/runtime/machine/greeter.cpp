@@ -47,10 +47,12 @@ std::optional<Greeting> ask_peers(const std::vector<Address>& peers, const Secre
   const Clock::time_point start = Clock::now();
   for (Duration waited{}; !greeting && waited < timeout; waited = Clock::now() - start) {
     // If all turned to another peer at once, the first to be launched would get them all.
-    const std::size_t asked = std::min<std::size_t>(1 + waited / Timeouts().node_connect(), peers.size());
+    const std::size_t asked =
+        std::min<std::size_t>(1 + waited / Timeouts().node_connect(), peers.size());
     for (std::size_t i = 0; i < asked; ++i) {
       if (connections[i]) continue;
-      connections[i] = send(transport, peers[i], make_frame(self), [&, i](auto) { connections[i].reset(); });
+      connections[i] =
+          send(transport, peers[i], make_frame(self), [&, i](auto) { connections[i].reset(); });
     }
     io.run_for(Timeouts::accept_retry);
   }

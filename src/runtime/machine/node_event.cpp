@@ -8,7 +8,8 @@ bool send_event(int socket, NodeEvent notice) {
   // A datagram that is too large would be dropped, and a refusal must reach the launcher.
   if (notice.refusal) notice.refusal->reason = notice.refusal->reason.substr(0, 2000);
   const Bytes bytes = to_bytes(notice);
-  return ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0 || errno != EAGAIN;
+  return ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0 ||
+         errno != EAGAIN;
 }
 
 std::optional<NodeEvent> receive_event(int socket) {

@@ -66,8 +66,8 @@ class NodeProcess final : public NodeHost {
                     node_.on_worker_lost(crash);
                   }}),
         node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {
- if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
-}
+    if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
+  }
 
   void run(const Joining& joining) {
     note(Event::node_started, node_name(self_.address));
@@ -192,7 +192,7 @@ class NodeProcess final : public NodeHost {
   int event_socket_;
   bool has_own_launcher_;
   const MachineMemory& memory_;
-  std::uint64_t passed_on_ = 0;   // the version of the last record that the launcher was sent
+  std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   bool has_told_of_end_ = false;
   std::uint64_t failing_at_ = 0;  // the version that `failed_swaps_` have tried to follow
   std::uint64_t failed_swaps_ = 0;

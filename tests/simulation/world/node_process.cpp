@@ -20,7 +20,8 @@ void NodeProcess::start() {
   if (machine.would_be_greeted()) {
     const Costs& costs = world_.hardware.costs;
     machine.peer()->processor.charge(world_.now(), 2 * (costs.handshake + costs.packet));
-    known = world_.hardware.stale_greetings ? world_.ledger.any_past_record() : machine.peer()->node()->record();
+    known = world_.hardware.stale_greetings ? world_.ledger.any_past_record()
+                                            : machine.peer()->node()->record();
   }
   node_->start(std::move(known));
   world_.timeline.after(world_.random.between(0ms, Timeouts::tick), *this, [this] { tick(); });

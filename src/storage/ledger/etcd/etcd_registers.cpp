@@ -12,7 +12,9 @@ namespace {
 class EtcdRegisters final : public Registers {
  public:
   explicit EtcdRegisters(const LedgerPlace& place)
-      : job_(place.key), prefix_(place.key + "/registers/"), gateway_(place, Timeouts::ledger_call / 2) {}
+      : job_(place.key),
+        prefix_(place.key + "/registers/"),
+        gateway_(place, Timeouts::ledger_call / 2) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
