@@ -20,11 +20,12 @@ class Node {
   Node(const detail::Plan& plan, const Settings& settings, NodeInfo self, bool is_bootstrap_node,
        NodeHost& host);
 
-  void start();
+  // `known` is a record that the ledger has held, however long ago. It saves reading the ledger.
+  void start(std::optional<Record> known = std::nullopt);
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
-  void on_probe(const Probe& /*probe*/) {}
+  void on_probe(const Probe& probe);  // a datagram, which the host has answered if it asks
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
@@ -39,9 +40,11 @@ class Node {
  private:
   void on_record(const Record& before);
   void on_reply(HeartbeatReply reply);
+  void on_tcp_probe(const TcpProbe& message);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
+  bool is_idle() const;
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -49,6 +52,7 @@ class Node {
 
   NodeContext context_;
   LedgerView ledger_;
+  Prober prober_{context_};
   LeaderElection election_;
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
@@ -73,7 +77,8 @@ class Node {
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
   CongestionTracker congestion_;
-  Heartbeat sent_;  // the last heartbeat
+  Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
+  Heartbeat sent_;    // the last heartbeat
   Time sent_at_{};
 };
 
