@@ -48,22 +48,18 @@ WorkerLoads::iterator find_room(WorkerLoads& loads, MachineId near, double cost,
 }  // namespace
 
 Placement balance(const Placement& placement, std::span<const float> costs,
-                  std::span<const Capacity> machines, Epoch epoch, const Slowness& slowness) {
-  const auto slowness_of = [&](MachineId one) {
-    return slowness.contains(one) ? slowness.at(one) : 1;
-  };
+                  std::span<const Capacity> machines, Epoch epoch) {
   WorkerLoads loads;
   double workers = 0;  // of the usual speed
-  for (const auto [machine, slots] : machines) {
-    workers += slots / slowness_of(machine);
-    for (std::uint16_t slot = 0; slot < slots; ++slot) {
-      loads[{machine, slot}] = {.slowness = slowness_of(machine), .takes_blocks = true};
+  for (const Capacity& one : machines) {
+    workers += one.workers * one.speed;
+    for (std::uint16_t slot = 0; slot < one.workers && one.speed > 0; ++slot) {
+      loads[{one.machine, slot}] = {.slowness = 1 / one.speed, .takes_blocks = true};
     }
   }
   double work = 0;
   for (const Placement::Range& range : placement.ranges) {
     WorkerLoad& worker_load = loads[range.worker];
-    worker_load.slowness = slowness_of(range.worker.machine);
     for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
       worker_load.blocks.push_back(block);
       worker_load.load += costs[block.value];

@@ -1,18 +1,13 @@
 #pragma once
 
-#include <map>
-
 #include "layout/placement.hpp"
 
 namespace bw {
-
-// For the machines that are slow: how many times as long as others they take for the same work.
-using Slowness = std::map<MachineId, double>;
 
 // Moves blocks off the workers whose `costs` (one for each block, as timed where it is) are well
 // above the mean, as few as will do. The result is `placement` itself if no move lightens the
 // busiest worker.
 Placement balance(const Placement& placement, std::span<const float> costs,
-                  std::span<const Capacity> machines, Epoch epoch, const Slowness& slowness = {});
+                  std::span<const Capacity> machines, Epoch epoch);
 
 }  // namespace bw

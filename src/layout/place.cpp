@@ -39,6 +39,10 @@ constexpr std::size_t machines_enough_to_replay = 32;
 // A worker that holds nothing replays this many times as much as the busiest.
 constexpr double idle_worker_share = 1.5;
 
+// What a reserved machine is taken to manage, if it has blocks all the same. Its roles may prove
+// light, so a job does not do without it if another worker would then take twice as long.
+constexpr double speed_if_reserved = 0.5;
+
 // The weight of each block, all of them positive.
 std::vector<double> weights_of(const PlacementHints& hints, std::uint32_t block_count) {
   check_hints(hints, block_count);
@@ -142,13 +146,14 @@ Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t st
   std::vector<double> shares;
   for (const Capacity& machine : machines) {
     BW_REQUIRE(machine.workers > 0);
-    shares.push_back(machine.workers);
+    shares.push_back(machine.workers * machine.speed);
   }
   const std::vector<BlockRange> ranges = scale.divide({BlockId(0), BlockId(block_count)}, shares);
 
   Placement placement;
   for (std::size_t i = 0; i < machines.size(); ++i) {
-    const auto [machine, workers] = machines[i];
+    const MachineId machine = machines[i].machine;
+    const std::uint16_t workers = machines[i].workers;
     for (const Assignment& assignment :
          stripe > 0 ? assign_stripes(scale, ranges[i], workers, stripe)
                     : assign_round_robin(scale, ranges[i], workers, cycles)) {
@@ -156,6 +161,13 @@ Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t st
     }
   }
   return placement;
+}
+
+std::vector<Capacity> unreserved(std::span<const Capacity> machines) {
+  std::vector<Capacity> some(machines.begin(), machines.end());
+  std::erase_if(some, [](const Capacity& one) { return one.speed == 0; });
+  BW_REQUIRE(!some.empty());
+  return some;
 }
 
 struct MeanLinks {
@@ -175,8 +187,8 @@ void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines
   std::map<MachineId, double> loads;
   for (const auto& [worker, weight] : kept) loads[worker.machine] += weight;
   std::vector<Capacity> ranked(machines.begin(), machines.end());
-  std::ranges::stable_sort(ranked, {},
-                           [&](Capacity one) { return loads[one.machine] / one.workers; });
+  std::ranges::stable_sort(
+      ranked, {}, [&](Capacity one) { return loads[one.machine] / one.workers / one.speed; });
   std::size_t workers = 0;
   for (std::size_t i = 0; i < ranked.size(); workers += ranked[i++].workers) {
     if (i < machines_enough_to_replay || workers < count) continue;
@@ -185,8 +197,9 @@ void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines
   }
 }
 
-// How many of `count` lost blocks each worker takes, given the weight that it keeps.
-std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::uint32_t count) {
+// How many of `count` lost blocks each worker takes, given its speed and the weight that it keeps.
+std::vector<double> replay_shares(const std::map<WorkerId, double>& kept,
+                                  std::span<const Capacity> machines, std::uint32_t count) {
   struct Taker {
     double cost;         // if it takes one more
     std::uint16_t slot;  // settles ties, so that a few blocks go to different machines
@@ -194,11 +207,14 @@ std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::u
     double cost_per_block;
     auto operator<=>(const Taker&) const = default;
   };
+  std::map<MachineId, double> speeds;
+  for (const Capacity& one : machines) speeds[one.machine] = one.speed;
   double most = 0;
   for (const auto& [worker, weight] : kept) most = std::max(most, weight);
   std::priority_queue<Taker, std::vector<Taker>, std::greater<>> takers;
   for (const auto& [worker, weight] : kept) {
-    const double cost = 1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0);
+    const double cost =
+        (1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0)) / speeds[worker.machine];
     takers.push({cost, worker.slot, takers.size(), cost});
   }
   std::vector<double> shares(kept.size());
@@ -226,8 +242,31 @@ void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
   }
 }
 
+// Workers that share a core take as long as all their blocks together.
+double time_for(const Placement& placement, const PlacementHints& hints,
+                std::span<const Capacity> machines) {
+  const Scale scale(weights_of(hints, placement.block_count()));
+  std::map<WorkerId, double> weights;
+  for (const Placement::Range& range : placement.ranges)
+    weights[range.worker] += scale.weigh(range.blocks);
+  double longest = 0;
+  for (const Capacity& one : machines) {
+    double all = 0;
+    double heaviest = 0;
+    for (std::uint16_t slot = 0; slot < one.workers; ++slot) {
+      all += weights[{one.machine, slot}];
+      heaviest = std::max(heaviest, weights[{one.machine, slot}]);
+    }
+    const double time = std::max(all / one.workers, heaviest / one.workers_per_core);
+    longest = std::max(longest, time / (one.speed > 0 ? one.speed : speed_if_reserved));
+  }
+  return longest;
+}
+
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
-                std::span<const Capacity> machines, Epoch epoch, std::span<const Links> exchanges) {
+                std::span<const Capacity> capacities, Epoch epoch,
+                std::span<const Links> exchanges) {
+  const std::vector<Capacity> machines = unreserved(capacities);
   const Scale scale(weights_of(hints, block_count));
   const auto in_cycles = [&](std::uint32_t cycles) {
     return assign(scale, block_count, hints.stripe, cycles, machines, epoch);
@@ -260,11 +299,12 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 }
 
 Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                   std::span<const Capacity> machines, Epoch epoch) {
+                   std::span<const Capacity> capacities, Epoch epoch) {
+  const std::vector<Capacity> machines = unreserved(capacities);
   const std::vector<double> weights = weights_of(hints, placement.block_count());
   std::map<WorkerId, double> kept;
-  for (const auto [machine, workers] : machines) {
-    for (std::uint16_t slot = 0; slot < workers; ++slot) kept[{machine, slot}] = 0;
+  for (const Capacity& one : machines) {
+    for (std::uint16_t slot = 0; slot < one.workers; ++slot) kept[{one.machine, slot}] = 0;
   }
 
   std::vector<BlockId> moving;
@@ -283,7 +323,6 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
     }
   }
   if (moving.empty()) return placement;
-  BW_REQUIRE(!kept.empty());
   narrow(kept, machines, moving.size());
 
   // These ranges count places in `moving`, and not block ids.
@@ -291,7 +330,7 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
   std::map<BlockId, WorkerId> moves;
   auto taker = kept.begin();
   for (const BlockRange range :
-       Scale(moving_weights).divide(all, replay_shares(kept, all.size()))) {
+       Scale(moving_weights).divide(all, replay_shares(kept, machines, all.size()))) {
     for (const BlockId block : std::span(moving).subspan(range.first.value, range.size())) {
       moves.emplace_hint(moves.end(), block, taker->first);
     }

@@ -118,6 +118,17 @@ Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerI
   return after;
 }
 
+Placement with_moves(const Placement& before, const Placement& after, Epoch epoch) {
+  std::map<BlockId, WorkerId> moves;
+  for (const Placement::Range& range : after.ranges) {
+    for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
+      if (before.find(block).worker != range.worker)
+        moves.emplace_hint(moves.end(), block, range.worker);
+    }
+  }
+  return with_moves(before, moves, epoch);
+}
+
 std::uint32_t count_moved(const Placement& before, const Placement& after) {
   std::uint32_t moved = 0;
   auto was = before.ranges.begin();

@@ -70,13 +70,21 @@ struct Placement {
 struct Capacity {
   MachineId machine;
   std::uint16_t workers = 0;
+  // Of each worker, where that of the usual machine is 1. It is 0 for a machine that is reserved
+  // for other work, and is to get no blocks if that can be helped.
+  double speed = 1;
+  double workers_per_core = 1;  // at least 1
 };
+
+// How long the slowest of `machines` takes over its blocks, in units of their hinted weight.
+double time_for(const Placement& placement, const PlacementHints& hints,
+                std::span<const Capacity> machines);
 
 // Throws BadInput unless the hints suit a job of this many blocks.
 void check_hints(const PlacementHints& hints, std::uint32_t block_count);
 
-// Places every block anew: by machine first, so that most links stay inside one. Each worker gets
-// as many ranges as the links of `exchanges` allow.
+// Places every block anew: by machine first, so that most links stay inside one, and in
+// proportion to their speeds. Each worker gets as many ranges as the links of `exchanges` allow.
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
                 std::span<const Capacity> machines, Epoch epoch,
                 std::span<const Links> exchanges = {});
@@ -89,6 +97,10 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
 // Returns the placement with each block of `moves` given to its new worker, as of `epoch`.
 Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,
                      Epoch epoch);
+
+// Returns `after`, in which the blocks that have not changed their worker are as they were
+// `before`.
+Placement with_moves(const Placement& before, const Placement& after, Epoch epoch);
 
 // How many blocks have another worker in `after`.
 std::uint32_t count_moved(const Placement& before, const Placement& after);

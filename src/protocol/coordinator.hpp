@@ -32,6 +32,7 @@ class Coordinator {
   std::optional<Record> commit(const ClusterSnapshot& cluster);
   std::optional<Record> change_epoch(const ClusterSnapshot& cluster);
   std::optional<Record> evict_straggler(const ClusterSnapshot& cluster);
+  Burdens burdens_after(const ClusterSnapshot& cluster, const EpochChange& change) const;
   void publish_status(const ClusterSnapshot& cluster);
 
   const Record& record() const { return ledger_.record(); }

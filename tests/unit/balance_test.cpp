@@ -79,8 +79,9 @@ TEST(Balance, NeverMakesThingsWorseAndMarksExactlyWhatMoved) {
 }
 
 TEST(Balance, ASlowMachineKeepsOnlyWhatItCanDoInTheSameTime) {
-  const std::vector<Capacity> machines = machines_of(8, 1);
+  std::vector<Capacity> machines = machines_of(8, 1);
   const Placement before = place(8 * 29, {}, machines, first, {});
+  machines[3].speed = 0.25;
   const auto is_slow = [](const Placement& placement, BlockId block) {
     return placement.find(block).worker.machine == MachineId(3);
   };
@@ -90,8 +91,7 @@ TEST(Balance, ASlowMachineKeepsOnlyWhatItCanDoInTheSameTime) {
       costs[block.value] = is_slow(placement, block) ? 4 : 1;
     return costs;
   };
-  const Placement after =
-      balance(before, costs_under(before), machines, second, {{MachineId(3), 4}});
+  const Placement after = balance(before, costs_under(before), machines, second);
   EXPECT_EQ(busiest(after, costs_under(after)), 32);  // 232 blocks for 7.25 workers
 }
 

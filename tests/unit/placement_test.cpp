@@ -39,7 +39,7 @@ std::set<BlockId> members(const std::vector<BlockRange>& ranges) {
 std::vector<double> loads(const Placement& placement, const std::vector<Capacity>& machines,
                           Epoch epoch, const PlacementHints& hints = {}) {
   std::map<WorkerId, double> by_worker;
-  for (const auto [machine, workers] : machines) {
+  for (const auto [machine, workers, speed, workers_per_core] : machines) {
     for (std::uint16_t slot = 0; slot < workers; ++slot) by_worker[{machine, slot}] = 0;
   }
   for (BlockId block; block.value < placement.block_count(); ++block.value) {

@@ -38,20 +38,4 @@ BlockRanges EpochChange::lost_blocks(const Placement& placement) const {
   return normalized(std::move(blocks));
 }
 
-std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
-                                 const Health& health) {
-  std::vector<Capacity> best;
-  std::optional<std::pair<bool, decltype(Standing::demerits)>> least;
-  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
-    const Member& member = view.member(machine);
-    if (!member.alive) continue;
-    const std::pair demerits(cluster.detector.of(member).heartbeat->store_failing,
-                             cluster.standings.of(member.node.name, health, cluster.now).demerits);
-    if (least && demerits > *least) continue;
-    if (std::exchange(least, demerits) != demerits) best.clear();
-    best.push_back({machine, static_cast<std::uint16_t>(member.worker_group.ports.size())});
-  }
-  return best;
-}
-
 }  // namespace bw

@@ -31,9 +31,4 @@ struct EpochChange {
   std::string why;  // the reasons, for the log
 };
 
-// The machines of `view` that are to get blocks, which are those in the best standing that any has.
-// A failing disk counts most against a machine, and then its Standing::demerits.
-std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
-                                 const Health& health);
-
 }  // namespace bw

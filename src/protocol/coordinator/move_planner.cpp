@@ -2,12 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
+#include "layout/balance.hpp"
 #include "protocol/coordinator/commit_planner.hpp"
 
 namespace bw {
 namespace {
+
+// Speeds are not known exactly, and after a move more links cross between machines.
+constexpr double time_after_over_predicted = 1.1;
+
+bool is_placed_anew(const ClusterSnapshot& cluster) {
+  return cluster.plan.has_windows() && cluster.view.count_alive() > 1;
+}
 
 std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& cluster) {
   const View& view = cluster.view;
@@ -25,9 +31,33 @@ std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& 
 
 }  // namespace
 
-void MovePlanner::observe(const ClusterSnapshot& cluster) {
+void MovePlanner::observe(const ClusterSnapshot& cluster,
+                          const std::vector<MachineId>& output_replicas) {
   const std::uint64_t recoveries = cluster.record.counters.recoveries;
   if (std::exchange(recoveries_, recoveries) != recoveries) rebalancer_.on_recovery();
+  burdens_.output_replicas = output_replicas;
+  is_placed_anew(cluster) ? observe_windows(cluster) : observe_iterations(cluster);
+}
+
+void MovePlanner::observe_windows(const ClusterSnapshot& cluster) {
+  const View& view = cluster.view;
+  if (speeds_.observe(cluster)) judged_in_ = {};
+  if (!cluster.total || std::exchange(judged_in_, view.epoch) == view.epoch) return;
+  burdens_.slowness = speeds_.slowness();
+  if (speeds_.time_left() == Seconds()) return rebalancer_.observe_nothing(cluster.now);
+
+  std::vector<Capacity> present;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats)
+    present.push_back(measured_capacity(view, machine, slowness()));
+  const std::vector<Capacity> wanted = capacities(cluster, view, cluster.record.health, burdens_);
+  const PlacementHints& hints = cluster.plan.hints;
+  const double before = time_for(view.placement, hints, present);
+  const double after =
+      time_for(place(cluster.block_count(), hints, wanted, view.epoch), hints, present);
+  rebalancer_.expect(speeds_.time_left() * (before - after * time_after_over_predicted));
+}
+
+void MovePlanner::observe_iterations(const ClusterSnapshot& cluster) {
   if (!cluster.total) return;
   // The first loading of the blocks is no reason to wait. A worker takes some blocks through many
   // rounds before it loads the last, so the load is known well before all are loaded.
@@ -36,8 +66,8 @@ void MovePlanner::observe(const ClusterSnapshot& cluster) {
   if (!cluster.total->load || is_restoring) return rebalancer_.observe_nothing(cluster.now);
 
   std::vector<std::uint16_t> workers(cluster.view.members.size());  // that may be given blocks
-  for (const Capacity one : capacities(cluster, cluster.view, record.health))
-    workers[one.machine.value] = one.workers;
+  for (const Capacity one : capacities(cluster, cluster.view, record.health, burdens_))
+    workers[one.machine.value] = one.speed > 0 ? one.workers : 0;
   std::vector<Rebalancer::Sample> samples;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     const bool has_blocks = heartbeat.progress.slowest.has_value();
@@ -45,6 +75,7 @@ void MovePlanner::observe(const ClusterSnapshot& cluster) {
     samples.push_back({machine, workers[machine.value], *heartbeat.progress.load, has_blocks});
   }
   rebalancer_.observe(samples, cluster.now);
+  burdens_.slowness = rebalancer_.slowness();
 }
 
 bool MovePlanner::move_pays(const ClusterSnapshot& cluster) const {
@@ -62,14 +93,18 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   const View& view = cluster.view;
   View moved = view;
   moved.epoch = moved.epoch + 1;
-  moved.placement = balance(view.placement, costs, capacities(cluster, moved, next.health),
-                            moved.epoch, slowness());
+  const std::vector<Capacity> machines = capacities(cluster, moved, next.health, burdens_);
+  moved.placement =
+      is_placed_anew(cluster)
+          ? with_moves(view.placement, place_all(cluster.plan, machines, moved.epoch), moved.epoch)
+          : balance(view.placement, costs, machines, moved.epoch);
   const std::uint32_t count = count_moved(view.placement, moved.placement);
   if (count == 0) return host_.note(Event::move_useless, "no move would even out the load");
 
-  constexpr std::size_t max_machines_named = 4;
   std::string why = fmt::format("{} blocks, to even out the load", count);
-  for (const auto& [machine, factor] : slowness() | std::views::take(max_machines_named)) {
+  if (!slowness().empty()) {
+    const auto [machine, factor] =
+        *std::ranges::max_element(slowness(), {}, &Slowness::value_type::second);
     why += fmt::format("; {} is {:.1f} times as slow as others", view.member(machine).node.name,
                        factor);
   }

@@ -3,6 +3,7 @@
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/epoch_change.hpp"
 #include "protocol/coordinator/rebalancer.hpp"
+#include "protocol/coordinator/speed_meter.hpp"
 #include "protocol/coordinator/straggler_detector.hpp"
 
 namespace bw {
@@ -11,13 +12,17 @@ namespace bw {
 // Rebalancer and the StragglerDetector, and carries out what they decide. A move is the same
 // operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
 // commit restores some of them elsewhere.
+//
+// Between two windows the blocks hold next to nothing. So a job that goes by windows is placed
+// anew, by the SpeedMeter's figures, and each machine still has consecutive blocks. Any other job
+// moves as few blocks as will do.
 class MovePlanner {
  public:
   MovePlanner(Host& host, Standings& standings, const CheckpointDriver& checkpoints, Time now)
       : host_(host), standings_(standings), checkpoints_(checkpoints), rebalancer_(now) {}
 
   // Call it before each decision.
-  void observe(const ClusterSnapshot& cluster);
+  void observe(const ClusterSnapshot& cluster, const std::vector<MachineId>& output_replicas = {});
 
   // Whether a move would repay the commit that it needs.
   bool move_pays(const ClusterSnapshot& cluster) const;
@@ -28,16 +33,21 @@ class MovePlanner {
   // to take at all. A replay needs nothing of that machine, so this evicts it instead.
   std::optional<EpochChange> evict_straggler(const ClusterSnapshot& cluster);
 
-  const Slowness& slowness() const { return rebalancer_.slowness(); }
+  const Slowness& slowness() const { return burdens_.slowness; }
 
  private:
+  void observe_iterations(const ClusterSnapshot& cluster);
+  void observe_windows(const ClusterSnapshot& cluster);
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;
   Standings& standings_;
   const CheckpointDriver& checkpoints_;
   Rebalancer rebalancer_;
+  SpeedMeter speeds_;
   StragglerDetector stragglers_;
+  Burdens burdens_;
+  Epoch judged_in_;  // the last whose placement was compared with a new one
   std::uint64_t recoveries_ = 0;
 };
 

@@ -3,8 +3,7 @@
 // Decides when blocks should move to even out the load, and knows which machines are slow. A move
 // takes a whole commit, so it is made only when it will be repaid.
 
-#include "layout/balance.hpp"
-#include "protocol/messages/node.hpp"
+#include "protocol/coordinator/capacity.hpp"
 
 namespace bw {
 
@@ -23,6 +22,8 @@ class Rebalancer {
   // Call one of these before each decision: the second while some machine's load is not known.
   void observe(std::span<const Sample> machines, Time now);
   void observe_nothing(Time now);
+  // In place of those, where the gain from a move is known by other means.
+  void expect(Seconds gain) { prospect_ = {gain}; }
 
   bool move_pays(Seconds commit_cost, Time now) const;
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "layout/interleave.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/plan_state.hpp"
 
@@ -10,38 +9,6 @@ namespace bw {
 namespace {
 
 using Kind = EpochChange::Kind;
-
-// The links of the first few exchanges, which is enough to judge a placement by.
-std::vector<Links> exchanges_of(const detail::Plan& plan) {
-  constexpr std::size_t max_exchanges = 4;
-  std::vector<Links> links;
-  for (const detail::Step& step : plan.steps) {
-    const auto* exchange = std::get_if<detail::Exchange>(&step);
-    if (exchange != nullptr && links.size() < max_exchanges) links.push_back(exchange->links);
-  }
-  return links;
-}
-
-// Blocks that read input share its chunks with the blocks next to them, and large values are
-// cheapest to merge among consecutive blocks. Such jobs, and those with hints, keep long ranges.
-bool may_interleave(const detail::Plan& plan) {
-  constexpr std::uint64_t max_merged_bytes = 16 << 10;
-  const bool reads =
-      plan.reads_after_loading() ||
-      (plan.rereadable && !(plan.rereadable->files.empty() && plan.rereadable->inspected.empty()));
-  const bool merges_much = std::ranges::any_of(plan.steps, [](const detail::Step& step) {
-    const auto* merge = std::get_if<detail::Merge>(&step);
-    return merge != nullptr && merge->array &&
-           merge->array->count * merge->array->element_bytes > max_merged_bytes;
-  });
-  return !reads && !merges_much && plan.hints.weights.empty() && plan.hints.stripe == 0;
-}
-
-Placement place_all(const detail::Plan& plan, std::span<const Capacity> machines, Epoch epoch) {
-  const std::vector<Links> exchanges = exchanges_of(plan);
-  Placement plain = place(plan.decomposition.block_count(), plan.hints, machines, epoch, exchanges);
-  return may_interleave(plan) ? interleave(std::move(plain), machines, exchanges) : plain;
-}
 
 BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& change) {
   return cluster.view.started() ? change.lost_blocks(cluster.view.placement)
@@ -88,7 +55,7 @@ Event event_for(const ClusterSnapshot& cluster, Kind kind, const BlockRanges& lo
 }  // namespace
 
 std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, EpochChange change,
-                                            const Slowness& slowness) {
+                                            const Burdens& burdens) {
   // A restore that is under way may lose its last source, without any need for a new epoch.
   const auto is_restoring = [](const Heartbeat& one) { return !one.needs.empty(); };
   if (!change.is_needed() && !cluster.is_any_present(is_restoring)) {
@@ -111,7 +78,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
   }
   if (!std::exchange(missing_, {}).empty()) host_.note(Event::unpause, "every block has a replica");
   if (!change.is_needed() || change.view.count_alive() == 0) return std::nullopt;
-  return begin_epoch(cluster, std::move(change), replicas, slowness);
+  return begin_epoch(cluster, std::move(change), replicas, burdens);
 }
 
 // The pause is not announced while some node may still find the replicas on its disk.
@@ -125,11 +92,11 @@ void RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& m
 }
 
 Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange change,
-                                    const ReplicaMap& replicas, const Slowness& slowness) const {
+                                    const ReplicaMap& replicas, const Burdens& burdens) const {
   const BlockRanges lost = lost_blocks(cluster, change);
   View& view = change.view;
   view.epoch = view.epoch + 1;
-  view.placement = place_blocks(cluster, change, lost, slowness);
+  view.placement = place_blocks(cluster, change, lost, burdens);
   if (change.kind == Kind::rollback) {
     view.rolled_back = view.epoch;
     for (Placement::Range& range : view.placement.ranges) range.since = view.epoch;
@@ -152,13 +119,9 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
 }
 
 Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
-                                        const BlockRanges& lost, const Slowness& slowness) const {
+                                        const BlockRanges& lost, const Burdens& burdens) const {
   if (lost.empty()) return cluster.view.placement;
-  std::vector<Capacity> machines = capacities(cluster, change.view, change.health);
-  // A slow machine has few blocks, and so would otherwise be the first to get the lost ones.
-  const auto is_slow = [&](const Capacity& one) { return slowness.contains(one.machine); };
-  if (!std::ranges::all_of(machines, is_slow)) std::erase_if(machines, is_slow);
-
+  const std::vector<Capacity> machines = capacities(cluster, change.view, change.health, burdens);
   const detail::Plan& plan = cluster.plan;
   const Epoch epoch = change.view.epoch;
   return count_blocks(lost) == cluster.block_count()

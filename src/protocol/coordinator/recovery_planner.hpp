@@ -1,6 +1,6 @@
 #pragma once
 
-#include "layout/balance.hpp"
+#include "protocol/coordinator/capacity.hpp"
 #include "protocol/coordinator/epoch_change.hpp"
 
 namespace bw {
@@ -12,13 +12,12 @@ class RecoveryPlanner {
  public:
   explicit RecoveryPlanner(Host& host) : host_(host) {}
 
-  // Returns nothing if the change is not needed, or cannot be made yet. Machines in `slowness` get
-  // lost blocks only if no others can.
+  // Returns nothing if the change is not needed, or cannot be made yet.
   std::optional<Record> plan(const ClusterSnapshot& cluster, EpochChange change,
-                             const Slowness& slowness);
+                             const Burdens& burdens);
   // The same, for a change whose lost blocks are known to have live replicas.
   Record begin_epoch(const ClusterSnapshot& cluster, EpochChange change, const ReplicaMap& replicas,
-                     const Slowness& slowness) const;
+                     const Burdens& burdens) const;
 
   bool is_paused() const { return !missing_.empty(); }
   const BlockRanges& missing() const { return missing_; }  // the blocks that it is paused for
@@ -26,7 +25,7 @@ class RecoveryPlanner {
  private:
   void pause(const ClusterSnapshot& cluster, const BlockRanges& missing);
   Placement place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
-                         const BlockRanges& lost, const Slowness& slowness) const;
+                         const BlockRanges& lost, const Burdens& burdens) const;
 
   Host& host_;
   BlockRanges missing_;

@@ -6,6 +6,13 @@ namespace bw {
 
 using State = KernelSample::State;
 
+void WorkerWatch::restart(std::size_t workers, std::size_t cores, Time now) {
+  workers_.assign(workers, {{}, now, now, now, now});
+  usable_cores_ = std::min(workers, cores);
+  sampled_at_ = now;
+  busy_ = {};
+}
+
 bool WorkerWatch::has_lost_one(Time now) {
   for (std::size_t slot = 0; slot < workers_.size(); ++slot) {
     observe(workers_[slot], host_.sample_worker(slot), now);
@@ -19,6 +26,10 @@ bool WorkerWatch::has_lost_one(Time now) {
       return true;
     }
   }
+  const std::size_t busy =
+      std::ranges::count_if(workers_, [](auto& one) { return !!one.last.callback; });
+  busy_ += Seconds(now - std::exchange(sampled_at_, now)) * std::min(busy, usable_cores_) /
+           usable_cores_;
   return false;
 }
 
@@ -62,7 +73,7 @@ bool WorkerWatch::is_blocked(std::uint16_t slot, Time now) {
 
 CallbackTimes WorkerWatch::times(Time now) const {
   const auto seconds = [](Duration time) { return std::chrono::duration<float>(time).count(); };
-  CallbackTimes times;
+  CallbackTimes times{.busy_seconds = busy_.count()};
   if (now - last_finished_at_ < Timeouts::min_hang) times.recent_seconds = seconds(last_finished_);
   for (const auto& [step, time] : longest_finished_) times.finished_seconds[step] = seconds(time);
   for (const Watched& worker : workers_) {

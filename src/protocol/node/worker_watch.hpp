@@ -12,9 +12,7 @@ class WorkerWatch {
   WorkerWatch(NodeHost& host, const Timeouts& timeouts) : host_(host), timeouts_(timeouts) {}
 
   // Begins to watch new workers. The callbacks of the old ones did not finish, and so do not count.
-  void restart(std::size_t workers, Time now) {
-    workers_.assign(workers, {{}, now, now, now, now});
-  }
+  void restart(std::size_t workers, std::size_t cores, Time now);
 
   // Call it at every tick. Returns true if a worker is lost, after saying why in the log.
   bool has_lost_one(Time now);
@@ -40,6 +38,9 @@ class WorkerWatch {
   const Timeouts& timeouts_;
   std::vector<Watched> workers_;                        // by slot
   std::map<std::uint32_t, Duration> longest_finished_;  // by step
+  std::size_t usable_cores_ = 1;
+  Time sampled_at_{};
+  Seconds busy_{};
   Duration last_finished_{};
   Time last_finished_at_{};
 };

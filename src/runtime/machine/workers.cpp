@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <cmath>
 #include <csignal>
 
 #include "protocol/timeouts.hpp"
@@ -49,6 +50,7 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
   const InputMemory memory = InputMemory::make(job_.read_cache_bytes, machine_.store);
   const RingMesh mesh(job_.workers, job_.memory_bytes / memory_per_ring_budget);
   WorkerGroup worker_group{incarnation};
+  worker_group.cores = std::max(1L, std::lround(job_.workers / job_.workers_per_core));
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
     worker_group.ports.push_back(start_one(slot, memory, mesh));
     worker_group.pids.push_back(processes_.back().pid);

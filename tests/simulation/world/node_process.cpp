@@ -84,7 +84,8 @@ void NodeProcess::send_probe(const Address& node, const Probe& probe) {
 WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
   for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
   world_.trace("{} starts incarnation {}", name, describe(incarnation));
-  WorkerGroup worker_group{incarnation};
+  WorkerGroup worker_group{.incarnation = incarnation,
+                           .cores = world_.hardware.workers_by_machine[machine.index]};
   for (std::uint16_t slot = 0; slot < world_.hardware.workers_by_machine[machine.index]; ++slot) {
     worker_group_.push_back(&workers_.emplace_back(world_, *this, incarnation, slot));
     worker_group.ports.push_back(static_cast<std::uint16_t>(workers_.size()));

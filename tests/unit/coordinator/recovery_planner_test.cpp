@@ -10,7 +10,7 @@ std::string recover(TestCluster& c, const Slowness& slowness = {}) {
   EpochChange change(c.record);
   for (const MachineId machine : cluster.absences.silent) change.evict(machine, "is silent");
   if (c.record.start_over) change.roll_back("restart");
-  const std::optional<Record> next = planner.plan(cluster, std::move(change), slowness);
+  const std::optional<Record> next = planner.plan(cluster, std::move(change), {slowness});
   if (planner.is_paused()) return "pause for " + std::to_string(count_blocks(planner.missing()));
   if (!next) return "nothing";
 

@@ -1,0 +1,143 @@
+#include "protocol/coordinator/capacity.hpp"
+
+#include "layout/interleave.hpp"
+
+namespace bw {
+namespace {
+
+// The loads of the roles, in cores. The coordinator's grows with the machines that it answers. A
+// replica takes in the output of all the job's cores, though its few threads can use only so many.
+constexpr double machines_for_a_coordinators_core = 512;
+constexpr double job_cores_for_a_replicas_core = 128;
+constexpr double max_cores_of_a_replica = 2;
+
+// Those are rough figures, and equal shares fit a grid and its merges best. So a light load is
+// ignored. A machine with a heavy one is reserved, since roles are busiest just when others wait
+// for them.
+constexpr double light_load = 0.2;
+constexpr double heavy_load = 0.4;
+constexpr double min_gain_from_unequal_shares = 1.05;
+
+// The share of their speed that a machine's workers keep beside roles that need this many cores.
+double share_beside(double role_cores, const WorkerGroup& group) {
+  const double wanted = std::min<double>(group.cores, static_cast<double>(group.ports.size()));
+  const double load = 1 - (group.cores - role_cores) / wanted;
+  return load < light_load ? 1 : load < heavy_load ? 1 - load : 0;
+}
+
+double cores_to_coordinate(const View& view) {
+  return static_cast<double>(view.count_alive()) / machines_for_a_coordinators_core;
+}
+
+double cores_to_replicate(const View& view) {
+  std::size_t cores = 0;
+  for (const Member& member : view.members) {
+    if (member.alive)
+      cores += std::min<std::size_t>(member.worker_group.cores, member.worker_group.ports.size());
+  }
+  return std::min(static_cast<double>(cores) / job_cores_for_a_replicas_core,
+                  max_cores_of_a_replica);
+}
+
+std::vector<MachineId> in_best_standing(const ClusterSnapshot& cluster, const View& view,
+                                        const Health& health) {
+  std::vector<MachineId> best;
+  std::optional<std::pair<bool, decltype(Standing::demerits)>> least;
+  for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
+    const Member& member = view.member(machine);
+    if (!member.alive) continue;
+    const std::pair demerits(cluster.detector.of(member).heartbeat->store_failing,
+                             cluster.standings.of(member.node.name, health, cluster.now).demerits);
+    if (least && demerits > *least) continue;
+    if (std::exchange(least, demerits) != demerits) best.clear();
+    best.push_back(machine);
+  }
+  return best;
+}
+
+// The links of the first few exchanges, which is enough to judge a placement by.
+std::vector<Links> exchanges_of(const detail::Plan& plan) {
+  constexpr std::size_t max_exchanges = 4;
+  std::vector<Links> links;
+  for (const detail::Step& step : plan.steps) {
+    const auto* exchange = std::get_if<detail::Exchange>(&step);
+    if (exchange != nullptr && links.size() < max_exchanges) links.push_back(exchange->links);
+  }
+  return links;
+}
+
+// Blocks that read input share its chunks with the blocks next to them, and large values are
+// cheapest to merge among consecutive blocks. Such jobs, and those with hints, keep long ranges.
+bool may_interleave(const detail::Plan& plan) {
+  constexpr std::uint64_t max_merged_bytes = 16 << 10;
+  const bool reads =
+      plan.reads_after_loading() ||
+      (plan.rereadable && !(plan.rereadable->files.empty() && plan.rereadable->inspected.empty()));
+  const bool merges_much = std::ranges::any_of(plan.steps, [](const detail::Step& step) {
+    const auto* merge = std::get_if<detail::Merge>(&step);
+    return merge != nullptr && merge->array &&
+           merge->array->count * merge->array->element_bytes > max_merged_bytes;
+  });
+  return !reads && !merges_much && plan.hints.weights.empty() && plan.hints.stripe == 0;
+}
+
+}  // namespace
+
+Capacity measured_capacity(const View& view, MachineId machine, const Slowness& slowness) {
+  const WorkerGroup& group = view.member(machine).worker_group;
+  const auto workers = static_cast<std::uint16_t>(group.ports.size());
+  return {machine, workers, slowness.contains(machine) ? 1 / slowness.at(machine) : 1,
+          std::max(1.0, static_cast<double>(workers) / group.cores)};
+}
+
+std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
+                                 const Health& health, const Burdens& burdens) {
+  const std::optional<MachineId> standby = find_standby(view, health);
+  const double to_coordinate = cores_to_coordinate(view);
+  const double to_replicate = cores_to_replicate(view);
+  std::vector<Capacity> machines;
+  for (const MachineId machine : in_best_standing(cluster, view, health)) {
+    const Member& member = view.member(machine);
+    const bool coordinates =
+        member.node.instance == view.coordinator.instance || machine == standby;
+    const bool replicates = std::ranges::count(burdens.output_replicas, machine) > 0;
+    const double roles = (coordinates ? to_coordinate : 0) + (replicates ? to_replicate : 0);
+    Capacity& capacity = machines.emplace_back(measured_capacity(view, machine, burdens.slowness));
+    // A speed that was measured beside the roles shows their load already.
+    if (const double share = share_beside(roles, member.worker_group); share < 1)
+      capacity.speed = std::min(capacity.speed, share);
+  }
+  if (std::ranges::all_of(machines, [](const Capacity& one) { return one.speed == 0; })) {
+    for (Capacity& one : machines) one.speed = 1;
+  }
+  return machines;
+}
+
+// The election takes the members in the same order.
+std::optional<MachineId> find_standby(const View& view, const Health& health) {
+  const auto next = std::ranges::find_if(view.members, [&](const Member& member) {
+    return member.alive && member.node.instance != view.coordinator.instance &&
+           !health.of(member.node.name).is_flapping();
+  });
+  if (next == view.members.end() || share_beside(cores_to_coordinate(view), next->worker_group) > 0)
+    return std::nullopt;
+  return MachineId(next - view.members.begin());
+}
+
+Placement place_all(const detail::Plan& plan, std::span<const Capacity> machines, Epoch epoch) {
+  const std::uint32_t blocks = plan.decomposition.block_count();
+  const std::vector<Links> exchanges = exchanges_of(plan);
+  std::vector<Capacity> alike(machines.begin(), machines.end());
+  for (Capacity& one : alike) one.speed = 1;
+  if (!std::ranges::equal(machines, alike, {}, &Capacity::speed, &Capacity::speed)) {
+    Placement fitted = place(blocks, plan.hints, machines, epoch, exchanges);
+    const double otherwise =
+        time_for(place(blocks, plan.hints, alike, epoch), plan.hints, machines);
+    if (time_for(fitted, plan.hints, machines) * min_gain_from_unequal_shares < otherwise)
+      return fitted;
+  }
+  Placement plain = place(blocks, plan.hints, alike, epoch, exchanges);
+  return may_interleave(plan) ? interleave(std::move(plain), alike, exchanges) : plain;
+}
+
+}  // namespace bw

@@ -1,0 +1,34 @@
+#pragma once
+
+// How many blocks each machine is given. One rule decides it: a machine's capacity is its speed,
+// less the load of its roles. See journal/roles-count-as-work.md.
+
+#include "protocol/coordinator/cluster_snapshot.hpp"
+
+namespace bw {
+
+// For the machines that have been timed: how many times as long as the usual one they take.
+using Slowness = std::map<MachineId, double>;
+
+// What the record does not say of the machines.
+struct Burdens {
+  Slowness slowness{};
+  std::vector<MachineId> output_replicas{};
+};
+
+// The machines of `view` that may get blocks, which are those in the best standing that any has. A
+// failing disk counts most against a machine, and then its Standing::demerits.
+std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
+                                 const Health& health, const Burdens& burdens);
+
+// A member's capacity if it had no roles.
+Capacity measured_capacity(const View& view, MachineId machine, const Slowness& slowness);
+
+// Where coordinating takes a whole machine, the one that would take over is kept without blocks
+// too.
+std::optional<MachineId> find_standby(const View& view, const Health& health);
+
+// Places every block anew. The machines get unequal shares only if that makes the job shorter.
+Placement place_all(const detail::Plan& plan, std::span<const Capacity> machines, Epoch epoch);
+
+}  // namespace bw
