@@ -74,6 +74,8 @@ class Chooser {
             .batches = divide_up(block_levels, portion.levels),
             .batches_ahead = memory_.batches_ahead(portion),
             .stripe = stripe_for(portion),
+            .group = static_cast<std::uint32_t>(resources_.over_network ? per_snapshot(grid_.blocks)
+                                                                        : 0),
             .memory_bytes = memory_.expected_bytes(portion),
             .cache_megabytes = memory_.cache_megabytes(portion),
             .warning = memory_.describe_spilling(portion, unsplit)};

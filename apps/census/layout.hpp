@@ -29,6 +29,7 @@ struct Layout {
   std::int64_t batches = 1;                        // in each window
   std::int64_t batches_ahead = 1;                  // that are being read while one is computed
   std::uint32_t stripe = 0;                        // for bw::PlacementHints
+  std::uint32_t group = 0;                         // likewise
   std::uint64_t memory_bytes = 0;                  // an estimate, for each machine
   std::optional<std::uint32_t> cache_megabytes{};  // for --read-cache, if its default will not do
   std::string warning{};  // a line for the user, if chunks have to go through the disk

@@ -86,8 +86,8 @@ class Plan {
   void load() {
     std::vector<float> weights =
         weigh_blocks(source_, job_.decomposition(), criteria_.zero_is_land);
-    if (!weights.empty())
-      job_.placement_hints({.weights = std::move(weights), .stripe = layout_.stripe});
+    const std::uint32_t stripe = weights.empty() ? 0 : layout_.stripe;
+    job_.placement_hints({std::move(weights), stripe, layout_.group});
     const auto make = [this](const bw::Block& block) {
       prefetch(layout_.batch_of(block.bounds(), 0));
       if (const auto& grid = geometry_.axes.curvilinear) grid->prefetch_metrics(block.bounds());

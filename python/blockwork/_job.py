@@ -108,9 +108,12 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         ids: Any = self.grid._decomposition.morton_order() if morton else blocks
         self._plan.order([operator.index(block) for block in ids])
 
-    def placement_hints(self, weights: Iterable[float] = (), stripe: int = 0) -> None:
-        """For placement: the relative cost of each block, and the length of the ranges that go to workers in turn."""
-        self._plan.placement_hints([float(weight) for weight in weights], stripe)
+    def placement_hints(self, weights: Iterable[float] = (), stripe: int = 0, group: int = 0) -> None:
+        """For placement: the relative cost of each block, and the length of the ranges that go to workers in turn.
+
+        Each run of `group` blocks, such as those of one snapshot, is kept on one machine as far as that can be.
+        """
+        self._plan.placement_hints([float(weight) for weight in weights], stripe, group)
 
     def block_memory(self, nbytes: int) -> None:
         """Declares the most memory that one block takes: its state and its callbacks' arrays.

@@ -136,8 +136,9 @@ nb::class_<Job> bind_plan(nb::module_& module) {
              job.order(std::vector<bw::BlockId>(blocks.begin(), blocks.end()));
            })
       .def("placement_hints",
-           [](Job& job, const std::vector<float>& weights, std::uint32_t stripe) {
-             job.placement_hints({weights, stripe});
+           [](Job& job, const std::vector<float>& weights, std::uint32_t stripe,
+              std::uint32_t group) {
+             job.placement_hints({weights, stripe, group});
            })
       .def("block_memory", [](Job& job, std::uint64_t bytes) { job.block_memory(bytes); })
       .def("load", load, "make"_a, "files"_a.none())

@@ -1,6 +1,6 @@
-// Chooses a worker for each block. Each machine gets one range of consecutive blocks, which goes to
-// its workers round-robin: each cycle gives every worker one shorter range. See
-// journal/placement.md.
+// Chooses a worker for each block. Each machine gets one range of consecutive blocks, and perhaps a
+// piece of a group. Each goes to its workers round-robin: each cycle gives every worker one shorter
+// range. See journal/placement.md.
 
 #include <fmt/format.h>
 
@@ -12,6 +12,7 @@
 #include <queue>
 
 #include "base/require.hpp"
+#include "layout/apportion.hpp"
 #include "layout/link_count.hpp"
 #include "layout/placement.hpp"
 
@@ -141,26 +142,58 @@ std::vector<Assignment> assign_stripes(const Scale& scale, BlockRange blocks, st
   return assignments;
 }
 
-Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t stripe,
-                 std::uint32_t cycles, std::span<const Capacity> machines, Epoch epoch) {
+using Stretches = std::vector<std::pair<BlockRange, Capacity>>;  // by rising ids
+
+Stretches divide_among(const Scale& scale, std::uint32_t block_count, std::uint32_t group,
+                       std::span<const Capacity> machines) {
+  Stretches stretches;
+  BlockId next;
   std::vector<double> shares;
   for (const Capacity& machine : machines) {
     BW_REQUIRE(machine.workers > 0);
     shares.push_back(machine.workers * machine.speed);
   }
-  const std::vector<BlockRange> ranges = scale.divide({BlockId(0), BlockId(block_count)}, shares);
+  if (group > 1) {
+    const std::vector<Portion> portions = apportion(block_count / group, group, machines);
+    for (std::size_t i = 0; i < machines.size(); ++i) {
+      stretches.push_back({{next, next + portions[i].groups * group}, machines[i]});
+      next = stretches.back().first.end;
+      shares[i] = portions[i].blocks;
+    }
+    if (next.value == block_count) return stretches;
+  }
+  const std::vector<BlockRange> ranges = scale.divide({next, BlockId(block_count)}, shares);
+  for (std::size_t i = 0; i < machines.size(); ++i) stretches.emplace_back(ranges[i], machines[i]);
+  return stretches;
+}
 
+Placement assign(const Scale& scale, const Stretches& stretches, std::uint32_t stripe,
+                 std::uint32_t cycles, Epoch epoch) {
   Placement placement;
-  for (std::size_t i = 0; i < machines.size(); ++i) {
-    const MachineId machine = machines[i].machine;
-    const std::uint16_t workers = machines[i].workers;
+  for (const auto& [blocks, one] : stretches) {
     for (const Assignment& assignment :
-         stripe > 0 ? assign_stripes(scale, ranges[i], workers, stripe)
-                    : assign_round_robin(scale, ranges[i], workers, cycles)) {
-      placement.append({assignment.blocks, {machine, assignment.slot}, epoch});
+         stripe > 0 ? assign_stripes(scale, blocks, one.workers, stripe)
+                    : assign_round_robin(scale, blocks, one.workers, cycles)) {
+      placement.append({assignment.blocks, {one.machine, assignment.slot}, epoch});
     }
   }
   return placement;
+}
+
+// For each machine, what the groups cost it of which it holds only a part.
+std::map<MachineId, double> costs_of_cuts(const Placement& placement, const Scale& scale,
+                                          std::uint32_t group) {
+  std::map<MachineId, double> costs;
+  for (BlockId first; group > 1 && first.value < placement.block_count(); first = first + group) {
+    std::map<MachineId, double> parts;
+    for (BlockId block = first; block < first + group; block = block + 1) {
+      parts[placement.find(block).worker.machine] += scale.weigh({block, block + 1});
+    }
+    if (parts.size() == 1) continue;
+    for (const auto& [machine, part] : parts)
+      costs[machine] += cost_of_cutting(part, scale.weigh({first, first + group}));
+  }
+  return costs;
 }
 
 std::vector<Capacity> unreserved(std::span<const Capacity> machines) {
@@ -231,6 +264,10 @@ std::vector<double> replay_shares(const std::map<WorkerId, double>& kept,
 }  // namespace
 
 void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
+  if (hints.group > 0 && block_count % hints.group != 0) {
+    throw BadInput(fmt::format("the job has {} blocks, which make no whole number of groups of {}",
+                               block_count, hints.group));
+  }
   if (!hints.weights.empty() && hints.weights.size() != block_count) {
     throw BadInput(fmt::format("the job has {} blocks but {} weights: give one for each block",
                                block_count, hints.weights.size()));
@@ -249,6 +286,7 @@ double time_for(const Placement& placement, const PlacementHints& hints,
   std::map<WorkerId, double> weights;
   for (const Placement::Range& range : placement.ranges)
     weights[range.worker] += scale.weigh(range.blocks);
+  std::map<MachineId, double> cuts = costs_of_cuts(placement, scale, hints.group);
   double longest = 0;
   for (const Capacity& one : machines) {
     double all = 0;
@@ -257,7 +295,8 @@ double time_for(const Placement& placement, const PlacementHints& hints,
       all += weights[{one.machine, slot}];
       heaviest = std::max(heaviest, weights[{one.machine, slot}]);
     }
-    const double time = std::max(all / one.workers, heaviest / one.workers_per_core);
+    const double time = std::max(all / one.workers, heaviest / one.workers_per_core) +
+                        cuts[one.machine] / one.workers;
     longest = std::max(longest, time / (one.speed > 0 ? one.speed : speed_if_reserved));
   }
   return longest;
@@ -268,8 +307,9 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
                 std::span<const Links> exchanges) {
   const std::vector<Capacity> machines = unreserved(capacities);
   const Scale scale(weights_of(hints, block_count));
+  const Stretches stretches = divide_among(scale, block_count, hints.group, machines);
   const auto in_cycles = [&](std::uint32_t cycles) {
-    return assign(scale, block_count, hints.stripe, cycles, machines, epoch);
+    return assign(scale, stretches, hints.stripe, cycles, epoch);
   };
   if (hints.stripe > 0 || exchanges.empty()) return in_cycles(ranges_without_links);
 

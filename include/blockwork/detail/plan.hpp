@@ -20,6 +20,9 @@ namespace bw {
 struct PlacementHints {
   std::vector<float> weights{};  // the relative cost of each block; by default, equal
   std::uint32_t stripe = 0;      // workers take this many blocks in turn; 0 lets the library choose
+  // Each run of this many blocks exchanges so much that it is best kept on one machine, as the
+  // blocks of one snapshot do. It must divide the number of blocks. 0 if there are no such groups.
+  std::uint32_t group = 0;
 };
 
 namespace detail {

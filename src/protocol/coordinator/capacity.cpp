@@ -78,7 +78,8 @@ bool may_interleave(const detail::Plan& plan) {
     return merge != nullptr && merge->array &&
            merge->array->count * merge->array->element_bytes > max_merged_bytes;
   });
-  return !reads && !merges_much && plan.hints.weights.empty() && plan.hints.stripe == 0;
+  return !reads && !merges_much && plan.hints.weights.empty() && plan.hints.stripe == 0 &&
+         plan.hints.group == 0;
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace {
 constexpr double time_after_over_predicted = 1.1;
 
 bool is_placed_anew(const ClusterSnapshot& cluster) {
-  return cluster.plan.has_windows() && cluster.view.count_alive() > 1;
+  return (cluster.plan.has_windows() || cluster.plan.hints.group > 1) &&
+         cluster.view.count_alive() > 1;
 }
 
 std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& cluster) {

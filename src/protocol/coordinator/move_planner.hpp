@@ -14,7 +14,7 @@ namespace bw {
 // commit restores some of them elsewhere.
 //
 // Between two windows the blocks hold next to nothing. So a job that goes by windows is placed
-// anew, by the SpeedMeter's figures, and each machine still has consecutive blocks. Any other job
+// anew, by the SpeedMeter's figures, as is one whose groups must be kept whole. Any other job
 // moves as few blocks as will do.
 class MovePlanner {
  public:

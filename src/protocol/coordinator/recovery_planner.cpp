@@ -45,6 +45,18 @@ BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& repli
   return blocks.empty() ? everything : blocks;
 }
 
+// The loss of such a machine counts as a recovery even if its roles had kept it without blocks.
+bool evicts_a_sound_machine(const ClusterSnapshot& cluster, const EpochChange& change) {
+  for (std::size_t i = 0; i < change.evicted.size(); ++i) {
+    const std::string& name = cluster.view.members[i].node.name;
+    if (change.evicted[i] &&
+        cluster.standings.of(name, cluster.record.health, cluster.now).demerits ==
+            Standing().demerits)
+      return true;
+  }
+  return false;
+}
+
 Event event_for(const ClusterSnapshot& cluster, Kind kind, const BlockRanges& lost) {
   if (!cluster.view.started()) return Event::start;
   if (kind == Kind::move) return Event::move_by_replay;
@@ -107,7 +119,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
   next.start_over = false;
   next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
-  if (cluster.view.started() && !lost.empty()) {
+  if (cluster.view.started() && (!lost.empty() || evicts_a_sound_machine(cluster, change))) {
     next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
     next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
   }

@@ -123,6 +123,29 @@ TEST(Scale, FewOf1000MachinesReadTheLedgerWhenTheCoordinatorDies) {
   EXPECT_LE(calls, 2500) << "that includes the reads with which they joined";
 }
 
+// The coordinator dies; or else a replica of the output.
+TEST(Scale, RolesOn256MachinesOfOneCoreGoToMachinesWithoutBlocks) {
+  for (const std::size_t victim : {0, 2}) {
+    Scenario scenario = death_in_a_merge(256, {16, 16, 16}, {16, 16, 16});
+    scenario.job.writes_output = true;
+    scenario.faults.front().machine = victim;
+    sim::Run run(scenario, false);
+    const RunResult outcome = run.finish();
+    ASSERT_FALSE(outcome.violation) << outcome.violation->text;
+    const Record& record = *run.world().ledger.record();
+    EXPECT_EQ(record.counters.recoveries, 1);
+    EXPECT_EQ(record.counters.blocks_moved, 0);
+
+    std::set<MachineId> with_blocks;
+    for (const Placement::Range& range : record.view->placement.ranges)
+      with_blocks.insert(range.worker.machine);
+    EXPECT_EQ(with_blocks.size(), 256 - 5);
+    EXPECT_FALSE(with_blocks.contains(*record.view->find(record.view->coordinator.name)));
+    for (const MachineId holder : record.outcome->log.holders)
+      EXPECT_FALSE(with_blocks.contains(holder));
+  }
+}
+
 // 1,024 blocks emit, each on another machine or nearly so. Only the replicas hear from them all.
 TEST(Scale, OutputOn1000Machines) {
   Scenario scenario = death_in_a_merge(1000, {64, 32, 32}, {16, 16, 16, 16});

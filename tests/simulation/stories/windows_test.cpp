@@ -72,6 +72,23 @@ TEST(Story, AutoDoesNotWaitForTheEndOfAWindowThatTakesManyMinutes) {
   EXPECT_GE(std::ranges::count_if(rounds, [](auto round) { return round < rounds_in_window; }), 4);
 }
 
+// The machine is too little slower to be taken for a straggler.
+TEST(Story, BlocksLeaveASlowMachineBetweenWindows) {
+  Scenario scenario = scenario_of(12, 4s, 10, 4);
+  scenario.job.grid.blocks = {12, 96};
+  const RunResult usual = sim::Run(scenario, false).finish();
+  EXPECT_FALSE(usual.events.contains("move"));
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    sim::Run run(scenario, false);
+    run.world().machines[2].slowness = 2;
+    RunResult outcome = run.finish();
+    ASSERT_FALSE(outcome.violation) << outcome.violation->text;
+    EXPECT_EQ(outcome.events["move"], 1);
+    // Two windows take twice as long, and the other ten 8/7 as long at best.
+    EXPECT_LT(Seconds(outcome.took) / usual.took, 1.4);
+  }
+}
+
 // Each replay would take 20 s, and the next machine dies after 5 s.
 TEST(Story, AReplayThatDeathsKeepProlongingGivesWayToARollback) {
   Scenario scenario = scenario_of(2, 40s, 10, 12);
