@@ -1,6 +1,6 @@
-// Chooses a worker for each block. Each machine gets one range of consecutive blocks, which goes to
-// its workers round-robin: each cycle gives every worker one shorter range. See
-// journal/placement.md.
+// Chooses a worker for each block. Each machine gets one range of consecutive blocks, and perhaps a
+// piece of a group. Each goes to its workers round-robin: each cycle gives every worker one shorter
+// range. See journal/placement.md.
 
 #include <fmt/format.h>
 
@@ -12,6 +12,7 @@
 #include <queue>
 
 #include "base/require.hpp"
+#include "layout/apportion.hpp"
 #include "layout/link_count.hpp"
 #include "layout/placement.hpp"
 
@@ -38,6 +39,10 @@ constexpr std::size_t machines_enough_to_replay = 32;
 
 // A worker that holds nothing replays this many times as much as the busiest.
 constexpr double idle_worker_share = 1.5;
+
+// What a reserved machine is taken to manage, if it has blocks all the same. Its roles may prove
+// light, so a job does not do without it if another worker would then take twice as long.
+constexpr double speed_if_reserved = 0.5;
 
 // The weight of each block, all of them positive.
 std::vector<double> weights_of(const PlacementHints& hints, std::uint32_t block_count) {
@@ -137,25 +142,65 @@ std::vector<Assignment> assign_stripes(const Scale& scale, BlockRange blocks, st
   return assignments;
 }
 
-Placement assign(const Scale& scale, std::uint32_t block_count, std::uint32_t stripe,
-                 std::uint32_t cycles, std::span<const Capacity> machines, Epoch epoch) {
+using Stretches = std::vector<std::pair<BlockRange, Capacity>>;  // by rising ids
+
+Stretches divide_among(const Scale& scale, std::uint32_t block_count, std::uint32_t group,
+                       std::span<const Capacity> machines) {
+  Stretches stretches;
+  BlockId next;
   std::vector<double> shares;
   for (const Capacity& machine : machines) {
     BW_REQUIRE(machine.workers > 0);
-    shares.push_back(machine.workers);
+    shares.push_back(machine.workers * machine.speed);
   }
-  const std::vector<BlockRange> ranges = scale.divide({BlockId(0), BlockId(block_count)}, shares);
+  if (group > 1) {
+    const std::vector<Portion> portions = apportion(block_count / group, group, machines);
+    for (std::size_t i = 0; i < machines.size(); ++i) {
+      stretches.push_back({{next, next + portions[i].groups * group}, machines[i]});
+      next = stretches.back().first.end;
+      shares[i] = portions[i].blocks;
+    }
+    if (next.value == block_count) return stretches;
+  }
+  const std::vector<BlockRange> ranges = scale.divide({next, BlockId(block_count)}, shares);
+  for (std::size_t i = 0; i < machines.size(); ++i) stretches.emplace_back(ranges[i], machines[i]);
+  return stretches;
+}
 
+Placement assign(const Scale& scale, const Stretches& stretches, std::uint32_t stripe,
+                 std::uint32_t cycles, Epoch epoch) {
   Placement placement;
-  for (std::size_t i = 0; i < machines.size(); ++i) {
-    const auto [machine, workers] = machines[i];
+  for (const auto& [blocks, one] : stretches) {
     for (const Assignment& assignment :
-         stripe > 0 ? assign_stripes(scale, ranges[i], workers, stripe)
-                    : assign_round_robin(scale, ranges[i], workers, cycles)) {
-      placement.append({assignment.blocks, {machine, assignment.slot}, epoch});
+         stripe > 0 ? assign_stripes(scale, blocks, one.workers, stripe)
+                    : assign_round_robin(scale, blocks, one.workers, cycles)) {
+      placement.append({assignment.blocks, {one.machine, assignment.slot}, epoch});
     }
   }
   return placement;
+}
+
+// For each machine, what the groups cost it of which it holds only a part.
+std::map<MachineId, double> costs_of_cuts(const Placement& placement, const Scale& scale,
+                                          std::uint32_t group) {
+  std::map<MachineId, double> costs;
+  for (BlockId first; group > 1 && first.value < placement.block_count(); first = first + group) {
+    std::map<MachineId, double> parts;
+    for (BlockId block = first; block < first + group; block = block + 1) {
+      parts[placement.find(block).worker.machine] += scale.weigh({block, block + 1});
+    }
+    if (parts.size() == 1) continue;
+    for (const auto& [machine, part] : parts)
+      costs[machine] += cost_of_cutting(part, scale.weigh({first, first + group}));
+  }
+  return costs;
+}
+
+std::vector<Capacity> unreserved(std::span<const Capacity> machines) {
+  std::vector<Capacity> some(machines.begin(), machines.end());
+  std::erase_if(some, [](const Capacity& one) { return one.speed == 0; });
+  BW_REQUIRE(!some.empty());
+  return some;
 }
 
 struct MeanLinks {
@@ -175,8 +220,8 @@ void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines
   std::map<MachineId, double> loads;
   for (const auto& [worker, weight] : kept) loads[worker.machine] += weight;
   std::vector<Capacity> ranked(machines.begin(), machines.end());
-  std::ranges::stable_sort(ranked, {},
-                           [&](Capacity one) { return loads[one.machine] / one.workers; });
+  std::ranges::stable_sort(
+      ranked, {}, [&](Capacity one) { return loads[one.machine] / one.workers / one.speed; });
   std::size_t workers = 0;
   for (std::size_t i = 0; i < ranked.size(); workers += ranked[i++].workers) {
     if (i < machines_enough_to_replay || workers < count) continue;
@@ -185,8 +230,9 @@ void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines
   }
 }
 
-// How many of `count` lost blocks each worker takes, given the weight that it keeps.
-std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::uint32_t count) {
+// How many of `count` lost blocks each worker takes, given its speed and the weight that it keeps.
+std::vector<double> replay_shares(const std::map<WorkerId, double>& kept,
+                                  std::span<const Capacity> machines, std::uint32_t count) {
   struct Taker {
     double cost;         // if it takes one more
     std::uint16_t slot;  // settles ties, so that a few blocks go to different machines
@@ -194,11 +240,14 @@ std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::u
     double cost_per_block;
     auto operator<=>(const Taker&) const = default;
   };
+  std::map<MachineId, double> speeds;
+  for (const Capacity& one : machines) speeds[one.machine] = one.speed;
   double most = 0;
   for (const auto& [worker, weight] : kept) most = std::max(most, weight);
   std::priority_queue<Taker, std::vector<Taker>, std::greater<>> takers;
   for (const auto& [worker, weight] : kept) {
-    const double cost = 1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0);
+    const double cost =
+        (1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0)) / speeds[worker.machine];
     takers.push({cost, worker.slot, takers.size(), cost});
   }
   std::vector<double> shares(kept.size());
@@ -215,6 +264,10 @@ std::vector<double> replay_shares(const std::map<WorkerId, double>& kept, std::u
 }  // namespace
 
 void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
+  if (hints.group > 0 && block_count % hints.group != 0) {
+    throw BadInput(fmt::format("the job has {} blocks, which make no whole number of groups of {}",
+                               block_count, hints.group));
+  }
   if (!hints.weights.empty() && hints.weights.size() != block_count) {
     throw BadInput(fmt::format("the job has {} blocks but {} weights: give one for each block",
                                block_count, hints.weights.size()));
@@ -226,11 +279,37 @@ void check_hints(const PlacementHints& hints, std::uint32_t block_count) {
   }
 }
 
+// Workers that share a core take as long as all their blocks together.
+double time_for(const Placement& placement, const PlacementHints& hints,
+                std::span<const Capacity> machines) {
+  const Scale scale(weights_of(hints, placement.block_count()));
+  std::map<WorkerId, double> weights;
+  for (const Placement::Range& range : placement.ranges)
+    weights[range.worker] += scale.weigh(range.blocks);
+  std::map<MachineId, double> cuts = costs_of_cuts(placement, scale, hints.group);
+  double longest = 0;
+  for (const Capacity& one : machines) {
+    double all = 0;
+    double heaviest = 0;
+    for (std::uint16_t slot = 0; slot < one.workers; ++slot) {
+      all += weights[{one.machine, slot}];
+      heaviest = std::max(heaviest, weights[{one.machine, slot}]);
+    }
+    const double time = std::max(all / one.workers, heaviest / one.workers_per_core) +
+                        cuts[one.machine] / one.workers;
+    longest = std::max(longest, time / (one.speed > 0 ? one.speed : speed_if_reserved));
+  }
+  return longest;
+}
+
 Placement place(std::uint32_t block_count, const PlacementHints& hints,
-                std::span<const Capacity> machines, Epoch epoch, std::span<const Links> exchanges) {
+                std::span<const Capacity> capacities, Epoch epoch,
+                std::span<const Links> exchanges) {
+  const std::vector<Capacity> machines = unreserved(capacities);
   const Scale scale(weights_of(hints, block_count));
+  const Stretches stretches = divide_among(scale, block_count, hints.group, machines);
   const auto in_cycles = [&](std::uint32_t cycles) {
-    return assign(scale, block_count, hints.stripe, cycles, machines, epoch);
+    return assign(scale, stretches, hints.stripe, cycles, epoch);
   };
   if (hints.stripe > 0 || exchanges.empty()) return in_cycles(ranges_without_links);
 
@@ -260,11 +339,12 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 }
 
 Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                   std::span<const Capacity> machines, Epoch epoch) {
+                   std::span<const Capacity> capacities, Epoch epoch) {
+  const std::vector<Capacity> machines = unreserved(capacities);
   const std::vector<double> weights = weights_of(hints, placement.block_count());
   std::map<WorkerId, double> kept;
-  for (const auto [machine, workers] : machines) {
-    for (std::uint16_t slot = 0; slot < workers; ++slot) kept[{machine, slot}] = 0;
+  for (const Capacity& one : machines) {
+    for (std::uint16_t slot = 0; slot < one.workers; ++slot) kept[{one.machine, slot}] = 0;
   }
 
   std::vector<BlockId> moving;
@@ -283,7 +363,6 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
     }
   }
   if (moving.empty()) return placement;
-  BW_REQUIRE(!kept.empty());
   narrow(kept, machines, moving.size());
 
   // These ranges count places in `moving`, and not block ids.
@@ -291,7 +370,7 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
   std::map<BlockId, WorkerId> moves;
   auto taker = kept.begin();
   for (const BlockRange range :
-       Scale(moving_weights).divide(all, replay_shares(kept, all.size()))) {
+       Scale(moving_weights).divide(all, replay_shares(kept, machines, all.size()))) {
     for (const BlockId block : std::span(moving).subspan(range.first.value, range.size())) {
       moves.emplace_hint(moves.end(), block, taker->first);
     }
