@@ -31,6 +31,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
+| [failure-detection](failure-detection.md) | Machines watch their neighbors in a ring by UDP, and a suspicion becomes urgent once the survivors are idle. |
 | [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |

@@ -1,6 +1,7 @@
 # Electing a coordinator
 
 2027-01-04, with changes on 2027-01-05. This page was written on 2027-01-05, from the code, its history and the other pages.
+**The votes and turns described here have been replaced**, by [successors that probe the coordinator](failure-detection.md#the-election). Safety still rests on the compare-and-swap.
 
 ## The problem
 One node, the coordinator, decides which machines are members, where blocks go and when to commit. Its machine can die like any

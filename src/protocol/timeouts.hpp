@@ -79,33 +79,22 @@ struct Timeouts {
   // The view of a large job is large, so the coordinator waits this long for each of its members
   // before it sends the next. Otherwise the views would hold up its replies to heartbeats.
   static constexpr Duration view_time_per_member = 10us;
-  // A round of pings that has not been answered in this time is given up.
-  static constexpr Duration ping_timeout = 400ms;
 
   // ---- Connections. These do not shrink below their defaults, since TCP's retransmissions do not.
 
   // A connection breaks if the peer's kernel acknowledges none of its packets for this long.
-  constexpr Duration node_connect() const { return scaled(1250ms); }
-  constexpr Duration worker_connect() const { return scaled(3500ms); }
   constexpr Duration control_unacknowledged() const { return scaled(1500ms); }
   constexpr Duration bulk_unacknowledged() const { return scaled(3s); }
-  // In place of those four, on a path that is new or has carried nothing for `path_goes_cold`. In a
+  // In place of those two, on a path that is new or has carried nothing for `path_goes_cold`. In a
   // large network its first packet may wait seconds for an address lookup, a tunnel or a route.
   // That delay is the same whatever the failure timeout.
-  constexpr Duration first_contact() const { return worker_connect() + 5500ms; }
+  constexpr Duration first_contact() const { return bulk_unacknowledged() + 6s; }
   static constexpr Duration path_goes_cold = 20s;
   // A worker opens a connection this often before it is needed. Many at once would each be slower.
   static constexpr Duration preconnect_interval = 50ms;
   // When a partition heals, all of its machines reach the coordinator within this time of the
   // first.
   constexpr Duration healing() const { return scaled(2s); }
-  // Bulk connections to one node that keep breaking for this long count as a partition, unless two
-  // of the breaks are further apart than the gap.
-  constexpr Duration outage_is_partition() const { return scaled(3s); }
-  constexpr Duration outage_gap() const { return scaled(15s); }
-  // A handshake that is not answered is begun again, and the next is given twice as long.
-  static constexpr Duration min_handshake_timeout = 2s;
-  static constexpr Duration max_handshake_timeout = 16s;
   // How long to wait after failing to accept or make a connection for a reason that may pass.
   static constexpr Duration accept_retry = 50ms;
   // How often a receiver probes an idle connection, to clear away those from dead machines.
@@ -113,12 +102,10 @@ struct Timeouts {
 
   // ---- Congestion
 
-  // Round-trip times between these two lengthen every wait for another machine.
+  // Round-trip times between these two lengthen every wait for another machine. A delay is
+  // remembered for at least as long as the second.
   static constexpr Duration tolerable_rtt = 350ms;
   static constexpr Duration max_rtt = 20s;
-  // A node goes on reporting a high round-trip time, and a growing send queue, for this long.
-  static constexpr Duration min_rtt_remembered = 20s;
-  static constexpr Duration backlog_remembered = 1500ms;
 
   // ---- Checkpoints
 
@@ -259,12 +246,10 @@ struct Timeouts {
            3 * probe_interval() < failure && min_patience() < failure &&
            // A connection outlasts any pause that the failure detector tolerates.
            failure <= control_unacknowledged() &&
-           // Successive breaks of a bulk connection belong to one outage.
-           bulk_unacknowledged() < first_contact() && first_contact() < outage_gap() &&
            // After a partition, a node that was in the middle of connecting has time to try again.
-           node_connect() < healing() &&
+           control_unacknowledged() < healing() &&
            // The last try for a replica ends before its failed transfers cause another eviction.
-           last_try_for_result_replica < outage_is_partition() &&
+           last_try_for_result_replica < bulk_unacknowledged() &&
            // A worker is left alone that is idle, or stopped within the timeout.
            worker_beat < long_callback && 2 * long_callback < blocked_worker() &&
            failure < blocked_worker() && disk_retry < disk && 3 * long_callback < min_hang &&

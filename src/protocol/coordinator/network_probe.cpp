@@ -15,7 +15,7 @@ std::vector<Address> NetworkProbe::others(const View& view) const {
 }
 
 void NetworkProbe::advance(const View& view) {
-  if (missing_ > 0 && context_.host.now() - sent_at_ > Timeouts::ping_timeout) {
+  if (missing_ > 0 && context_.host.now() - sent_at_ > Timeouts::tolerable_rtt) {
     missing_ = 1;
     on_pong({serial_, {}});
   }

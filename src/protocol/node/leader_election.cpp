@@ -9,6 +9,7 @@ namespace {
 // ledger.
 constexpr std::uint32_t max_machines_to_bootstrap_unread = 16;
 constexpr std::size_t successors = 3;
+constexpr int missed_statuses = 4;  // that show a coordinator to have stopped
 constexpr std::size_t max_holders_polled = 8;
 
 }  // namespace
@@ -89,17 +90,17 @@ void LeaderElection::watch_coordinator() {
   const Duration time_left =
       wait + std::min(timeout - absence, context_.scaled_failure_timeout() - silence);
   const bool is_overdue = time_left <= 0s;
-  // It takes this long to see that the status has stalled, so reading begins that much sooner.
-  constexpr Duration stall = 4 * Timeouts::status_interval;
-  const bool is_uneasy = is_successor ? silence > 0s || broken_ || absence > timeout / 2
-                                      : time_left <= std::min(stall, wait);
+  // It takes a while to see that the status has stalled, so reading begins that much sooner.
+  const bool is_uneasy =
+      is_successor ? silence > 0s || broken_ || absence > timeout / 2
+                   : time_left <= std::min(missed_statuses * Timeouts::status_interval, wait);
   if (!is_uneasy) return;
 
   ledger_.refresh(Timeouts::tick / 2 + wait / 4);
   const Duration stalled = ledger_.status_stalled_for();
   const bool is_urgent = is_successor && prober_.is_urgent(coordinator) &&
                          std::min(stalled, time_since_heard()) >= prober_.patience() + wait;
-  if (is_urgent || (is_overdue && stalled >= stall)) {
+  if (is_urgent || (is_overdue && stalled >= missed_statuses * Timeouts::status_interval)) {
     take_over(Event::takeover, "it has stopped writing its status");
   } else if (is_overdue && is_in_sample_) {
     challenge_minority();

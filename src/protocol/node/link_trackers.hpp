@@ -17,14 +17,14 @@ class CongestionTracker {
   // `now` is the time for which the node has been running. A high round-trip time is remembered for
   // that long again, since a recovery may take as long to return to the round that caused it.
   const Congestion& update(Congestion measured, Time now) {
-    if (measured.backed_up) backed_up_until_ = now + Timeouts::backlog_remembered;
+    if (measured.backed_up) backed_up_until_ = now + Timeouts::default_failure;
     congestion_.backed_up = now < backed_up_until_;
     if (now > rtt_until_) congestion_.rtt_ms = 0;
     has_just_begun_ = false;
     if (measured.rtt() > Timeouts::tolerable_rtt && measured.rtt_ms >= congestion_.rtt_ms) {
       has_just_begun_ = congestion_.rtt_ms == 0;
       congestion_.rtt_ms = measured.rtt_ms;
-      rtt_until_ = now + std::max(now, Timeouts::min_rtt_remembered);
+      rtt_until_ = now + std::max(now, Timeouts::max_rtt);
     }
     return congestion_;
   }

@@ -51,7 +51,7 @@ void Prober::on_probe(const Probe& probe, bool is_datagram) {
 void Prober::tick(bool is_idle) {
   is_idle_ = is_idle;
   const Duration elapsed = context_.now - std::exchange(ticked_at_, context_.now);
-  longest_delay_ *= 1 - Seconds(elapsed) / Timeouts::min_rtt_remembered;
+  longest_delay_ *= 1 - Seconds(elapsed) / Timeouts::max_rtt;
   if (!subjects_.empty()) measure(elapsed - Timeouts::tick);
   choose_subjects();
   for (auto& [instance, subject] : subjects_) {

@@ -48,7 +48,7 @@ std::optional<Greeting> ask_peers(const std::vector<Address>& peers, const Secre
   for (Duration waited{}; !greeting && waited < timeout; waited = Clock::now() - start) {
     // If all turned to another peer at once, the first to be launched would get them all.
     const std::size_t asked =
-        std::min<std::size_t>(1 + waited / Timeouts().node_connect(), peers.size());
+        std::min<std::size_t>(1 + waited / Timeouts().control_unacknowledged(), peers.size());
     for (std::size_t i = 0; i < asked; ++i) {
       if (connections[i]) continue;
       connections[i] =

@@ -5,11 +5,6 @@
 #include "transport/tcp/handshake.hpp"
 
 namespace bw {
-namespace {
-
-constexpr Duration longest_redial_delay = 500ms;
-
-}  // namespace
 
 std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
                                      CongestionGauge& gauge, Target target, NextCaller next_caller,
@@ -112,7 +107,7 @@ void Dialer::redial() {
   asio::error_code ignored;
   socket_.close(ignored);
   redial_timer_.expires_after(redial_delay_);
-  redial_delay_ = std::min(2 * redial_delay_, longest_redial_delay);
+  redial_delay_ = std::min(2 * redial_delay_, 2 * PathWatch::poll_interval);
   redial_timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
     if (self->stage_ != Stage::closed) self->connect();
   });
@@ -147,7 +142,7 @@ void Dialer::poll() {
   if (stage_ == Stage::handshake && path == PathWatch::Path::idle) {
     handshake_waited_ += PathWatch::poll_interval;
     if (handshake_waited_ >= gauge_.worst().scaled_for_congestion(handshake_timeout_)) {
-      handshake_timeout_ = std::min(2 * handshake_timeout_, Timeouts::max_handshake_timeout);
+      handshake_timeout_ = std::min(2 * handshake_timeout_, Timeouts::max_rtt);
       redial();
     }
   }

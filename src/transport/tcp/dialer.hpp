@@ -65,7 +65,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   // Counted in polls, so that time for which this process was paused does not count.
   Duration connect_waited_{};
   Duration handshake_waited_{};
-  Duration handshake_timeout_ = Timeouts::min_handshake_timeout;
+  Duration handshake_timeout_ = Timeouts::default_failure;  // It doubles with each try.
   asio::steady_timer redial_timer_;
   Duration redial_delay_ = 5ms;
   asio::steady_timer watch_timer_;

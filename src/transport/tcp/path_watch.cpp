@@ -10,10 +10,6 @@ namespace {
 constexpr int probes_per_timeout = 12;
 constexpr int min_backlog_bytes = 32 << 10;
 
-// If probes succeed only after a longer gap, the stall was a partition that has healed, and not
-// congestion.
-constexpr Duration longest_gap_between_answers = 750ms;
-
 std::optional<tcp_info> tcp_info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -90,7 +86,8 @@ void PathWatch::probe(Duration timeout) {
 }
 
 void PathWatch::check_probes() {
-  const Duration longest_gap = gauge_.worst().scaled_for_congestion(longest_gap_between_answers);
+  // If probes succeed only after a longer gap, the stall was a partition that has healed.
+  const Duration longest_gap = gauge_.worst().scaled_for_congestion(3 * poll_interval);
   std::erase_if(probes_, [&](const ProbeConnection& probe) {
     const std::optional<tcp_info> info = tcp_info_of(probe.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;

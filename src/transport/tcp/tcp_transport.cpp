@@ -9,12 +9,15 @@ using Clock = std::chrono::steady_clock;
 
 // Nodes give up early, since a new connection finds a healed network sooner than TCP's backoff
 // would. Control messages are repeated anyway. A lost blob is requested again only after a long
-// wait, so bulk connections are given more time.
+// wait, so bulk connections are given more time. A worker also sees the
+// answer to the kernel's try after 3 s.
 Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
   const bool joins_workers = to.traffic == Traffic::rounds;
   return {.endpoint = tcp_endpoint(to.host, to.port),
           .name = to.name,
-          .connect_timeout = joins_workers ? timeouts.worker_connect() : timeouts.node_connect(),
+          .connect_timeout = joins_workers
+                                 ? timeouts.bulk_unacknowledged() + PathWatch::poll_interval
+                                 : timeouts.control_unacknowledged(),
           .timeout = to.traffic == Traffic::control ? timeouts.control_unacknowledged()
                                                     : timeouts.bulk_unacknowledged(),
           .probed_while_idle = to.traffic == Traffic::bulk};

@@ -37,7 +37,7 @@ TEST(NetworkProbe, ComesToAnEstimateEvenIfNoPingIsAnswered) {
   NetworkProbe probe(c.context);
   EXPECT_FALSE(probe.network_for(8, *c.view));
   for (int batch = 0; batch < 100; ++batch) {
-    c.host.time += 2 * Timeouts::ping_timeout;
+    c.host.time += 2 * Timeouts::tolerable_rtt;
     probe.advance(*c.view);
   }
   EXPECT_TRUE(probe.network_for(8, *c.view));
