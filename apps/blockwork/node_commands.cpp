@@ -34,8 +34,10 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--jobs-dir", texts.sequence_dir,
                  "a new directory that all machines share, for a program that runs several jobs");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
-  app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
-  app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
+  app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
+      ->required();
+  app.add_option("--job", texts.job,
+                 "its name in etcd or the object store (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
@@ -82,7 +84,9 @@ bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
                         .ca = whole_path(texts.ca),
                         .certificate = whole_path(texts.certificate),
                         .private_key = whole_path(texts.private_key)};
-  if (bw::is_url(texts.ledger)) {
+  if (bw::objects::is_s3(texts.ledger)) {
+    place.endpoints = {texts.ledger};
+  } else if (bw::is_url(texts.ledger)) {
     place.endpoints = bw::split(texts.ledger, ',');
   } else {
     place.dir = whole_path(texts.ledger);
@@ -132,7 +136,7 @@ int node(const Words& words) {
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
-  if (!node.ledger.endpoints.empty()) take_turn_at_etcd(node);
+  if (bw::is_url(texts.ledger)) take_turn_at_etcd(node);
   if (texts.claims_parent) {
     bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
   }

@@ -28,7 +28,8 @@ using Fate = bw::SequenceDir::Fate;
 
 struct Request {
   std::string dir;
-  std::string store;  // empty to keep the stores in `dir`
+  std::string store;   // empty to keep the stores in `dir`
+  std::string ledger;  // s3://BUCKET/KEY, or empty to keep the ledger in `dir`
   std::string share_with;
   int processes = 0;
   bool json = false;
@@ -58,6 +59,7 @@ class Allocation {
   Allocation(const Request& request, const Words& words)
       : request_(request), steps_(steps_for(request)), dir_(request.dir), sequence_(dir_.path()) {
     dir_.lock(request.share_with);
+    if (!request.ledger.empty()) bw::check_ledger({.endpoints = {request.ledger}});
     if (!dir_.holds_job()) {
       dir_.check_unused();
       bw::Secret::create(dir_.secret());
@@ -66,6 +68,13 @@ class Allocation {
     const bw::JobFile job = dir_.read_trusted();
     bw::storage::check_trusted(dir_.ledger());
     if (!job.node) throw bw::BadInput(request.dir + " holds a job that Slurm did not start");
+    first_ledger_ = job.ledger;
+    if (const std::string earlier = job.ledger.is_in_object_store() ? job.ledger.endpoints[0] : "";
+        request.ledger != earlier) {
+      throw bw::BadInput(
+          fmt::format("the ledger of the job in {0} is in {1}; use: blockwork resume {0}",
+                      request.dir, earlier.empty() ? "that directory" : earlier));
+    }
     if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
       throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
     }
@@ -125,14 +134,17 @@ class Allocation {
     for (const int latest = sequence_.latest_job(); job_ < latest;) {
       ledger_.reset();
       bw::JobDir dir(sequence_.of_job(++job_));
+      bw::LedgerPlace place = first_ledger_;
+      if (request_.ledger.empty()) place.dir = dir.ledger();
       if (job_ > 1) {
+        place.key += fmt::format("-{}", job_);  // as each machine's JobSequence does
         bw::JobFile file = dir_.read();
-        file.ledger.dir = dir.ledger();
+        file.ledger = place;
         dir.lock(request_.share_with);
         dir.write(file);
         bw::say(fmt::format("job {} of the program is in {}", job_, dir.path().string()));
       }
-      ledger_.emplace(bw::LedgerPlace{.dir = dir.ledger()});
+      ledger_.emplace(place);
       later_dir_ = std::move(dir);
       health_news_ = {};
     }
@@ -151,11 +163,16 @@ class Allocation {
   bw::JobFile describe_job(const Words& words) const {
     Words again = {self_, "slurm"};
     again.insert(again.end(), words.begin(), words.end());
+    bw::LedgerPlace ledger{.dir = dir_.ledger()};
+    if (!request_.ledger.empty()) {
+      ledger = {.endpoints = {request_.ledger},
+                .key = fmt::format("blockwork/{:016x}", bw::random_number())};
+    }
     return {.executable = self_,
             .command = again,
             .cwd = fs::current_path(),
             .machines = static_cast<int>(steps_.size()),
-            .ledger = {.dir = dir_.ledger()},
+            .ledger = ledger,
             .node = bw::NodeOptions()};
   }
 
@@ -172,11 +189,17 @@ class Allocation {
                     "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
                     step.node.name),
         ' ');
-    words.insert(words.end(), {self_, "node", "--name", step.machine, "--listen", step.node.address,
-                               "--machines", std::to_string(steps_.size()), "--processes",
-                               std::to_string(processes), "--store", stores / step.machine,
-                               "--logs", dir_.logs(), "--secret", dir_.secret(), "--ledger",
-                               dir_.ledger(), "--private-parent"});
+    words.insert(words.end(),
+                 {self_, "node", "--name", step.machine, "--listen", step.node.address,
+                  "--machines", std::to_string(steps_.size()), "--processes",
+                  std::to_string(processes), "--store", stores / step.machine, "--logs",
+                  dir_.logs(), "--secret", dir_.secret(), "--private-parent"});
+    if (request_.ledger.empty()) {
+      words.insert(words.end(), {"--ledger", dir_.ledger()});
+    } else {
+      words.insert(words.end(),
+                   {"--ledger", request_.ledger, "--job", fs::path(first_ledger_.key).filename()});
+    }
     words.insert(words.end(), {"--jobs-dir", dir_.path()});
     if (!request_.share_with.empty())
       words.insert(words.end(), {"--share-with", request_.share_with});
@@ -302,6 +325,7 @@ class Allocation {
   std::vector<Step> steps_;
   bw::JobDir dir_;
   const bw::SequenceDir sequence_;
+  bw::LedgerPlace first_ledger_;
   int job_ = 0;                          // the one whose ledger is watched, from 1
   std::optional<bw::JobDir> later_dir_;  // holds its lock
   std::optional<bw::LedgerClient> ledger_;
@@ -322,6 +346,10 @@ int slurm(const Words& words) {
                  "that all nodes share; a job in it is continued "
                  "(blockwork-JOBID)");
   app.add_option("--store", request.store, "keep copies on each node's own disk (in --dir)");
+  app.add_option("--ledger", request.ledger, "s3://BUCKET/KEY (in --dir)")
+      ->check([](const std::string& url) {
+        return bw::objects::is_s3(url) ? "" : "it must be s3://BUCKET/KEY";
+      });
   app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
       ->transform(whole_number(1, 4096));
   app.add_option("--share-with", request.share_with,

@@ -44,8 +44,10 @@ void set_commit(RunOptions& options, Text text) {
 }
 
 void set_ledger(RunOptions& options, Text text) {
-  if (text != "dir" && text != "etcd" && !std::ranges::all_of(split(text, ','), is_url)) {
-    throw BadInput(fmt::format("--ledger must be dir, etcd or http(s) URLs, not '{}'", text));
+  if (text != "dir" && text != "etcd" && !objects::is_s3(text) &&
+      !std::ranges::all_of(split(text, ','), is_url)) {
+    throw BadInput(
+        fmt::format("--ledger must be dir, etcd, s3://BUCKET/KEY or http(s) URLs, not '{}'", text));
   }
   options.ledger = text;
 }
@@ -169,8 +171,9 @@ class Parser {
     add_number("--read-cache", "MB",
                "the most that a machine keeps of input chunks (1/3 of its memory)",
                &RunOptions::read_cache_mb, 0, UINT32_MAX);
-    add("--ledger", "dir|etcd|URL,...",
-        "a directory, three etcd members of its own, or an etcd cluster (dir)", set_ledger);
+    add("--ledger", "dir|etcd|s3://BUCKET/KEY|URL,...",
+        "a directory, three etcd members of its own, an object store, or an etcd cluster (dir)",
+        set_ledger);
     add("--ledger-ca", "FILE", "for https URLs: the certificate that signed the etcd members'",
         text_in(&RunOptions::ledger_ca));
     add("--ledger-cert", "FILE", "for https URLs: this client's certificate",

@@ -2,7 +2,10 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+#include <atomic>
 #include <thread>
+
+#include "runtime/system.hpp"
 
 namespace bw {
 namespace {
@@ -20,12 +23,18 @@ std::optional<CoordinatorStatus> decode_status(const Bytes& bytes,
   return std::nullopt;
 }
 
+void say_once(std::string_view refusal) {
+  static std::atomic<bool> has_said = false;
+  if (!has_said.exchange(true)) say(refusal);
+}
+
 }  // namespace
 
 LedgerClient::LedgerClient(const LedgerPlace& place, LedgerReading known)
     : ledger_(open_ledger(
           place,
-          [this](std::function<void()> completion) { asio::post(io_, std::move(completion)); })),
+          [this](std::function<void()> completion) { asio::post(io_, std::move(completion)); },
+          say_once)),
       latest_(std::move(known)) {}
 
 template <class Answer>

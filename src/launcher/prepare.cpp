@@ -214,11 +214,12 @@ Hash with_secret(Hash fingerprint, const JobFile& file) {
   return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
 }
 
-// Where the ledger is. In an etcd cluster of the user's own, the job's key is filled in later,
-// since it follows from the secret.
+// Where the ledger is. In an object store, or an etcd cluster of the user's own, the job's key is
+// filled in later, since it follows from the secret.
 LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFile& file) {
   if (file.node) return file.node->ledger;
   if (options.ledger == "dir") return {.dir = dir.ledger()};
+  if (objects::is_s3(options.ledger)) return {.endpoints = {options.ledger}};
   const auto whole = [](const std::string& path) { return path.empty() ? "" : fs::absolute(path); };
   return {.endpoints = split(options.ledger, ','),
           .ca = whole(options.ledger_ca),
@@ -272,7 +273,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
-  if (!was_here_before) check_ledger(file.ledger);
+  // A resume may have other keys to a store, or even another server.
+  if (!was_here_before || file.ledger.is_in_object_store()) check_ledger(file.ledger);
   warn_if_unencrypted(file.ledger);
   if (!was_here_before && !file.node) Secret::create(dir.secret());
   const Secret secret = secret_for(dir, file);

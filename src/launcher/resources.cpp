@@ -33,9 +33,7 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
   const auto registers = storage::open_registers(node.ledger, node.share_with);
   check_ledger(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
-    const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
-                                                      : storage::etcd_ledger(node.ledger);
-    const std::optional<Ledger::Entry> entry = ledger->read(0);
+    const std::optional<Ledger::Entry> entry = storage::blocking_ledger(node.ledger)->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
   const Duration retry = Timeouts::shared_work_max_poll + Timeouts::join_backoff(node.machines);

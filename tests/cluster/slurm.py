@@ -1,9 +1,11 @@
 """A real Slurm of several nodes on this host, with everything of its own under one folder."""
 
+import itertools
 import os
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 from harness import BLOCKWORK, TIMEOUT_SECONDS, children, process_table, send_signal, wait_until, words
@@ -82,6 +84,13 @@ class Slurm:
         with (self.dir / f"{name}.log").open("w") as log:
             self._daemons[name] = subprocess.Popen(self._enter + words(*command), env=self._env, stdout=log,
                                                    stderr=log, stdin=subprocess.DEVNULL)
+
+    def start_object_store(self):
+        """In this namespace, with a bucket named `bucket`. Every later command gets its AWS_ variables."""
+        self._daemons["s3"] = server = subprocess.Popen(
+            [*self._enter, sys.executable, Path(__file__).with_name("object_store.py"), self.dir / "s3"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._env |= dict(line.strip().split("=", 1) for line in itertools.takewhile(str.strip, server.stdout))
 
     def run(self, *command, check=True):
         done = subprocess.run(self._enter + words(*command), env=self._env, cwd=self.dir, text=True,

@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 
 from harness import BLOCKWORK, blockwork, wait_until
+from object_store import why_no_server
 from test_slurm import SCRIPT, slurm, wait_for  # noqa: F401
 
 # Each job needs the result of the one before. The fourth waits while there is a file named "shut", and
@@ -88,6 +89,39 @@ def test_under_slurm_every_node_takes_part_and_the_later_jobs_do_without_a_dead_
     assert batch.output("out") == "the end\n"
     check(slurm.dir, limit)
     assert len(json.loads(blockwork("status --json", batch.dir).stdout)["machines"]) == 2
+
+
+def test_under_slurm_each_job_has_a_ledger_of_its_own_in_an_object_store(slurm):  # noqa: F811
+    if reason := why_no_server():
+        pytest.skip(reason)
+    slurm.start_object_store()
+    limit = prepare(slurm.dir)
+    (slurm.dir / "shut").touch()
+    command = f"exec blockwork slurm --ledger s3://bucket/ledgers -- {sys.executable} analysis.py --commit 20"
+    batch = slurm.submit("--no-kill --wrap", Path(command))
+    wait_until(lambda: (batch.dir / "job-4/job.json").exists() or batch.state() == "FAILED", "the fourth job")
+    wait_until(lambda: json.loads(slurm.run("blockwork status --json", batch.dir))["committed_round"], "a commit")
+    slurm.run("scancel --batch --signal INT", batch.id)
+    assert batch.wait() == "FAILED"
+    (slurm.dir / "shut").unlink()
+
+    elsewhere = slurm.submit("--wrap", Path(f"blockwork slurm --dir {batch.dir} -- {sys.executable} analysis.py"))
+    assert elsewhere.wait() == "FAILED" and "is in s3://bucket/ledgers" in elsewhere.output("err")
+    resumed = slurm.submit("--no-kill --wrap", Path(f"blockwork resume {batch.dir}"))
+    assert resumed.wait() == "COMPLETED", resumed.output("err")
+    check(slurm.dir, limit)
+    assert json.loads(slurm.run("blockwork status --json", batch.dir))["state"] == "done"
+    assert len(list(slurm.dir.glob("s3/buckets/bucket/ledgers/blockwork/*/record-00000001"))) == 6
+    assert list(batch.dir.rglob("record-*")) == []
+
+
+def test_a_script_keeps_the_ledgers_of_all_its_jobs_under_one_prefix(jobs, s3):
+    limit = prepare(jobs.folder)
+    options = "--machines 2 --processes 1 --dir job --ledger s3://bucket/ledgers".split()
+    job = jobs.spawn([sys.executable, "analysis.py", *options], jobs.folder / "job", cwd=jobs.folder)
+    assert job.wait() == 0, job.stderr
+    check(jobs.folder, limit)
+    assert sum(url.endswith("/record-00000001") for url in s3.list()) == 6
 
 
 def test_a_resume_under_slurm_goes_straight_to_the_job_that_was_stopped(slurm):  # noqa: F811

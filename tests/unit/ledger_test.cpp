@@ -3,7 +3,7 @@
 #include <atomic>
 #include <list>
 
-#include "launcher/etcd_supervisor/etcd_cluster.hpp"
+#include "ledger_kinds.hpp"
 #include "ledger_rig.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 
@@ -13,12 +13,14 @@ namespace {
 // What every kind of ledger promises.
 class LedgerContract : public testing::TestWithParam<std::string> {
  protected:
-  Scratch scratch;
-  std::unique_ptr<EtcdCluster> etcd =
-      GetParam() == "etcd" ? EtcdCluster::start(scratch / "etcd") : nullptr;
-  LedgerPlace place = etcd ? etcd->place() : LedgerPlace{.dir = scratch / "job/ledger"};
+  void SetUp() override {
+    if (kind.is_missing()) GTEST_SKIP() << "there is no S3 server";
+  }
+
+  LedgerOfKind kind{GetParam()};
+  const LedgerPlace& place = kind.place;
 };
-INSTANTIATE_TEST_SUITE_P(Each, LedgerContract, testing::Values("directory", "etcd"),
+INSTANTIATE_TEST_SUITE_P(Each, LedgerContract, testing::ValuesIn(LedgerOfKind::all),
                          [](const auto& kind) { return kind.param; });
 
 TEST_P(LedgerContract, SwapsOnlyFromTheNewestVersion) {
@@ -154,6 +156,69 @@ TEST_F(DirectoryLedger, ShowsThatItWentBackInTimeAndIsNotWrittenThen) {
   EXPECT_NE(ledger.compare_and_swap(1, "again"), CasResult::won);
   EXPECT_NE(ledger.compare_and_swap(2, "three"), CasResult::won);
   EXPECT_EQ(OpenLedger(place).newest().version, 1);
+}
+
+class ObjectLedger : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (kind.is_missing()) GTEST_SKIP() << "there is no S3 server";
+    ASSERT_TRUE(ledger.wins(0, "one") && ledger.wins(1, "two"));
+  }
+
+  LedgerOfKind kind{"s3"};
+  OpenLedger ledger{kind.place};
+  const objects::Client client;
+  const std::string second = "s3://bucket/ledgers/job/record-00000002";
+};
+
+TEST_F(ObjectLedger, GivesNoAnswerWhileItsNewestRecordIsDamaged) {
+  const std::string sound = client.get(second)->bytes;
+  for (const auto& damaged : {sound.substr(0, 20), std::string(),
+                              client.get("s3://bucket/ledgers/job/record-00000001")->bytes}) {
+    client.put(second, damaged);
+    EXPECT_FALSE(ledger.read());
+  }
+  client.put(second, sound);
+  EXPECT_EQ(ledger.newest().record.text(), "two");
+}
+
+TEST_F(ObjectLedger, ShowsThatItWentBackInTimeAndIsNotWrittenThen) {
+  client.remove(second);
+  EXPECT_EQ(ledger.newest(2).version, 1);
+  EXPECT_NE(ledger.compare_and_swap(1, "again"), CasResult::won);
+  EXPECT_NE(ledger.compare_and_swap(2, "three"), CasResult::won);
+  EXPECT_EQ(OpenLedger(kind.place).newest().version, 1);
+}
+
+TEST_F(ObjectLedger, TellsItsOwnLostTryFromAnotherWritersEqualRecord) {
+  EXPECT_NE(OpenLedger(kind.place).compare_and_swap(1, "two"), CasResult::won);
+  kind.store->faults("lose_reply=0.5&only=PUT");
+  for (std::uint64_t version = 2; version < 22; ++version) {
+    ASSERT_TRUE(ledger.wins(version, "mine")) << version;
+  }
+  EXPECT_GT(kind.store->faults().value("status_412", 0), 0);
+}
+
+TEST_F(ObjectLedger, AWriteThatLandsLateWinsOnlyIfItIsStillTheFirst) {
+  kind.store->faults("hang=1&stall_s=4&only=PUT");
+  OpenLedger other(kind.place);
+  EXPECT_EQ(other.compare_and_swap(2, "late"), CasResult::unknown);
+  other.ledger.reset();
+  EXPECT_TRUE(eventually([&] { return ledger.newest().record.text() == "late"; }));
+
+  EXPECT_EQ(OpenLedger(kind.place).compare_and_swap(3, "too late"), CasResult::unknown);
+  kind.store->faults("hang=0");
+  const bool is_first = ledger.wins(3, "four");  // as it is, unless this process stood still
+  const auto has_landed = [&] { return kind.store->faults().value("status_412", 0) > 0; };
+  EXPECT_TRUE(eventually(has_landed));
+  EXPECT_EQ(OpenLedger(kind.place).newest().record.text(), is_first ? "four" : "too late");
+}
+
+TEST_F(ObjectLedger, AReadOfAKnownVersionListsOnceAndFetchesOnlyTheStatus) {
+  kind.store->faults();
+  for (int i = 0; i < 50; ++i) ledger.newest(2);
+  const nlohmann::json counts = kind.store->faults();
+  EXPECT_LT(counts.value("LIST", 0) + counts.value("GET", 0) + counts.value("HEAD", 0), 150);
 }
 
 // A file system that takes calls and never returns them.

@@ -6,10 +6,9 @@
 
 #include <future>
 
-#include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "launcher/resources.hpp"
 #include "launcher/shared_work.hpp"
-#include "storage_rig.hpp"
+#include "ledger_kinds.hpp"
 
 namespace bw::storage_rig {
 namespace {
@@ -18,13 +17,13 @@ using storage::Durable;
 using storage::open_registers;
 
 class RegistersContract : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Each, RegistersContract, testing::Values("directory", "etcd"),
+INSTANTIATE_TEST_SUITE_P(Each, RegistersContract, testing::ValuesIn(LedgerOfKind::all),
                          [](const auto& kind) { return kind.param; });
 
 TEST_P(RegistersContract, AllWhoProposeLearnTheSameValue) {
-  const Scratch scratch;
-  const auto etcd = GetParam() == "etcd" ? EtcdCluster::start(scratch / "etcd") : nullptr;
-  const LedgerPlace place = etcd ? etcd->place() : LedgerPlace{.dir = scratch / "job/ledger"};
+  const LedgerOfKind kind(GetParam());
+  if (kind.is_missing()) GTEST_SKIP() << "there is no S3 server";
+  const LedgerPlace& place = kind.place;
   const auto until_answered = [&](auto call) {
     const auto registers = open_registers(place);
     std::optional<Bytes> answer;

@@ -21,12 +21,16 @@ class BlockingLedger {
   virtual void abandon() {}
 };
 
+std::shared_ptr<BlockingLedger> blocking_ledger(const LedgerPlace& place,
+                                                OnRefusal on_refusal = {});
 std::shared_ptr<BlockingLedger> directory_ledger(const std::filesystem::path& dir);
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place);
+std::shared_ptr<BlockingLedger> object_ledger(const LedgerPlace& place, OnRefusal on_refusal);
 
-// What check_ledger does for a directory, and for etcd.
+// What check_ledger does for each kind.
 void check_ledger_directory(const std::filesystem::path& dir);
 void check_etcd_place(const LedgerPlace& place);
+void check_object_store(const LedgerPlace& place);
 
 // Turns a BlockingLedger into a Ledger. It runs the calls on threads, and completes one that
 // outlasts `deadline` as unanswered.

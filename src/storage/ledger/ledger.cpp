@@ -83,17 +83,23 @@ std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
   return std::make_unique<ThreadedLedger>(std::move(ledger), deadline, std::move(post));
 }
 
+std::shared_ptr<BlockingLedger> blocking_ledger(const LedgerPlace& place, OnRefusal on_refusal) {
+  if (place.is_in_object_store()) return object_ledger(place, std::move(on_refusal));
+  return place.endpoints.empty() ? directory_ledger(place.dir) : etcd_ledger(place);
+}
+
 }  // namespace storage
 
 void check_ledger(const LedgerPlace& place) {
   using namespace storage;
+  if (place.is_in_object_store()) return check_object_store(place);
   place.endpoints.empty() ? check_ledger_directory(place.dir) : check_etcd_place(place);
 }
 
-std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post) {
+std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post, OnRefusal on_refusal) {
   using namespace storage;
-  return with_deadlines(place.endpoints.empty() ? directory_ledger(place.dir) : etcd_ledger(place),
-                        Timeouts::ledger_call, std::move(post));
+  return with_deadlines(blocking_ledger(place, std::move(on_refusal)), Timeouts::ledger_call,
+                        std::move(post));
 }
 
 }  // namespace bw

@@ -52,6 +52,7 @@ class DirectoryRegisters final : public Registers {
 }  // namespace
 
 std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group) {
+  if (place.is_in_object_store()) return object_registers(place);
   if (!place.endpoints.empty()) return etcd_registers(place);
   claim_directory(place.dir, group);
   return std::make_unique<DirectoryRegisters>(place.dir);

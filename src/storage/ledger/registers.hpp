@@ -29,5 +29,6 @@ class Registers {
 // if it cannot be trusted.
 std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group = "");
 std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place);
+std::unique_ptr<Registers> object_registers(const LedgerPlace& place);
 
 }  // namespace bw::storage

@@ -1,0 +1,192 @@
+// Version n of the record is the object record-n, as it is a file in a directory ledger. The store
+// creates it only if it is absent, and that is the compare-and-swap. A write whose reply never came
+// may land at any later time, but only if it is still the first. Records are never removed, so a
+// paused writer cannot win an old version when it wakes.
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <blockwork/serialize.hpp>
+#include <random>
+
+#include "objects/client.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/checked_value.hpp"
+#include "storage/ledger/registers.hpp"
+
+namespace bw::storage {
+namespace {
+
+constexpr std::string_view record_prefix = "record-";
+constexpr std::chrono::milliseconds patience{Timeouts::ledger_call / 1ms};
+
+std::string folder_of(const LedgerPlace& place) {
+  const std::string& url = place.endpoints.front();
+  return url.ends_with('/') ? url : url + "/";
+}
+
+// Empty if the object is absent, and nothing if it is damaged.
+std::optional<Bytes> get(const objects::Client& client, const std::string& url,
+                         std::uint64_t version) {
+  const std::optional<objects::Contents> found = client.get(url);
+  return found ? unwrap_checked(version, Bytes::copy_of(found->bytes)) : Bytes();
+}
+
+// Returns the value that the object has for good. If it exists, it may be this very call's, made by
+// a try whose reply was lost.
+std::optional<Bytes> create(const objects::Client& client, const std::string& url,
+                            std::uint64_t version, const Bytes& value) {
+  if (client.put_if_absent(url, wrap_checked(version, value).text())) return value;
+  const std::optional<Bytes> found = get(client, url, version);
+  return found && !found->empty() ? found : std::nullopt;
+}
+
+// Gives nothing if the store fails. A refusal may pass too, as when keys are renewed.
+auto if_answered(const auto& call, const OnRefusal& on_refusal = {}) -> decltype(call()) {
+  try {
+    return call();
+  } catch (const BadInput& refusal) {
+    if (on_refusal) on_refusal(refusal.what());
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): the caller will ask again
+  }
+  return {};
+}
+
+class ObjectLedger final : public BlockingLedger {
+ public:
+  ObjectLedger(const LedgerPlace& place, OnRefusal on_refusal)
+      : folder_(folder_of(place) + place.key + "/"), on_refusal_(std::move(on_refusal)) {}
+
+  std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
+    const auto call = [&]() -> std::optional<Ledger::Entry> {
+      const std::uint64_t version = find_newest(known_version);
+      Bytes record;
+      if (version != known_version && version != 0) {
+        const Bytes found = get(client_, url_of(version), version).value_or(Bytes());
+        if (found.empty()) return std::nullopt;
+        record = from_bytes<Proposal>(found).record;
+      }
+      return Ledger::Entry{version, record,
+                           get(client_, status_url_, status_version).value_or(Bytes())};
+    };
+    return if_answered(call, on_refusal_);
+  }
+
+  Ledger::CasResult compare_and_swap(std::uint64_t expected_version, const Bytes& record) override {
+    if (expected_version < seen_version_) return Ledger::CasResult::lost;
+    const std::uint64_t version = expected_version + 1;
+    std::random_device random;
+    const Bytes ours = to_bytes(Proposal{std::uint64_t{random()} << 32 | random(), record});
+    const std::optional<Bytes> winner = if_answered(
+        [&]() -> std::optional<Bytes> {
+          // A version is made only if the one before it exists.
+          if (expected_version > 0 && !client_.head(url_of(expected_version))) return Bytes();
+          return create(client_, url_of(version), version, ours);
+        },
+        on_refusal_);
+    if (!winner) return Ledger::CasResult::unknown;
+    if (!winner->empty()) note(version);
+    return *winner == ours ? Ledger::CasResult::won : Ledger::CasResult::lost;
+  }
+
+  void write_status(const Bytes& coordinator_status) override {
+    const Bytes checked = wrap_checked(status_version, coordinator_status);
+    if_answered([&] { return client_.put(status_url_, checked.text()); });
+  }
+
+  void abandon() override { is_abandoned_ = true; }
+
+ private:
+  // Two writers may propose the same record, and only one of them may be told that it has won.
+  struct Proposal {
+    std::uint64_t token = 0;
+    Bytes record;
+  };
+
+  std::string url_of(std::uint64_t version) const {
+    return folder_ + numbered_name(record_prefix, version);
+  }
+
+  // One listing shows both that the newest known version is still there, and any that follow it. If
+  // it is gone, an older version is returned, and the protocol refuses the ledger for that.
+  std::uint64_t find_newest(std::uint64_t known_version) {
+    const std::uint64_t expected = std::max<std::uint64_t>(seen_version_, known_version);
+    const std::uint64_t newest = expected > 1 ? newest_after(expected - 1) : 0;
+    return newest != 0 ? newest : newest_after(0);
+  }
+
+  std::uint64_t newest_after(std::uint64_t version) {
+    std::uint64_t newest = 0;
+    const objects::Listing listing =
+        client_.list(folder_ + std::string(record_prefix), {.after = url_of(version)});
+    for (const objects::Object& object : listing.objects) {
+      const std::string name = object.url.substr(folder_.size());
+      newest = std::max(newest, number_in(name, record_prefix).value_or(0));
+    }
+    note(newest);
+    return newest;
+  }
+
+  void note(std::uint64_t version) {
+    std::uint64_t seen = seen_version_;
+    while (version > seen && !seen_version_.compare_exchange_weak(seen, version)) {
+    }
+  }
+
+  const std::string folder_;
+  const std::string status_url_ = folder_ + "coordinator-status";
+  const OnRefusal on_refusal_;
+  std::atomic<bool> is_abandoned_ = false;
+  const objects::Client client_{{patience, &is_abandoned_}};
+  std::atomic<std::uint64_t> seen_version_ = 0;
+};
+
+class ObjectRegisters final : public Registers {
+ public:
+  explicit ObjectRegisters(const LedgerPlace& place)
+      : folder_(folder_of(place) + place.key + "/registers/") {}
+
+  std::optional<Bytes> read(const std::string& name) override {
+    return if_answered([&] { return get(client_, folder_ + name, version); });
+  }
+
+  std::optional<Bytes> propose(const std::string& name, const Bytes& value, Durable) override {
+    // Most machines find the register written already, and a store limits the writes to one object.
+    std::optional<Bytes> found = read(name);
+    if (!found || !found->empty()) return found;
+    return if_answered([&] { return create(client_, folder_ + name, version, value); });
+  }
+
+ private:
+  static constexpr std::uint64_t version = 1;
+  const std::string folder_;
+  const objects::Client client_{{patience}};
+};
+
+}  // namespace
+
+// It makes each kind of request that the ledger will, so that keys which allow only some of them
+// are refused now.
+void check_object_store(const LedgerPlace& place) {
+  const objects::Client client;
+  const std::string trial = folder_of(place) + "blockwork/conditional-write-trial";
+  const auto is_created = [&] { return client.put_if_absent(trial, "trial").has_value(); };
+  if (is_created() && is_created()) {  // NOLINT(misc-redundant-expression): the second must fail
+    throw BadInput(
+        fmt::format("cannot keep a ledger in {}: the server ignores conditional writes "
+                    "(If-None-Match); use a newer one, a directory or etcd",
+                    place.endpoints.front()));
+  }
+  client.get(trial);
+  client.list(trial);
+}
+
+std::shared_ptr<BlockingLedger> object_ledger(const LedgerPlace& place, OnRefusal on_refusal) {
+  return std::make_shared<ObjectLedger>(place, std::move(on_refusal));
+}
+
+std::unique_ptr<Registers> object_registers(const LedgerPlace& place) {
+  return std::make_unique<ObjectRegisters>(place);
+}
+
+}  // namespace bw::storage
