@@ -97,8 +97,9 @@ def test_under_slurm_each_job_has_a_ledger_of_its_own_in_an_object_store(slurm):
     slurm.start_object_store()
     limit = prepare(slurm.dir)
     (slurm.dir / "shut").touch()
-    command = f"exec blockwork slurm --ledger s3://bucket/ledgers -- {sys.executable} analysis.py --commit 20"
-    batch = slurm.submit("--no-kill --wrap", Path(command))
+    script = slurm.dir / "job.sbatch"
+    script.write_text(SCRIPT.read_text().replace("slurm --", "slurm --ledger s3://bucket/ledgers --"))
+    batch = slurm.submit(script, Path(sys.executable), "analysis.py --commit 20")
     wait_until(lambda: (batch.dir / "job-4/job.json").exists() or batch.state() == "FAILED", "the fourth job")
     wait_until(lambda: json.loads(slurm.run("blockwork status --json", batch.dir))["committed_round"], "a commit")
     slurm.run("scancel --batch --signal INT", batch.id)
