@@ -74,11 +74,22 @@ def test_a_ledger_that_was_deleted_is_not_begun_again_by_a_resume(jobs, s3):
     assert folders_with_records(s3) == set()
 
 
+def test_nor_is_one_whose_commit_only_status_has_seen(jobs, s3, drill):
+    paced = Paced(jobs, drill, "start", f"--ledger {LEDGER}")
+    paced.job.process.send_signal(signal.SIGSTOP)  # its own copy of the record falls behind
+    paced.advance_until(lambda status: status["committed_round"])
+    paced.job.kill()
+    for url in s3.list(LEDGER):
+        s3.request("DELETE", url)
+    resumed = jobs.resume(paced.job)
+    assert resumed.wait() == 1 and "the ledger has gone back" in resumed.stderr
+
+
 def test_separate_nodes_survive_their_coordinator_and_refuse_another_job(jobs, s3, start_node):
     s3.faults(latency_ms=30, **TROUBLE)
     probe = Probe(jobs).set("slow")
     names = ["ash", "birch", "cedar"]
-    nodes = {name: start_node(name, probe.command("--json --commit 5"), ledger=LEDGER) for name in names}
+    nodes = {name: start_node(name, probe.command("--json --commit 50"), ledger=LEDGER) for name in names}
     status = nodes["ash"].wait_for(lambda status: status["committed_round"] and len(status["machines"]) == 3)
     stranger = start_node("dogwood", [BLOCKWORK, "drill"], ledger=LEDGER)
     assert stranger.wait() == 2 and "another" in stranger.stderr
@@ -137,7 +148,7 @@ def test_the_keys_are_written_nowhere(jobs, s3):
     assert not any(key.encode() in text for text in texts for key in (KEY_ID, SECRET))
 
 
-def test_a_job_that_makes_no_commit_asks_little_of_the_store_for_each_status(jobs, s3):
+def test_the_nodes_of_a_quiet_job_read_less_than_twice_for_each_status(jobs, s3):
     job = Probe(jobs, 10**6).set("slow").start("--machines 8 --processes 1 --commit 1000000 --ledger", LEDGER)
     job.wait_for_round(2)
     job.process.send_signal(signal.SIGSTOP)  # so that only the nodes are counted
