@@ -40,7 +40,10 @@ Most of the reads are the launcher's, for its display. We did not thin out the w
 ## What the tests found
 A test deleted a killed job's ledger and resumed it, and the job began afresh where it should have refused. `status` had shown a commit,
 but the launcher's own copy of the record, against which a resume checks, did not have it yet. The gap exists with every ledger, and a slower one
-widens it. A resume now also checks against the copy that `status` keeps.
+widens it. A resume now also checks against the copy that `status` keeps. That fix was at first incomplete: the copy outlived
+`resume --from-start`, and a later resume was refused because of it. `--from-start` now removes it.
+
+We also planted three bugs, and a test caught each: no token, no check of the version before, and a resume that ignores that copy.
 
 ## What was not tried
 Only versitygw was available, so **nothing has run on Amazon's or Google's store**. Google's limit was imitated by turning 85% of the writes of

@@ -85,6 +85,20 @@ def test_nor_is_one_whose_commit_only_status_has_seen(jobs, s3, drill):
     assert resumed.wait() == 1 and "the ledger has gone back" in resumed.stderr
 
 
+def test_a_job_that_was_begun_again_is_not_held_to_what_status_showed_of_its_old_ledger(jobs, s3):
+    probe = Probe(jobs, 500).set("slow")
+    job = probe.start(LAYOUT, "--commit 2")
+    job.wait_for_commit(60)
+    job.kill()
+    for url in s3.list(LEDGER):
+        s3.request("DELETE", url)
+    again = jobs.resume(job, "--from-start")
+    wait_until(lambda: "committed" in again.stderr, "a commit")  # Status would renew its copy.
+    again.kill()
+    probe.clear("slow")
+    assert jobs.resume(job).outcome()["answer"] == probe.answer()
+
+
 def test_separate_nodes_survive_their_coordinator_and_refuse_another_job(jobs, s3, start_node):
     s3.faults(latency_ms=30, **TROUBLE)
     probe = Probe(jobs).set("slow")
