@@ -51,6 +51,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
 | [ledger](ledger.md) | The compare-and-swap takes no lock. It is a `link` in a directory, or a transaction in etcd. |
+| [object-ledger](object-ledger.md) | In an object store, each version of the record is an object that is created only if it is absent. |
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 
