@@ -28,7 +28,7 @@ too, which finds a machine that has died along with both of its observers.
 
 **A suspicion is urgent** if the suspect has been silent for the observer's *patience*, and the observer and all witnesses that answer are idle. The patience is
 150 ms, or four times the longest delay of the last 20 s or so. That one measurement covers queues, runs of lost packets, and the starvation of either end.
-Two urgent suspicions evict a machine. Otherwise it has the failure timeout in which to answer the coordinator's own probes.
+A machine is idle if no callback has run for 40 ms, except to wait for another machine's chunks of input. Two urgent suspicions evict a machine. Otherwise it has the failure timeout in which to answer the coordinator's own probes.
 
 **Heartbeats that cease only make the coordinator probe their sender**, over TCP. A member that nobody suspects is evicted only if that connection breaks, or is
 unanswered for the 9 s that a first packet may take. This ends a cut between one machine and the coordinator, a firewall that passes only UDP, and a node whose
@@ -78,7 +78,7 @@ moved 7 times, without an eviction. In the one case that we examined, the queue 
 
 ## What it does not do
 - Two neighbors in the ring that die together have only one sure observer each, and a job of two machines has only one observer. Both take the failure timeout.
-- A worker that waits in a callback for a dead machine's chunks of input counts as busy, until it gives up after a second.
+- A machine on another host that dies before it has answered its first probe takes the failure timeout too, since that path may only be slow to open.
 - A machine whose *outgoing* queue fills at once can still be taken for dead, if none of the witnesses is among its receivers. We have not produced that case.
 - A healthy machine that stops for over 150 ms without warning, while all wait for it, is now evicted. That costs a replay, and [no penalty](standing.md).
 

@@ -83,6 +83,7 @@ struct WorkerSample {
   std::optional<CallbackMark> callback{};
   std::uint64_t beats = 0;       // of a thread that does nothing else
   std::uint64_t loop_turns = 0;  // of its main thread, which wakes up even when it is idle
+  bool awaits_peer = false;      // the callback waits for input that another machine is to send
 };
 
 // What the kernel says of a worker.

@@ -45,7 +45,7 @@ def packet_loss(cluster, number, cleanup):
 
 
 def full_link(cluster, number, cleanup):
-    """The link's queue is deep in even runs, so that it delays packets, and short in odd ones, so that it drops them."""
+    """The link's queue is deep in even runs, and delays packets. In odd ones it is short, and drops them."""
     start_congested(cluster, [16 << 20, 100_000][number % 2])
 
 
@@ -87,7 +87,7 @@ def stop_one(cluster, number):
 
 
 def run_trial(name, number, with_death):
-    """Returns the events that should not have been, and the seconds to notice the death. The logs of a bad run are kept."""
+    """Returns the needless events, and the seconds to notice the death. A bad run's logs are kept."""
     jobs = Jobs(Path(tempfile.mkdtemp(prefix=f"blockwork-{name}-{number}-")))
     with contextlib.ExitStack() as cleanup:
         cluster = cleanup.enter_context(contextlib.closing(Cluster(jobs)))
@@ -122,8 +122,8 @@ def main():
             counts = collections.Counter(event for events, _ in results for event in events)
             times = " ".join(f"{seconds:.2f}" for _, seconds in results if seconds is not None)
             print(f"{name}: {options.runs} runs, {counts['rejoin']} healthy machines evicted,",
-                  f"{counts.total() - counts['rejoin']} needless takeovers" + (times and f"; seconds to the replay: {times}"),
-                  flush=True)
+                  f"{counts.total() - counts['rejoin']} needless takeovers"
+                  + (times and f"; seconds to the replay: {times}"), flush=True)
             is_bad = is_bad or counts["rejoin"] > 0
     sys.exit(1 if is_bad else 0)
 

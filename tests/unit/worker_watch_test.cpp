@@ -31,6 +31,15 @@ std::string watch_for_40_seconds(void (*change)(std::uint64_t, WorkerSample&, Ke
   return "";
 }
 
+TEST(WorkerWatch, ACallbackThatWaitsForAnotherMachinesChunksIsNotAtWork) {
+  TwoWorkers host;
+  for (const bool awaits_peer : {false, true}) {
+    host.samples[1] = {.callback = CallbackMark(), .awaits_peer = awaits_peer};
+    host.watch.has_lost_one(100s);
+    EXPECT_EQ(host.watch.is_any_working(), !awaits_peer);
+  }
+}
+
 TEST(WorkerWatch, GivesUpOnlyAWorkerThatIsStoppedOrBlockedForTheWholeTimeout) {
   const struct {
     const char* name;

@@ -89,8 +89,14 @@ bool Prober::answers_datagrams(const Subject& subject) const {
 void Prober::choose_subjects() {
   std::set<NodeInstanceId> chosen;
   const auto choose = [&](const NodeInfo& node, bool is_witness) -> const Subject& {
-    Subject& subject =
-        subjects_.try_emplace(node.instance, node, context_.now, context_.now).first->second;
+    const auto [entry, is_new] =
+        subjects_.try_emplace(node.instance, node, context_.now, context_.now);
+    Subject& subject = entry->second;
+    // No path within one host is slow to open, so even a first probe must be answered.
+    if (is_new && node.address.host == context_.self.address.host) {
+      subject.has_answered = true;
+      subject.datagram_answered_at = context_.now;
+    }
     if (chosen.insert(node.instance).second) subject.is_witness = is_witness;
     return subject;
   };

@@ -17,8 +17,9 @@ class WorkerWatch {
   // Call it at every tick. Returns true if a worker is lost, after saying why in the log.
   bool has_lost_one(Time now);
 
-  bool is_any_in_callback() const {
-    return std::ranges::any_of(workers_, [](auto& one) { return one.last.callback.has_value(); });
+  bool is_any_working() const {
+    return std::ranges::any_of(
+        workers_, [](auto& one) { return one.last.callback && !one.last.awaits_peer; });
   }
   // Leaves out whatever took less than Timeouts::long_callback.
   CallbackTimes times(Time now) const;

@@ -16,6 +16,7 @@ struct alignas(64) WorkerLiveness {
   std::atomic<pid_t> beating_thread;
   std::atomic<std::uint64_t> loop_turns;  // of the main thread, which wakes up even when idle
   std::atomic<bool> in_callback;
+  std::atomic<std::uint32_t> awaits_peer_in;  // the serial of a callback that waits for chunks
   std::atomic<BlockId> block;
   std::atomic<Round> round;
   std::atomic<std::uint32_t> step;

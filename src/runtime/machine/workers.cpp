@@ -148,7 +148,9 @@ void Workers::sample_processors() {
 }
 
 WorkerSample Workers::sample(std::uint16_t slot) const {
-  return {liveness_[slot].callback_mark(), liveness_[slot].beats, liveness_[slot].loop_turns};
+  const WorkerLiveness& worker = liveness_[slot];
+  return {worker.callback_mark(), worker.beats, worker.loop_turns,
+          worker.awaits_peer_in == worker.serial};
 }
 
 KernelSample Workers::ask_kernel(std::uint16_t slot) {

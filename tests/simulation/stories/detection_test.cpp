@@ -179,8 +179,9 @@ TEST(Detection, Among1000SmallMachines) {
   scenario.job_time = 3s;
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.settings.timeouts = Timeouts::for_job(machines);
+  scenario.hardware.peers = 32;
   scenario.settings.schedule = {10, 10, 10};
-  for (auto& [index, late] : scenario.late) late = struck_at - 3500ms;
+  for (auto& [index, late] : scenario.late) late = struck_at - 4s;
   for (const std::size_t victim : {500, 0}) {
     const auto check = [&](const Ending& ending) {
       fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n",
