@@ -197,9 +197,12 @@ class Chooser {
                                           ? batch_cells_per_networked_worker
                                           : batch_cells_across_machines;
     const std::int64_t computed = source_.computes_cells() ? computed_batch_cells_per_worker : 0;
-    const auto wanted = static_cast<double>(
-        resources_.workers *
-        std::max({worker_cells, computed, chunk_.product() / 2, cells_to_reuse_geometry()}));
+    // Fresh memory is dear, so workers that share a core also share the largest size of batch.
+    const std::int64_t for_rounds =
+        std::min(std::max({worker_cells, computed, cells_to_reuse_geometry()}),
+                 batch_cells_across_machines / resources_.workers_per_core);
+    const auto wanted =
+        static_cast<double>(resources_.workers * std::max(for_rounds, chunk_.product() / 2));
     Portion larger = portion;
     for (larger.levels += unit; memory_.batch_cells(portion) < wanted &&
                                 portion.levels < block_levels && memory_.fits(larger);

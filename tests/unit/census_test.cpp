@@ -115,8 +115,9 @@ TEST(CensusLayout, WorkersThatShareACoreDoNotLengthenTheWindow) {
                               .over_network = true,
                               .workers_per_core = 16};
   const Chunked source(full_size, {1, 1, 1, 1});
-  const bw::Decomposition window(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).grid);
-  EXPECT_EQ(window.blocks()[time_axis], cluster.machines);
+  const Layout layout = choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster);
+  EXPECT_EQ(bw::Decomposition(layout.grid).blocks()[time_axis], cluster.machines);
+  EXPECT_EQ(layout.batch_levels, 4);
 }
 
 TEST(CensusLayout, OnSeveralMachinesEachWorkerHasSlicesOfItsOwn) {
