@@ -218,8 +218,7 @@ class Allocation {
   // take over.
   Words machines_that_end_program(const bw::Record& record) const {
     const std::string leader = sequence_.leader(job_);
-    const auto step =
-        std::ranges::find(steps_, leader.empty() ? record.delivered_by : leader, &Step::machine);
+    const auto step = std::ranges::find(steps_, leader, &Step::machine);
     if (step == steps_.end()) return result_holders(record);
     const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has(job_, Fate::ended);
     return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
@@ -252,7 +251,7 @@ class Allocation {
     if (is_done && std::ranges::count(result_holders(*status.record), step.machine) == 0 &&
         sequence_.leader(job_) != step.machine) {
       fail(fmt::format("the job is done, but its result is on {}: resume it there",
-                       output_writer(*status.record)));
+                       fmt::join(result_holders(*status.record), " and ")));
     }
     std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
     if (is_done) {

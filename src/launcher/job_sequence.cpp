@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <condition_variable>
-
+#include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
 #include "protocol/timeouts.hpp"
@@ -16,7 +15,7 @@ namespace {
 using Fate = SequenceDir::Fate;
 
 // If the program itself is what kills its leaders, it must not be tried on every machine in turn.
-constexpr int max_takeovers = 2;
+constexpr std::size_t max_takeovers = 2;
 
 // For as long as it lives, the launcher and the programs that it starts are told of another job.
 class HandoverInForce {
@@ -56,9 +55,9 @@ JobSequence::JobSequence(Handover handover)
       machines_(first_.node->machines) {}
 
 JobSequence::~JobSequence() {
-  if (!heartbeats_.joinable()) return;
+  if (!is_leader_) return;
   if (getpid() != process_) {  // a child that the program forked has no such thread to wait for
-    std::construct_at(&heartbeats_);
+    std::construct_at(&keeper_);
     return;
   }
   try {
@@ -72,31 +71,41 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
-  if (heartbeats_.joinable()) continue_to_next_job();
+  if (is_leader_) continue_to_next_job();
   ++job_;
+  registers_ = dir_.registers_of(job_);
+  lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
 
-  // Writing the outputs again would change the input of later jobs, unless there are none.
-  if (!dir_.has_result(job_) || dir_.has(job_, Fate::ended)) {
-    const Handover handover = handover_for(job_);
-    const HandoverInForce in_force(handover, first_);
-    run([&](Bytes result) {
-      lead();
-      machines_ = machines_alive(handover.node->ledger).value_or(machines_);
-      unsaved_ = SavedResult{identity, machines_, std::move(result)};
-      try {
-        save(*unsaved_);
-        unsaved_.reset();
-      } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): it may never be needed
-      }
-    });
-  }
+  const bool must_run = !is_settled();
+  if (must_run) run_job(identity, run);
   std::optional<Bytes> saved;
-  if (!heartbeats_.joinable()) {
-    wait_for_leader();
+  if (!is_leader_) {
+    unsaved_.reset();
+    wait_for_leader(must_run);
     if (!has_ended_) saved = read_result(identity);
   }
   has_failed_ = false;
   return saved;
+}
+
+void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
+  const Handover handover = handover_for(job_);
+  const HandoverInForce in_force(handover, first_);
+  had_ended_ = dir_.has(job_, Fate::ended);
+  is_told_ = false;
+  bool has_shared = false;
+  run([&](Bytes result) {
+    has_shared = true;
+    machines_ = machines_alive(handover.node->ledger).value_or(machines_);
+    unsaved_ = SavedResult{identity, machines_, std::move(result)};
+    try {
+      save(*unsaved_);
+      unsaved_.reset();
+    } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): it may never be needed
+    }
+  });
+  // A job that ran in a process of its own could not say so itself.
+  if (has_shared && !is_told_) on_published(/*is_here=*/true);
 }
 
 // The key keeps a late machine of one job from being heard in the next.
@@ -121,55 +130,68 @@ Handover JobSequence::handover_for(int job) const {
   return handover;
 }
 
-void JobSequence::lead() {
-  dir_.clear(job_, Fate::ended);
-  dir_.send_heartbeat(job_, first_.node->name, 0);
-  heartbeats_ = std::jthread([this, job = job_](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any woken;
-    const auto is_stopped = [&] { return stop.stop_requested(); };
-    for (std::uint64_t count = 1;
-         !woken.wait_for(lock, stop, Timeouts::leader_heartbeat, is_stopped); ++count) {
-      dir_.send_heartbeat(job, first_.node->name, count);
-    }
-  });
+// Writing the outputs again would change the input of later jobs, unless there are none.
+bool JobSequence::is_settled() const {
+  return dir_.has_result(job_) && !dir_.has(job_, Fate::ended);
+}
+
+// The draft is looked for first, since it may become the result meanwhile.
+bool JobSequence::may_have_gone_on() const { return dir_.has_draft(job_) || is_settled(); }
+
+// The machine that has the files goes on with the program, unless it has stalled for so long that
+// another has. It does so even if the directory is too full to record that.
+void JobSequence::on_published(bool is_here) {
+  is_told_ = true;
+  if (is_here) {
+    if (had_ended_ && dir_.has(job_, Fate::ended)) dir_.forget_leaders(job_);
+    is_leader_ = try_to_lead() != RoleLease::Answer::no;
+  }
+  dir_.confirm_draft(job_);
+}
+
+RoleLease::Answer JobSequence::try_to_lead() {
+  const RoleLease::Answer answer = lease_->try_take(lease_clock());
+  if (answer != RoleLease::Answer::yes) return answer;
+  // The program shows no progress, and may take any time.
+  keeper_ = keep_lease(
+      lease_->renewal(), [dir = dir_, job = job_] { return dir.registers_of(job); },
+      [count = std::uint64_t{0}]() mutable { return ++count; });
+  return answer;
 }
 
 void JobSequence::continue_to_next_job() {
-  if (const std::optional<SavedResult> saved = std::exchange(unsaved_, std::nullopt)) save(*saved);
+  if (const std::optional<SavedResult> saved = std::exchange(unsaved_, std::nullopt)) {
+    save(*saved);
+    dir_.confirm_draft(job_);
+  }
   storage::claim_directory(dir_.of_job(job_ + 1), first_.node->share_with);
   dir_.set(job_, Fate::continued);
-  heartbeats_ = {};
+  is_leader_ = false;
+  keeper_ = {};
 }
 
 // Until the program has gone on or has ended, or this machine has become the leader.
-void JobSequence::wait_for_leader() {
-  std::pair<std::string, int> heard;  // the last heartbeat, and the takeovers so far
-  Clock::time_point heard_at = Clock::now();
-  while (!dir_.has(job_, Fate::continued)) {
+void JobSequence::wait_for_leader(bool has_run) {
+  for (; !dir_.has(job_, Fate::continued);
+       std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
     has_ended_ = dir_.has(job_, Fate::ended);
     if (has_ended_) return;
-    const bool has_result = dir_.has_result(job_);  // first, since a leader saves it last
-    const std::pair now(dir_.last_heartbeat(job_), dir_.takeovers(job_));
-    if (std::exchange(heard, now) != now) heard_at = Clock::now();
-    const bool is_vacant = heard.first.empty() && heard.second == 0;  // as after a resume
-    if ((is_vacant || Clock::now() - heard_at > Timeouts::leader_takeover) && has_result &&
-        dir_.claim_takeover(job_, heard.second + 1)) {
-      say(fmt::format("the program goes on here after job {}, since no other machine runs it",
-                      job_));
-      lead();
-      if (heard.second < max_takeovers) return;
-      throw JobFailed(fmt::format("the program was killed on {} machines in turn after job {}",
-                                  max_takeovers + 1, job_));
-    }
-    std::this_thread::sleep_for(Timeouts::next_job_poll(machines_));
+    if (!dir_.has_result(job_)) continue;
+    lease_->refresh(lease_clock());
+    const bool is_vacant = lease_->entries().empty() && !has_run;  // as after a resume
+    if (!is_vacant && !lease_->has_lapsed(lease_clock())) continue;
+    is_leader_ = try_to_lead() == RoleLease::Answer::yes;
+    if (!is_leader_) continue;
+    say(fmt::format("the program goes on here after job {}, since no other machine runs it", job_));
+    if (lease_->takeovers() <= max_takeovers) return;
+    throw JobFailed(fmt::format("the program was killed on {} machines in turn after job {}",
+                                max_takeovers + 1, job_));
   }
 }
 
 void JobSequence::save(const SavedResult& saved) const {
   const Bytes bytes = to_bytes(saved);
-  replace_file(dir_.result_of(job_), to_bytes(hash_of(bytes), bytes).text(), Durable::yes);
+  replace_file(dir_.draft_of(job_), to_bytes(hash_of(bytes), bytes).text(), Durable::yes);
 }
 
 Bytes JobSequence::read_result(Hash identity) {

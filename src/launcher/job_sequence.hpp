@@ -2,11 +2,12 @@
 
 // Several jobs of one program on separate machines, which share a directory (sequence_dir.hpp).
 //
-// Every machine runs the program, but only one is given a job's result. That one, the leader, saves
-// the result and runs the program on, while the others wait. If the program reaches another job,
-// they take the saved result and catch up. If it ends, so do they. So what follows the last job
-// runs on one machine. If the leader's heartbeats stop, one of the others takes its place. A
-// resumed program is given the saved results at once, and so continues with the job that stopped.
+// Every machine runs the program, but only one is given a job's result. That one saves the result,
+// and once the job is published it runs the program on as the leader, while the others wait. If the
+// program reaches another job, they take the saved result and catch up. If it ends, so do they. So
+// what follows the last job runs on one machine. If the leader's lease lapses, one of the others
+// takes its place. A resumed program is given the saved results at once, and so continues with the
+// job that stopped.
 
 #include <thread>
 
@@ -28,6 +29,11 @@ class JobSequence {
   std::optional<Bytes> take_turn(Hash identity, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
 
+  // These two are for the launcher of the present job. Nobody goes on to the next until one of the
+  // result's holders has called the first.
+  void on_published(bool is_here);
+  bool may_have_gone_on() const;
+
  private:
   struct SavedResult {
     Hash identity;
@@ -35,10 +41,12 @@ class JobSequence {
     Bytes result;
   };
 
+  void run_job(Hash identity, const detail::RunTurn& run);
   Handover handover_for(int job) const;
-  void lead();
+  bool is_settled() const;
+  RoleLease::Answer try_to_lead();
   void continue_to_next_job();
-  void wait_for_leader();
+  void wait_for_leader(bool has_run);
   void save(const SavedResult& saved) const;
   Bytes read_result(Hash identity);
 
@@ -49,8 +57,15 @@ class JobSequence {
   int machines_;
   bool has_failed_ = false;
   bool has_ended_ = false;
+
+  // The rest is about the present job.
+  bool had_ended_ = false;  // the program had, in an earlier launch
+  bool is_told_ = false;    // that it is published
+  bool is_leader_ = false;
   std::optional<SavedResult> unsaved_;
-  std::jthread heartbeats_;  // it runs while this machine is the leader
+  std::unique_ptr<Registers> registers_;
+  std::optional<RoleLease> lease_;
+  std::jthread keeper_;
 };
 
 }  // namespace bw

@@ -15,10 +15,10 @@
 namespace bw {
 namespace {
 
-void point_elsewhere(const Record& record, const RunOptions& options) {
-  say(fmt::format("the output is written on {}; the same command on {} writes it again",
-                  output_writer(record), fmt::join(result_holders(record), " or ")));
-  if (options.json) print_delivery_elsewhere(output_writer(record));
+void point_elsewhere(const Record& record, const std::string& machine, const RunOptions& options) {
+  say(fmt::format("the output is written on {}; the same command on {} writes it again", machine,
+                  fmt::join(result_holders(record), " or ")));
+  if (options.json) print_delivery_elsewhere(machine);
 }
 
 // Runs the job's machines on this host: local machines for all of them, or the one real one.
@@ -40,16 +40,18 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
   watch_until_ended(job, machines, ledger, outputs, log);
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
-  const Outcome outcome = *ledger.latest().record->outcome;
+  const Record record = *ledger.latest().record;
+  const Outcome& outcome = *record.outcome;
   log.write(Event::ended, outcome.reason);
   if (outcome.kind != OutcomeKind::done) {
-    if (!ledger.latest().record->commit) outputs.on_job_over();  // a resume would begin afresh
+    outputs.drop_writers();
+    outputs.attempts().on_failure(record);
     throw_failure(outcome.kind, outcome.reason);
   }
   thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
 
-  std::optional<Result> result = deliver(job, ledger, outputs, before.ended(), [&](Result& ours) {
+  Delivery delivery = deliver(job, record, outputs, before.ended(), [&](Result& ours) {
     if (!job.setup.plan.outputs.empty()) log.write(Event::published, "");
     ours.input_counts = total_input_counts(machines.input_counters());
     ours.spilled_bytes = machines.spilled_bytes();
@@ -61,8 +63,8 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
     write_output(ours, finish, options);
     log.write(Event::delivered, "");
   });
-  if (!result) point_elsewhere(*ledger.latest().record, options);
-  return result;
+  if (!delivery.result) point_elsewhere(record, delivery.machine, options);
+  return std::move(delivery.result);
 }
 
 void remove_stores(const PreparedJob& job) {

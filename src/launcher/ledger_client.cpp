@@ -64,14 +64,6 @@ void LedgerClient::learn(Record record) {
   latest_.record = std::move(record);
 }
 
-void LedgerClient::renew_status() {
-  if (!latest_.record) return;
-  if (!latest_.coordinator_status)
-    latest_.coordinator_status = CoordinatorStatus{.epoch = latest_.record->view->epoch};
-  ++latest_.coordinator_status->sequence;
-  ledger_->write_status(to_bytes(*latest_.coordinator_status));
-}
-
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
   const Clock::time_point deadline = Clock::now() + Timeouts::launcher_amend;
   while (Clock::now() < deadline) {

@@ -29,9 +29,6 @@ class LedgerClient {
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }
 
-  // Writes the last coordinator status again with a higher sequence number, as a sign of life.
-  void renew_status();
-
   // Replaces the record with what `change` makes of it, and starts again if the compare-and-swap is
   // lost or its result is unknown. `change` returns false to leave the record alone, as it must if
   // its change is there already. Throws JobFailed if the ledger stays silent.

@@ -3,13 +3,14 @@
 // Turns the output's log (protocol/output_log.hpp), as this host's stores have it, into the job's
 // output files. It can write temporary files on a thread of its own while the job runs, so that
 // little is left to do at the end. Only publish() gives them their names, and only if they hold
-// exactly the log that it is given: so what a recovery has taken back never shows, and no other
-// process ever writes to a file that this one publishes.
+// exactly the log that complete() was given, so what a recovery has taken back never shows. Whether
+// this launcher may do so is for its Publisher to say.
 
 #include <condition_variable>
 #include <thread>
 
 #include "protocol/output_log.hpp"
+#include "protocol/publishing/attempts.hpp"
 #include "runtime/system.hpp"
 #include "storage/store/store_reader.hpp"
 
@@ -17,10 +18,7 @@ namespace bw {
 
 class OutputFiles {
  public:
-  using Outputs = std::vector<std::shared_ptr<Output>>;
-
-  OutputFiles(Outputs outputs, std::vector<fs::path> stores)
-      : outputs_(std::move(outputs)), stores_(std::move(stores)) {}
+  OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine);
   OutputFiles(const OutputFiles&) = delete;
   ~OutputFiles();  // removes the temporary files
 
@@ -31,14 +29,15 @@ class OutputFiles {
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);
 
-  // Completes every temporary file. False if the stores lack some of the log. Throws JobFailed.
-  bool complete(Hash head);
+  // Completes every temporary file in that attempt, but for the outputs that are to be kept as they
+  // are. False if the stores lack some of the log. Throws JobFailed.
+  bool complete(Hash head, const std::string& attempt, std::vector<bool> is_kept = {});
   // Gives the completed files their names. Throws JobFailed.
   void publish();
+  void drop_writers();
 
-  // Says that the job will not be resumed, so the temporary files of all its processes may be
-  // removed.
-  void on_job_over() { is_over_ = true; }
+  // Stops following the log, and leaves the staging areas to the caller.
+  Attempts& attempts();
 
   // A count that rises as long as the writing makes progress. Any thread may call it.
   std::uint64_t progress() const;
@@ -56,8 +55,9 @@ class OutputFiles {
   std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
   std::vector<OutputPiece> written_;                    // to those
   std::atomic<std::uint64_t> steps_ = 0;
-  bool is_over_ = false;
-  std::string attempt_;  // empty until it has begun
+  Attempts attempts_;
+  std::string attempt_;        // in which the writers are
+  std::vector<bool> is_kept_;  // by output; empty if none is
   // The epoch for which garbage has been removed, unless the log has lost pieces since.
   std::optional<Epoch> collected_;
 

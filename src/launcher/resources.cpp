@@ -38,7 +38,7 @@ Resources resources_of_cluster(const NodeOptions& node, const Resources& own) {
     const std::optional<Ledger::Entry> entry = ledger->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
-  const Duration retry = Timeouts::shared_work_max_poll + Timeouts::join_backoff(node.machines);
+  const Duration retry = Timeouts::ledger_retry / 2 + Timeouts::join_backoff(node.machines);
   for (bool has_said = false;; std::this_thread::sleep_for(retry)) {
     if (const auto agreed = agree_on_resources(*registers, node.name, own, has_begun))
       return *agreed;

@@ -64,10 +64,11 @@ bool was_resumed_since(const std::optional<Record>& seen, const Record& record) 
                    std::ranges::none_of(seen->view->members, is_it));
 }
 
-void clear_outcome(Record& record) {
+// Launchers remove the staged pieces of a run that is over, so no block may keep what it has made.
+void clear_outcome(Record& record, bool drops_commit) {
   record.outcome.reset();
   record.health = {};
-  record.delivered_by.clear();
+  record.start_over = record.start_over || drops_commit || !record.commit;
 }
 
 void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
@@ -75,7 +76,7 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
     if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
       return false;
     }
-    clear_outcome(record);
+    clear_outcome(record, /*drops_commit=*/false);
     return true;
   });
 }
@@ -91,8 +92,7 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
     if (record.fingerprint != job.file.fingerprint) return false;
     has_moved = is_running || (job.file.node && was_resumed_since(seen, record));
     if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
-    clear_outcome(record);
-    record.start_over = record.commit != nullptr;
+    clear_outcome(record, /*drops_commit=*/true);
     return true;
   });
   return !has_moved;

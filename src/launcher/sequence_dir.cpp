@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/ledger/registers.hpp"
+
 namespace bw {
 namespace {
 
@@ -28,6 +30,14 @@ fs::path SequenceDir::of_job(int job) const {
 
 bool SequenceDir::has_result(int job) const { return is_there(result_of(job)); }
 
+bool SequenceDir::has_draft(int job) const { return is_there(draft_of(job)); }
+
+// Both holders of the result do this, so the draft may be gone.
+void SequenceDir::confirm_draft(int job) const {
+  std::error_code ignored;
+  if (has_draft(job)) fs::rename(draft_of(job), result_of(job), ignored);
+}
+
 int SequenceDir::latest_job() const {
   int job = 1;
   while (has(job, Fate::continued)) ++job;
@@ -49,46 +59,27 @@ void SequenceDir::clear(int job, Fate fate) const {
   fs::remove(file_of(job, fate), ignored);
 }
 
-bool SequenceDir::send_heartbeat(int job, const std::string& machine, std::uint64_t count) const {
-  return storage::try_replace_file(of_job(job) / "leader", fmt::format("{} {}", machine, count),
-                                   Durable::no);
-}
-
-std::string SequenceDir::last_heartbeat(int job) const {
-  return read_file(of_job(job) / "leader").value_or("");
+std::unique_ptr<Registers> SequenceDir::registers_of(int job) const {
+  return storage::directory_registers(of_job(job) / "leader");
 }
 
 std::string SequenceDir::leader(int job) const {
-  const std::string heartbeat = last_heartbeat(job);
-  return heartbeat.substr(0, heartbeat.find(' '));
-}
-
-fs::path SequenceDir::takeover_file(int job, int number) const {
-  return of_job(job) / fmt::format("takeover-{}", number);
-}
-
-int SequenceDir::takeovers(int job) const {
-  int count = 0;
-  while (is_there(takeover_file(job, count + 1))) ++count;
-  return count;
-}
-
-// Making a directory is exclusive on every network file system.
-bool SequenceDir::claim_takeover(int job, int number) const {
-  std::error_code ignored;
-  return fs::create_directory(takeover_file(job, number), ignored);
+  const std::unique_ptr<Registers> registers = registers_of(job);
+  RoleLease lease(*registers, leader_role(), "", 0);
+  lease.refresh({});
+  return lease.entries().empty() ? "" : lease.entries().back().machine;
 }
 
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
-  fs::remove(of_job(job) / "leader");
-  for (int number = takeovers(job); number > 0; --number) fs::remove(takeover_file(job, number));
+  fs::remove_all(of_job(job) / "leader");
 }
 
 void SequenceDir::forget_results() const {
   for (int job = latest_job(); job >= 1; --job) {
     clear(job, Fate::continued);
     fs::remove(result_of(job));
+    fs::remove(draft_of(job));
     forget_leaders(job);
     if (job > 1) fs::remove(of_job(job) / "job.json");  // or status would show that job
   }

@@ -4,13 +4,14 @@
 // job_sequence.hpp. The first job has the directory itself, and the later ones job-2/ and so on.
 // Beside its ledger and logs, each job comes to have:
 //
-//   result       saved by the machine that was given it
-//   leader       the name of the machine that is running the program on, and a count of heartbeats
-//   takeover-1   made by a machine that has taken over from a silent leader; then takeover-2
+//   result.draft saved by the machine that was given the result
+//   result       the same, once the ledger says that the job is published
+//   leader/      the lease of the machine that runs the program on
 //   continued    the program has gone on to the next job
 //   ended        or it has ended instead
 
 #include "launcher/job_dir.hpp"
+#include "protocol/role_lease.hpp"
 
 namespace bw {
 
@@ -26,19 +27,21 @@ class SequenceDir {
   const fs::path& path() const { return path_; }
   fs::path of_job(int job) const;
   fs::path result_of(int job) const { return of_job(job) / "result"; }
+  fs::path draft_of(int job) const { return of_job(job) / "result.draft"; }
   bool has_result(int job) const;
-  int latest_job() const;  // that has begun
+  bool has_draft(int job) const;
+  void confirm_draft(int job) const;  // if there is one
+  int latest_job() const;             // that has begun
 
   bool has(int job, Fate fate) const;
   void set(int job, Fate fate) const;  // throws JobFailed
   void clear(int job, Fate fate) const;
 
-  // False if it could not be written.
-  bool send_heartbeat(int job, const std::string& machine, std::uint64_t count) const;
-  std::string last_heartbeat(int job) const;  // a text that changes with each
-  std::string leader(int job) const;          // empty if there is none yet
-  int takeovers(int job) const;
-  bool claim_takeover(int job, int number) const;  // only one machine gets each number
+  // The timeout is long, because a shared file system may stall, and the program would then go on
+  // twice.
+  static RoleLease::Role leader_role() { return {"leader", Timeouts::role_stall_timeout}; }
+  std::unique_ptr<Registers> registers_of(int job) const;
+  std::string leader(int job) const;  // empty if there is none yet
 
   // For a resume, while no machine runs. The second has every job run again.
   void forget_leaders(int job) const;
@@ -46,7 +49,6 @@ class SequenceDir {
 
  private:
   fs::path file_of(int job, Fate fate) const;
-  fs::path takeover_file(int job, int number) const;
 
   fs::path path_;
 };

@@ -6,18 +6,17 @@
 #include <thread>
 
 #include "launcher/job_dir.hpp"
+#include "launcher/lease_keeper.hpp"
 #include "runtime/fingerprint.hpp"
 
 namespace bw {
 namespace {
 
-using storage::Durable;
-
 struct Unanswered {};
 
-Bytes answered(std::optional<Bytes> answer) {
-  if (!answer) throw Unanswered();
-  return std::move(*answer);
+bool is_yes(RoleLease::Answer answer) {
+  if (answer == RoleLease::Answer::unanswered) throw Unanswered();
+  return answer == RoleLease::Answer::yes;
 }
 
 struct Publication {
@@ -35,20 +34,27 @@ SharedWork::SharedWork(storage::Registers& registers, std::string machine,
       machine_(std::move(machine)),
       compute_(compute),
       timeouts_(timeouts),
-      token_(to_bytes(random_number())) {}
+      process_(random_number()) {}
 
 std::vector<Bytes> SharedWork::run(const Bytes& topic, std::size_t parts) {
   std::vector<std::optional<Bytes>> found(parts);
   try {
     join(topic);
+    std::vector<RoleLease> leases;
+    for (std::size_t part = 0; part < parts; ++part) {
+      const RoleLease::Role role{fmt::format("{}-part{}", prefix_, part), timeouts_.takeover, true};
+      leases.emplace_back(registers_, role, machine_, process_);
+    }
     const std::size_t first = digest_of(to_bytes(machine_)) % std::max<std::size_t>(parts, 1);
     for (std::size_t i = 0; i < parts; ++i) {
       const std::size_t part = (first + i) % parts;
-      if (claim(name_of("claim0", part))) found[part] = compute_and_publish(part);
+      if (is_yes(leases[part].try_take(lease_clock()))) {
+        found[part] = compute_and_publish(part, leases[part]);
+      }
     }
-    started_at_ = Clock::now();
+    const Time since = lease_clock();
     for (std::size_t part = 0; part < parts; ++part) {
-      if (!found[part]) found[part] = await(part);
+      if (!found[part]) found[part] = await(part, leases[part], since);
     }
   } catch (const Unanswered&) {  // NOLINT(bugprone-empty-catch): the rest is computed below
   }
@@ -64,24 +70,24 @@ std::vector<Bytes> SharedWork::run(const Bytes& topic, std::size_t parts) {
 void SharedWork::join(const Bytes& topic) {
   const std::string name = fmt::format("{:016x}", digest_of(topic));
   for (int launch = 0; prefix_.empty(); ++launch) {
-    if (claim(fmt::format("{}-{}-machine-{}", name, launch, machine_))) {
-      prefix_ = fmt::format("{}-{}", name, launch);
-    }
+    const std::string prefix = fmt::format("{}-{}", name, launch);
+    RoleLease place(registers_, {prefix + "-machine-" + machine_, {}, true}, machine_, process_);
+    if (is_yes(place.try_take(lease_clock()))) prefix_ = prefix;
   }
 }
 
-bool SharedWork::claim(const std::string& name) {
-  return answered(registers_.propose(name, token_, Durable::no)) == token_;
-}
-
-Bytes SharedWork::compute_and_publish(std::size_t part) {
+// Any machine's result is as good as another's. So the first to finish says so, even if the part
+// has been taken from it.
+Bytes SharedWork::compute_and_publish(std::size_t part, RoleLease& lease) {
   const auto publish = [&](std::optional<Bytes> result) {
-    registers_.propose(name_of("result", part), to_bytes(Publication{wall_clock_ms(), result}),
-                       Durable::no);
+    const Bytes note = to_bytes(Publication{wall_clock_ms(), std::move(result)});
+    while (!lease.is_done() && lease.try_finish(lease_clock(), note) == RoleLease::Answer::no) {
+    }
   };
   try {
     Bytes result = compute_(part);
-    const bool fits = result.size() < storage::Registers::max_value_bytes - 64;
+    constexpr std::size_t room_for_the_entry = 1024;
+    const bool fits = result.size() < Registers::max_value_bytes - room_for_the_entry;
     publish(fits ? std::optional(result) : std::nullopt);
     return result;
   } catch (const std::exception&) {
@@ -90,30 +96,21 @@ Bytes SharedWork::compute_and_publish(std::size_t part) {
   }
 }
 
-// The machine that claimed it may be dead, or merely slow. So one other takes over, and yet another
-// each time that the wait has doubled.
-std::optional<Bytes> SharedWork::await(std::size_t part) {
-  Duration timeout = timeouts_.takeover;
-  for (int takeovers = 0;;) {
-    if (const Bytes bytes = answered(registers_.read(name_of("result", part))); !bytes.empty()) {
-      const auto [made_at_ms, result] = from_bytes<Publication>(bytes);
-      const bool is_recent = std::abs(wall_clock_ms() - made_at_ms) < timeouts_.max_age / 1ms;
-      return is_recent ? result : std::nullopt;
+// Every machine may be waiting, so they ask less often the longer it takes.
+std::optional<Bytes> SharedWork::await(std::size_t part, RoleLease& lease, Time since) {
+  lease.begin_waiting(since);
+  while (!lease.is_done()) {
+    if (is_yes(lease.refresh(lease_clock()))) continue;
+    if (!lease.has_lapsed(lease_clock())) {
+      std::this_thread::sleep_for(std::clamp<Duration>(
+          (lease_clock() - since) / 4, bw::Timeouts::role_poll(0) / 2, LeaseRenewal::interval));
+    } else if (is_yes(lease.try_take(lease_clock()))) {
+      return compute_and_publish(part, lease);
     }
-    const Duration waited = Clock::now() - started_at_;
-    if (waited >= timeout) {
-      timeout *= 2;
-      if (claim(name_of(fmt::format("claim{}", ++takeovers), part))) {
-        return compute_and_publish(part);
-      }
-    }
-    std::this_thread::sleep_for(std::clamp<Duration>(waited / 4, bw::Timeouts::shared_work_min_poll,
-                                                     bw::Timeouts::shared_work_max_poll));
   }
-}
-
-std::string SharedWork::name_of(std::string_view kind, std::size_t part) const {
-  return fmt::format("{}-{}-{}", prefix_, kind, part);
+  const auto [made_at_ms, result] = from_bytes<Publication>(lease.entries().back().note);
+  const bool is_recent = std::abs(wall_clock_ms() - made_at_ms) < timeouts_.max_age / 1ms;
+  return is_recent ? result : std::nullopt;
 }
 
 std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const ComputePart& compute) {

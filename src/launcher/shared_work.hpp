@@ -1,20 +1,19 @@
 #pragma once
 
 #include <blockwork/sharing.hpp>
-#include <chrono>
 
-#include "protocol/timeouts.hpp"
+#include "protocol/role_lease.hpp"
 #include "storage/ledger/registers.hpp"
 
 namespace bw {
 
-// One machine's side of bw::share_work. A machine claims a part in one register, and publishes the
-// result in another. This affects only speed: a machine that gets no valid result for a part
+// One machine's side of bw::share_work. Each part is a role, and its result is the note with which
+// it is recorded as done. This affects only speed: a machine that gets no valid result for a part
 // computes that part itself.
 class SharedWork {
  public:
   struct Timeouts {
-    Duration takeover = bw::Timeouts::shared_work_takeover;
+    Duration takeover = bw::Timeouts::role_timeout;
     Duration max_age = bw::Timeouts::shared_work_max_age;
   };
 
@@ -26,18 +25,15 @@ class SharedWork {
  private:
   // Each of these throws Unanswered.
   void join(const Bytes& topic);
-  bool claim(const std::string& name);
-  Bytes compute_and_publish(std::size_t part);
-  std::optional<Bytes> await(std::size_t part);
-  std::string name_of(std::string_view kind, std::size_t part) const;
+  Bytes compute_and_publish(std::size_t part, RoleLease& lease);
+  std::optional<Bytes> await(std::size_t part, RoleLease& lease, Time since);
 
   storage::Registers& registers_;
   std::string machine_;
   const ComputePart& compute_;
   Timeouts timeouts_;
-  Bytes token_;  // tells this process's claims from all others
+  std::uint64_t process_;  // tells this process's claims from all others
   std::string prefix_;
-  std::chrono::steady_clock::time_point started_at_;
 };
 
 }  // namespace bw

@@ -12,11 +12,6 @@ namespace bw {
 // A log holds the committed pieces, and those that each block has made since it was last restored.
 // So any other piece is garbage, and stays so under every later record: the caller's may be stale.
 // `committed` has the hashes of the log that the record's commit names, and may have more.
-inline bool is_garbage(const StagedPiece& piece, const Record& record,
-                       const std::set<Hash>& committed) {
-  const Placement& placement = record.view->placement;
-  return piece.block.value < placement.block_count() &&
-         piece.epoch < placement.find(piece.block).since && !committed.contains(piece.hash);
-}
+bool is_garbage(const StagedPiece& piece, const Record& record, const std::set<Hash>& committed);
 
 }  // namespace bw

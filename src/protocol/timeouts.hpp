@@ -161,8 +161,6 @@ struct Timeouts {
   static constexpr Duration last_try_for_result_replica = 2s;
   // A replica of the output asks again for a machine's list of pieces after this long.
   static constexpr Duration piece_list_timeout = 1s;
-  // If the machine that writes the output files gets no further for this long, another begins to.
-  static constexpr Duration output_stall_timeout = 10s;
 
   // ---- Disks
 
@@ -242,25 +240,16 @@ struct Timeouts {
   static constexpr Duration ledger_retry = 500ms;
   // `blockwork status` answers within this time, even if the ledger does not.
   static constexpr Duration status_command = 1400ms;
-  // The second holder of the result writes the output if the first shows no sign for this long.
-  static constexpr Duration delivery_takeover = 2s;
-  // Work that machines share before a job begins (bw::share_work): another machine takes over a
-  // part that has not been published in this time.
-  static constexpr Duration shared_work_takeover = 3s;
-  // An older result may be from before the files were changed, and is not used.
+  // A role (role_lease.hpp) may be taken over once its holder has shown no sign of life for the
+  // first of these, or has got no further with its work for the second.
+  static constexpr Duration role_timeout = 2s;
+  static constexpr Duration role_stall_timeout = 10s;
+  // How often each of this many launchers asks whether the holder has finished.
+  static constexpr Duration role_poll(int machines) { return 20ms + machines * 2ms; }
+  // An older result of bw::share_work may be from before the files were changed, and is not used.
   static constexpr Duration shared_work_max_age = 60s;
-  // How often a machine that waits for shared work asks the ledger: at first, and in the end.
-  static constexpr Duration shared_work_min_poll = 10ms;
-  static constexpr Duration shared_work_max_poll = 250ms;
-
-  // How often a machine looks whether its program has gone on to another job. All of them ask one
-  // file system.
-  static constexpr Duration next_job_poll(int machines) { return 20ms + machines * 2ms; }
-  // The machine that runs the program on between two jobs is replaced after this much silence. It
-  // is long, because a shared file system may stall, and the program would then go on twice.
-  static constexpr Duration leader_heartbeat = 500ms;
-  static constexpr Duration leader_takeover = 10s;
-  // How long `blockwork slurm` lets those machines take to exit, before Slurm is told to end them.
+  // How long `blockwork slurm` lets waiting machines take to exit, before Slurm is told to end
+  // them.
   static constexpr Duration waiting_machines_exit = 300ms;
 
   // Every node asserts this as it starts.
@@ -283,7 +272,7 @@ struct Timeouts {
            failure < blocked_worker() && disk_retry < disk && 3 * long_callback < min_hang &&
            // A launcher hears that a call of the ledger has failed before it gives up on the call.
            max_etcd_try <= ledger_call && ledger_call < launcher_read &&
-           ledger_call < launcher_write && delivery_takeover < output_stall_timeout;
+           ledger_call < launcher_write && role_timeout < role_stall_timeout;
   }
 
  private:

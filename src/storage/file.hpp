@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "protocol/registers.hpp"
 
 namespace bw::storage {
 
@@ -78,7 +79,7 @@ std::optional<std::uint64_t> number_in(std::string_view name, std::string_view p
 Path scratch_name(const Path& path);
 
 // Readers see the old content or the new, however many write at once. On failure, errno says why.
-enum class Durable : bool { no, yes };
+using bw::Durable;
 bool try_replace_file(const Path& path, std::string_view content, Durable durable,
                       Readers readers = Readers::owner);
 

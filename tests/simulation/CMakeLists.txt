@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(simulator OBJECT ${sources})
 target_include_directories(simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -20,6 +20,7 @@ set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
 set(first_seed_with_everything_and_timeouts 5875000000)
@@ -34,6 +35,7 @@ if(BLOCKWORK_SANITIZE)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
+  set(publishing_campaign --seeds 2000)
   set(filter -Scale.*)
 else()
   # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
@@ -45,6 +47,7 @@ else()
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
+  set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
   set(filter *)
   add_subdirectory(planted)
 endif()
@@ -63,7 +66,10 @@ add_test(NAME Simulation.SeedsWithTimeouts
          COMMAND simulate --processes 8 --first ${first_seed_with_timeouts} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithEverythingAndTimeouts
          COMMAND simulate --processes 8 --first ${first_seed_with_everything_and_timeouts} ${timeouts_campaign})
-set_tests_properties(Simulation.Seeds Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
+add_test(NAME Simulation.SeedsOfPublishing
+         COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
+set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
+                     Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
                      Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/require.hpp"
+#include "publishing/launcher.hpp"
 
 namespace bw::sim {
 namespace {
@@ -41,7 +42,7 @@ SharedBatch make_batch(std::uint64_t first, std::uint64_t end) {
   CampaignResult result;
   for (; batch.next < batch.end; ++batch.next) {
     alarm(longest_seed_seconds);
-    const RunResult outcome = Run(draw_scenario(batch.next), false).finish();
+    const RunResult outcome = run_seed(batch.next, false);
     ++result.seeds_run;
     result.digest += outcome.digest;
     if (outcome.violation) result.failures[batch.next] = *outcome.violation;
@@ -65,6 +66,11 @@ void add(CampaignResult& total, const Batch& batch) {
 }
 
 }  // namespace
+
+RunResult run_seed(std::uint64_t seed, bool tracing) {
+  if (seed >= first_seed_of_publishing) return publishing::World(seed, tracing).run();
+  return Run(draw_scenario(seed), tracing).finish();
+}
 
 CampaignResult run_campaign(const Campaign& campaign) {
   CampaignResult total;

@@ -4,6 +4,8 @@
 
 namespace bw::sim {
 
+RunResult run_seed(std::uint64_t seed, bool tracing);
+
 struct CampaignResult {
   std::uint64_t seeds_run = 0;
   std::uint64_t digest = 0;  // the sum of the runs' digests, so their order does not matter

@@ -10,7 +10,7 @@ namespace bw::sim {
 namespace {
 
 int replay(std::uint64_t seed) {
-  const RunResult outcome = Run(draw_scenario(seed), true).finish();
+  const RunResult outcome = run_seed(seed, true);
   fmt::print("seed {} {} (digest {:016x})\n", seed, outcome.violation ? "FAILED" : "passed",
              outcome.digest);
   return outcome.violation ? 1 : 0;

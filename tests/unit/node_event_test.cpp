@@ -16,10 +16,11 @@ TEST(NodeEvent, OfAnySizeArrivesWholeOrNotAtAll) {
   for (const std::size_t bytes : {10, 100'000, 1'000'000, 3'000'000, 10'000'000}) {
     Record record;
     record.view = std::make_shared<View>();
-    record.delivered_by = std::string(bytes, 'x');
+    record.outcome = Outcome{.reason = std::string(bytes, 'x')};
     send_event(node.get(), {.record = record});
     const std::optional<NodeEvent> notice = receive_event(launcher.get());
-    EXPECT_TRUE(notice ? notice->record->delivered_by == record.delivered_by : bytes > 100'000);
+    EXPECT_TRUE(notice ? notice->record->outcome->reason == record.outcome->reason
+                       : bytes > 100'000);
   }
   EXPECT_FALSE(receive_event(launcher.get()));
 }

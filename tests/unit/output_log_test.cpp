@@ -85,7 +85,7 @@ class OutputFilesTest : public testing::Test {
   }
 
   bool publish(Hash head) {
-    if (!files_.complete(head)) return false;
+    if (!files_.complete(head, files_.attempts().begin(Epoch()))) return false;
     files_.publish();
     return true;
   }
@@ -93,7 +93,7 @@ class OutputFilesTest : public testing::Test {
   const storage_rig::Scratch scratch_;
   storage::PackSet packs_{scratch_ / "store", 200};
   std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>();
-  OutputFiles files_{{recorder_}, {scratch_ / "store"}};
+  OutputFiles files_{{recorder_}, {scratch_ / "store"}, "m0"};
 };
 
 TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {

@@ -43,6 +43,16 @@ TEST_P(RegistersContract, AllWhoProposeLearnTheSameValue) {
   EXPECT_EQ(first.size(), 1000);
   for (int i = 1; i < 8; ++i) EXPECT_TRUE(answers[i].get() == first);
   EXPECT_TRUE(until_answered(read) == first);
+
+  const auto registers = open_registers(place);
+  EXPECT_FALSE(registers->glance("name"));
+  for (const int count : {1, 2}) {
+    EXPECT_TRUE(eventually([&] {
+      registers->overwrite("name", to_bytes(count));
+      return registers->glance("name") == to_bytes(count);
+    }));
+  }
+  EXPECT_TRUE(until_answered(read) == first);
 }
 
 class Sharing : public testing::Test {

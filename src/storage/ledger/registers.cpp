@@ -12,7 +12,7 @@ namespace {
 // As in the directory ledger, link(2) decides who was first, and no lock is held.
 class DirectoryRegisters final : public Registers {
  public:
-  explicit DirectoryRegisters(const Path& ledger) : dir_(ledger / "registers") {}
+  explicit DirectoryRegisters(Path dir) : dir_(std::move(dir)) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     if (!make_private_directory(dir_)) return std::nullopt;
@@ -44,6 +44,14 @@ class DirectoryRegisters final : public Registers {
     return !must_sync || (sync_directory(dir_) && sync_ancestors(dir_)) ? found : std::nullopt;
   }
 
+  void overwrite(const std::string& name, const Bytes& value) override {
+    try_replace_file(dir_ / (name + ".beside"), value.text(), Durable::no);
+  }
+
+  std::optional<Bytes> glance(const std::string& name) override {
+    return File(dir_ / (name + ".beside"), O_RDONLY).read_whole(max_value_bytes);
+  }
+
  private:
   static constexpr std::uint64_t version = 1;
   const Path dir_;
@@ -54,7 +62,11 @@ class DirectoryRegisters final : public Registers {
 std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group) {
   if (!place.endpoints.empty()) return etcd_registers(place);
   claim_directory(place.dir, group);
-  return std::make_unique<DirectoryRegisters>(place.dir);
+  return directory_registers(place.dir / "registers");
+}
+
+std::unique_ptr<Registers> directory_registers(const Path& dir) {
+  return std::make_unique<DirectoryRegisters>(dir);
 }
 
 }  // namespace bw::storage

@@ -44,6 +44,7 @@ std::unique_ptr<Checker> check_outcomes(const Truth& truth);  // promise 4: when
 std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory: envelopes
 std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory: saved states
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
+std::unique_ptr<Checker> check_staging(const Truth& truth);   // the same, beside the outputs
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
 std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
@@ -51,7 +52,7 @@ inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
   for (const auto make :
        {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
-        check_lead, check_restores, check_garbage, check_recovery, check_liveness}) {
+        check_lead, check_restores, check_garbage, check_staging, check_recovery, check_liveness}) {
     checkers.push_back(make(truth));
   }
   return checkers;

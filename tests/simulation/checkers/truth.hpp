@@ -36,13 +36,12 @@ class Truth : public Observer {
   // The commit's shards, and its output log as one more if that is not empty. No block can go on
   // without the log, so it is given the id of the plan state.
   std::vector<Shard> shards_of(const Commit& commit) const;
+  std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
   // Whether the log with this head holds exactly what these phases emit, in order.
   bool is_log_of(Hash head, std::span<const Phase> phases) const;
 
  private:
   void on_record(const Record* before, const Record& after) override;
-
-  std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
 
   std::vector<Round> rounds_;  // of `history`
   std::set<Hash> log_heads_;   // that the ledger has named

@@ -24,10 +24,12 @@ void absorb(Tile& tile, Inbox<Words>& inbox) {
   for (const auto& [from, words] : inbox) tile.loud = mix(tile.loud + from.value, digest(words));
 }
 
-// A table whose pieces are its rows as they are. Nobody turns them into a file.
+// A table whose pieces are its rows as they are. Nobody turns them into a file. If it is given a
+// staging area, each piece is listed there, and the log has its name after the row.
 class RawTable {
  public:
-  explicit RawTable(std::string path) : output_(std::make_shared<Unwritten>(std::move(path))) {}
+  RawTable(std::string path, StagedPieces staged)
+      : output_(std::make_shared<Unwritten>(std::move(path), std::move(staged))) {}
 
   std::shared_ptr<Output> output() const { return output_; }
   static void encode(const Words& rows, const EmitPiece& emit) {
@@ -36,13 +38,22 @@ class RawTable {
 
  private:
   struct Unwritten final : Output {
-    explicit Unwritten(std::string name) : name(std::move(name)) {}
+    Unwritten(std::string name, StagedPieces staged)
+        : name(std::move(name)), staged(std::move(staged)) {}
     const std::string& path() const override { return name; }
     void prepare(const OutputContext& /*context*/) override {}
     std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return nullptr; }
     void clean_up(bool /*is_over*/) noexcept override {}
+    Bytes stage(Bytes piece, Epoch epoch, BlockId block) override {
+      if (!staged || epoch == Epoch()) return piece;  // the serial model has no epochs
+      Bytes named = to_bytes(from_bytes<std::uint64_t>(piece), epoch, block, ++serial);
+      staged->push_back({epoch, block, hash_of(named)});
+      return named;
+    }
 
     std::string name;
+    StagedPieces staged;
+    std::uint64_t serial = 0;
   };
 
   std::shared_ptr<Output> output_;
@@ -393,14 +404,15 @@ class Author {
         return Words(word % 3 == 0 ? 0 : word % 3 + tile.ballast.size() / sizeof word, word);
       });
     }
-    return {detail::plan_of(job_), merges_, rolls_};
+    return {detail::plan_of(job_), merges_, rolls_, staged_};
   }
 
   const JobShape& shape_;
   Mischief& mischief_;
   Random random_;
   Job<Tile> job_;
-  std::array<RawTable, 2> tables_{RawTable("one"), RawTable("other")};
+  StagedPieces staged_ = std::make_shared<std::vector<StagedPiece>>();
+  std::array<RawTable, 2> tables_{RawTable("one", nullptr), RawTable("other", staged_)};
   int depth_ = 0;
   std::vector<Reader> readable_;  // merges that have surely run by this point of the plan
   std::map<std::uint32_t, Reader> merges_;

@@ -49,11 +49,14 @@ struct JobShape {
   bool writes_output = false;  // to two tables, here and there in the plan
 };
 
+using StagedPieces = std::shared_ptr<std::vector<StagedPiece>>;
+
 struct DeclaredJob {
   detail::Plan plan;
   // For each of the job's own merges, by index: a digest of its latest value.
   std::map<std::uint32_t, std::function<std::uint64_t(const PlanContext&)>> merges;
   std::optional<Merged<Rolls>> rolls;  // the last merge of a job that rolls dice
+  StagedPieces staged{};               // that lie beside its second table
 };
 
 using Declare = std::function<DeclaredJob(const JobShape&, Mischief&)>;

@@ -1,4 +1,5 @@
-// Each register is like a ledger's record that never gets beyond its first version.
+// Each register is like a ledger's record that never gets beyond its first version. The value
+// beside it takes the place of the coordinator status.
 
 #include "storage/ledger/blocking_ledger.hpp"
 #include "storage/ledger/etcd/gateway.hpp"
@@ -27,6 +28,16 @@ class EtcdRegisters final : public Registers {
     if (!reply) return std::nullopt;
     found = reply->succeeded ? value : read(name);
     return found && !found->empty() ? found : std::nullopt;
+  }
+
+  void overwrite(const std::string& name, const Bytes& value) override {
+    call(status_request(EtcdKeys(prefix_ + name), value));
+  }
+
+  std::optional<Bytes> glance(const std::string& name) override {
+    const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 1));
+    if (!reply || reply->coordinator_status.bytes.empty()) return std::nullopt;
+    return reply->coordinator_status.bytes;
   }
 
  private:

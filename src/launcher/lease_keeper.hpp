@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "protocol/role_lease.hpp"
+
+namespace bw {
+
+// Renews a lease for as long as it lives, on a thread of its own. That thread calls `open` once, if
+// the role lasts long enough to need it, and `progress` often.
+std::jthread keep_lease(LeaseRenewal renewal, std::function<std::unique_ptr<Registers>()> open,
+                        std::function<std::uint64_t()> progress);
+
+Time lease_clock();
+
+}  // namespace bw

@@ -1,0 +1,152 @@
+#include "protocol/publishing/publisher.hpp"
+
+#include <blockwork/errors.hpp>
+#include <ranges>
+
+namespace bw {
+
+using Answer = RoleLease::Answer;
+
+Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
+                     PublisherHost& host)
+    : job_(std::move(job)),
+      attempts_(attempts),
+      host_(host),
+      lease_(registers, {"publisher"}, job_.machine, process) {}
+
+Publisher::Status Publisher::step() {
+  switch (stage_) {
+    case Stage::looking:
+      return look();
+    case Stage::claiming:
+      return claim();
+    case Stage::confirming:
+      return confirm();
+    case Stage::recording:
+      return record();
+    case Stage::failing:
+      return fail();
+    case Stage::delivering:
+      // The program is not given its result twice, even if the files had to be published again.
+      if (!std::exchange(has_delivered_, true)) host_.deliver();
+      return go_to(Stage::recording);
+    default:
+      return work();
+  }
+}
+
+Publisher::Status Publisher::look() {
+  if (!refresh()) return Status::unanswered;
+  const Epoch latest = lease_.entries().empty() ? Epoch() : note_of(lease_.entries().back()).epoch;
+  if (latest > job_.epoch) return Status::started_again;
+
+  const bool is_published = publication() != nullptr;
+  if (!repeats_) repeats_ = job_.is_late && is_published;
+  if (is_published && !*repeats_) return Status::not_needed;
+  // The claim below fails if anybody has published since this was asked. And the answer counts only
+  // if nobody has claimed the role meanwhile, since that launcher may not have finished.
+  if (is_published && lease_.is_done() && host_.may_have_gone_on()) {
+    return lease_.refresh(host_.now()) == Answer::no ? Status::not_needed : Status::waiting;
+  }
+
+  const bool is_free = latest < job_.epoch ? job_.is_first_holder : lease_.is_done();
+  if (!is_free && !lease_.has_lapsed(host_.now())) return Status::waiting;
+  attempts_.begin(job_.epoch);
+  return go_to(Stage::claiming);
+}
+
+// No other attempt may be begun until this is answered, since the claim may have been made.
+Publisher::Status Publisher::claim() {
+  const Answer answer = lease_.try_take(host_.now(), to_bytes(Note{job_.epoch}));
+  if (answer == Answer::unanswered) return Status::unanswered;
+  if (answer == Answer::no) return go_to(Stage::looking);
+  host_.renew(lease_.renewal());
+  return go_to(Stage::fencing);
+}
+
+Publisher::Status Publisher::work() {
+  try {
+    if (stage_ == Stage::fencing) {
+      attempts_.fence_others(job_.epoch);
+      return go_to(Stage::writing);
+    }
+    if (stage_ == Stage::writing) {
+      host_.write(attempts_.own(), keep_what_is_published());
+      return go_to(Stage::confirming);
+    }
+    host_.publish();
+    return go_to(Stage::delivering);
+  } catch (const JobFailed& error) {
+    failure_ = error.what();
+    return go_to(Stage::failing);
+  }
+}
+
+// Only the ledger says whether this run has been published. A file under the output's name may be
+// an earlier run's.
+std::vector<bool> Publisher::keep_what_is_published() {
+  const Outputs& outputs = attempts_.outputs();
+  std::vector<bool> is_kept(outputs.size());
+  const RoleLease::Entry* done = publication();
+  if (done == nullptr) return is_kept;
+  const std::vector<Bytes> summaries = note_of(*done).summaries;
+  for (std::size_t i = 0; i < outputs.size(); ++i) {
+    is_kept[i] = outputs[i]->is_published(summaries.at(i));
+    if (is_kept[i]) outputs[i]->set_summary(summaries[i]);
+  }
+  return is_kept;
+}
+
+// Safety does not rest on this. It spares a second copy where the successor has another disk, and
+// so cannot fence this launcher.
+Publisher::Status Publisher::confirm() {
+  if (!refresh()) return Status::unanswered;
+  return lease_.is_held() ? go_to(Stage::publishing) : give_way();
+}
+
+Publisher::Status Publisher::record() {
+  Note note{job_.epoch};
+  for (const auto& output : attempts_.outputs()) note.summaries.push_back(output->summary());
+  const Answer answer = lease_.try_finish(host_.now(), to_bytes(note));
+  if (answer == Answer::unanswered) return Status::unanswered;
+  return answer == Answer::yes ? Status::published : give_way();
+}
+
+// A launcher that has been replaced, or whose attempt a stalled one has fenced, is not to blame.
+Publisher::Status Publisher::fail() {
+  if (!refresh()) return Status::unanswered;
+  if (lease_.is_held() && !attempts_.is_own_fenced()) throw JobFailed(failure_);
+  return give_way();
+}
+
+Publisher::Status Publisher::give_way() {
+  host_.renew(std::nullopt);
+  host_.drop_writers();
+  attempts_.drop_own();
+  return go_to(Stage::looking);
+}
+
+Publisher::Status Publisher::go_to(Stage stage) {
+  stage_ = stage;
+  return Status::working;
+}
+
+bool Publisher::refresh() {
+  Answer answer = lease_.refresh(host_.now());
+  while (answer == Answer::yes && lease_.is_done()) answer = lease_.refresh(host_.now());
+  return answer != Answer::unanswered;
+}
+
+const RoleLease::Entry* Publisher::publication() const {
+  for (const RoleLease::Entry& entry : lease_.entries() | std::views::reverse) {
+    if (entry.is_done && note_of(entry).epoch == job_.epoch) return &entry;
+  }
+  return nullptr;
+}
+
+std::string Publisher::machine() const {
+  if (const RoleLease::Entry* done = publication()) return done->machine;
+  return lease_.entries().empty() ? "" : lease_.entries().back().machine;
+}
+
+}  // namespace bw

@@ -1,0 +1,108 @@
+#pragma once
+
+// Decides which holder of a finished job's log publishes its outputs and delivers its result.
+//
+// A holder begins an attempt, claims the role of publisher in the ledger, fences all other
+// attempts, publishes, and then records in the ledger that it is done. An attempt exists before its
+// claim, so whoever claims later finds it and fences it. Only the latest claim can be recorded as
+// done. So once the ledger says that the job is published, no earlier attempt can take effect any
+// more.
+
+#include "protocol/publishing/attempts.hpp"
+#include "protocol/role_lease.hpp"
+
+namespace bw {
+
+// What a publisher needs of its launcher. The calls block.
+class PublisherHost {
+ public:
+  virtual ~PublisherHost() = default;
+
+  virtual Time now() = 0;
+  // Has this ticked, beside whatever else the launcher does, in place of the last.
+  virtual void renew(std::optional<LeaseRenewal> renewal) = 0;
+
+  // The first writes what is left of the log into the attempt, but for the outputs that are to be
+  // kept as they are. The second gives the others their names. Both throw JobFailed.
+  virtual void write(const std::string& attempt, const std::vector<bool>& is_kept) = 0;
+  virtual void publish() = 0;
+  virtual void drop_writers() = 0;
+  virtual void deliver() = 0;  // gives the program its result
+
+  // Whether the program may go on to its next job, which could read or replace the outputs.
+  // deliver() makes it so in a program that has several.
+  virtual bool may_have_gone_on() = 0;
+};
+
+class Publisher {
+ public:
+  struct Job {
+    std::string machine;
+    Epoch epoch;  // of the record that has the outcome. It tells one run of the job from the next.
+    bool is_first_holder = false;
+    // The launcher was started after the job had ended. If that has been published too, the user
+    // wants the result again here, with any output that is missing.
+    bool is_late = false;
+  };
+  enum class Status : std::uint8_t {
+    working,
+    waiting,        // for another machine
+    unanswered,     // by the ledger
+    published,      // by this launcher
+    not_needed,     // it has been published by another
+    started_again,  // a later run of the job is being published
+  };
+
+  // `process` is a random number.
+  Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
+            PublisherHost& host);
+
+  // Takes one step. Call it until the status is one of the last three, and then clean up. Throws
+  // JobFailed if the output cannot be written here, and the other holder then tries.
+  Status step();
+
+  // The machine that has published the job, or else the last to try. Empty if none has.
+  std::string machine() const;
+
+ private:
+  enum class Stage : std::uint8_t {
+    looking,
+    claiming,
+    fencing,
+    writing,
+    confirming,
+    publishing,
+    delivering,
+    recording,
+    failing,
+  };
+  struct Note {
+    Epoch epoch;
+    std::vector<Bytes> summaries{};  // of the outputs, once it is done
+  };
+
+  static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
+  const RoleLease::Entry* publication() const;  // the latest of this run, if any
+  bool refresh();
+
+  Status look();
+  Status claim();
+  Status work();
+  Status confirm();
+  Status record();
+  Status fail();
+  Status give_way();
+  Status go_to(Stage stage);
+  std::vector<bool> keep_what_is_published();
+
+  const Job job_;
+  Attempts& attempts_;
+  PublisherHost& host_;
+  RoleLease lease_;
+  Stage stage_ = Stage::looking;
+  std::optional<bool> repeats_;  // known once the ledger has answered
+  bool has_delivered_ = false;
+  std::string failure_;
+};
+
+}  // namespace bw

@@ -1,0 +1,63 @@
+// What the seeds of publishing reach too seldom.
+
+#include "protocol/publishing/publisher.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fake_registers.hpp"
+
+namespace bw {
+namespace {
+
+using Status = Publisher::Status;
+
+// A holder in a script, of a job that has a result and no outputs.
+struct Holder final : PublisherHost {
+  Holder(const std::string& name, bool is_late, Registers& registers, bool& is_saved)
+      : is_saved(is_saved),
+        attempts({}, name, 0),
+        publisher({name, Epoch(2), true, is_late}, digest_of(to_bytes(name, is_late)), attempts,
+                  registers, *this) {}
+
+  Time now() override { return {}; }
+  void renew(std::optional<LeaseRenewal> /*renewal*/) override {}
+  void write(const std::string& /*attempt*/, const std::vector<bool>& /*is_kept*/) override {}
+  void publish() override {}
+  void drop_writers() override {}
+  void deliver() override { is_saved = true; }
+  bool may_have_gone_on() override {
+    std::exchange(stall, [] {})();
+    return is_saved;
+  }
+
+  Status run() {
+    Status status = Status::working;
+    while (status == Status::working) status = publisher.step();
+    return status;
+  }
+
+  bool& is_saved;  // the result, for the script's other machines
+  std::function<void()> stall = [] {};
+  Attempts attempts;
+  Publisher publisher;
+};
+
+// One seed in the first million found this.
+TEST(Publishing, AScriptDoesNotGoOnWhileAnotherHolderIsStillRepeatingItsJob) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  ASSERT_EQ(Holder("ash", false, registers, is_saved).run(), Status::published);
+
+  is_saved = false;
+  Holder ash("ash", true, registers, is_saved);
+  Holder birch("birch", true, registers, is_saved);
+  birch.stall = [&] {
+    while (!is_saved) ash.publisher.step();
+  };
+  EXPECT_EQ(birch.run(), Status::waiting);
+  EXPECT_EQ(ash.run(), Status::published);
+  EXPECT_EQ(birch.run(), Status::not_needed);
+}
+
+}  // namespace
+}  // namespace bw
