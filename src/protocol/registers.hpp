@@ -31,6 +31,9 @@ class Registers {
   // gives nothing if there is none.
   virtual void overwrite(const std::string& name, const Bytes& value) = 0;
   virtual std::optional<Bytes> glance(const std::string& name) = 0;
+
+  // The ledger's record, where reading it here saves a new connection. Otherwise it is empty.
+  virtual Bytes read_record() { return {}; }
 };
 
 }  // namespace bw

@@ -2,6 +2,7 @@
 // beside it takes the place of the coordinator status.
 
 #include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/checked_value.hpp"
 #include "storage/ledger/etcd/gateway.hpp"
 #include "storage/ledger/etcd/wire.hpp"
 #include "storage/ledger/registers.hpp"
@@ -12,7 +13,9 @@ namespace {
 class EtcdRegisters final : public Registers {
  public:
   explicit EtcdRegisters(const LedgerPlace& place)
-      : prefix_(place.key + "/registers/"), gateway_(place, Timeouts::ledger_call / 2) {}
+      : job_(place.key),
+        prefix_(place.key + "/registers/"),
+        gateway_(place, Timeouts::ledger_call / 2) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
@@ -40,6 +43,12 @@ class EtcdRegisters final : public Registers {
     return reply->coordinator_status.bytes;
   }
 
+  Bytes read_record() override {
+    const std::optional<EtcdReply> reply = call(read_request(job_, 0));
+    if (!reply) return {};
+    return unwrap_checked(reply->record.version, reply->record.bytes).value_or(Bytes());
+  }
+
  private:
   std::optional<EtcdReply> call(const std::string& request) {
     const auto answer =
@@ -47,6 +56,7 @@ class EtcdRegisters final : public Registers {
     return answer.body ? parse_reply(*answer.body) : std::nullopt;
   }
 
+  const EtcdKeys job_;
   const std::string prefix_;
   Gateway gateway_;
 };
