@@ -106,6 +106,8 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
 | [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
+| [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 
 ## What the analyst sees

@@ -17,7 +17,7 @@ The ledger's directory, or etcd, is the only thing that all machines can reach b
 once, by `link` or by a transaction (8eb7e74).
 
 - **Inspection** (`bw::share_work`). The files are divided into at most 16 parts. A machine claims a part in one register, and
-  publishes its index, compressed, in another. If a part is not there after 3 s, one other machine takes it over, and one more
+  publishes its index, compressed, in another. If a part is not there after 3 s ([now 2 s](one-lease.md)), one other machine takes it over, and one more
   whenever the wait has doubled. If anything goes wrong, a machine inspects for itself, so nothing but speed rests on this.
 - **Resources.** The first machine to ask writes its figures, and all take them. `job.json` keeps them for a resume.
 

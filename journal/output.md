@@ -25,8 +25,8 @@ for their lists. A commit holds that hash and its holders, about 30 bytes howeve
 
 Recovery needed no new rule. A piece, like a message, stays valid in later epochs unless its block has been restored since. The
 launcher of the first replica writes a temporary file from the log, begins again if the log comes out differently, and renames the
-file only if it holds exactly the log that the job's outcome names. So no fencing is needed at all: no process ever writes to a
-file that another publishes.
+file only if it holds exactly the log that the job's outcome names. No process ever writes to a
+file that another publishes. We concluded that no fencing was needed, and that was wrong: see [publishing](publishing.md).
 
 What still grows is the index on the replicas, about 200 bytes of memory for a piece (a piece is up to 16,384 rows), and their stores.
 
@@ -101,7 +101,7 @@ about that, the writer misses a file and the job fails; it never gives a wrong a
 ## How it was tested
 Simulated jobs from seed 5,000,000,000 on emit in random steps. Every commit's log and the final one are compared with the serial
 model, also when callbacks use random numbers, and four planted bugs show that this can fail. One story has 1,024 emitting blocks
-among 65,536, on 1,000 machines, through a death. The simulator has no launcher, so files are tested on real processes:
+among 65,536, on 1,000 machines, through a death. The simulator had no launcher then, so files are tested on real processes:
 `tests/cluster/test_output.py`, and `tests/soak/faults_output.sh`, whose first run put 424 faults into 33 jobs and found no wrong
 or partial file.
 

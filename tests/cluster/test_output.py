@@ -131,6 +131,17 @@ def test_a_finished_job_writes_its_output_again(jobs):
     assert load.check(jobs.resume(job).outcome(), jobs.folder)
 
 
+@pytest.mark.parametrize("table, field", FORMATS[:2])
+def test_a_finished_job_leaves_the_files_that_it_has_published_alone(jobs, table, field):
+    load = Writing(table, field)
+    job = run(jobs, load, LAYOUT)
+    before = (jobs.folder / table).stat()
+    assert load.check(jobs.resume(job).outcome(), jobs.folder)
+    after = (jobs.folder / table).stat()
+    assert (after.st_ino, after.st_mtime_ns) == (before.st_ino, before.st_mtime_ns)
+    assert leftovers(jobs.folder) == []
+
+
 def test_a_finished_job_whose_workers_wrote_the_chunks_keeps_its_store(jobs):
     load = Writing(field="field.zarr")
     job = run(jobs, load, LAYOUT)

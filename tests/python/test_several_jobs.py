@@ -211,6 +211,20 @@ def test_a_writer_that_wakes_during_the_next_job_does_not_publish_again(jobs):
     assert (folder / "told").read_text() == "4000.0\n"
 
 
+def test_a_resumed_script_can_read_what_its_first_job_wrote(jobs):
+    """The first job's file must not be written again, or the second would find its input changed."""
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(TWO_JOBS)
+    (folder / "first").touch()
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    wait_until((folder / "second-awaited").exists, "the second job")
+    job.kill()
+    (folder / "second").touch()
+    resumed = blockwork("resume", folder / "job")
+    assert resumed.returncode == 0, resumed.stderr
+    assert (folder / "told").read_text() == "4000.0\n"
+
+
 # The script's field depends on a settings file. While there is a file named "stop", it dies after its first job.
 CHANGING = """
 import os, numpy as np, xarray as xr, blockwork as bw
