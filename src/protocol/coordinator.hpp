@@ -21,7 +21,7 @@ class Coordinator {
   Coordinator(NodeContext& context, LedgerView& ledger, const PreviousCoordinator& previous);
 
   void on_record(const Record& before);
-  void on_heartbeat(Heartbeat heartbeat);
+  void on_heartbeats(std::span<Heartbeat> heartbeats, const std::optional<Address>& relay);
   void on_suspicion(const Suspicion& suspicion);
   void on_answer(NodeInstanceId from) { failure_detector_.on_answer(from); }
   void on_broken(const Address& node) { failure_detector_.on_broken(node); }
@@ -37,12 +37,13 @@ class Coordinator {
   void publish_status(const ClusterSnapshot& cluster);
 
   const Record& record() const { return ledger_.record(); }
+  bool is_small() const { return failure_detector_.peers().size() <= Settings().relay_width; }
   bool is_running() const { return record().view->started() && !recovery_.is_paused(); }
 
   NodeContext& context_;
   LedgerView& ledger_;
   RecordVersions versions_;
-  bool has_news_ = false;  // a heartbeat has come since the last decision
+  bool has_news_ = false;  // news has come since the last decision
   Time decided_at_{};
 
   FailureDetector failure_detector_;

@@ -9,6 +9,7 @@
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
 #include "protocol/node/worker_watch.hpp"
+#include "protocol/relay.hpp"
 
 namespace bw {
 
@@ -21,7 +22,8 @@ class Node {
        NodeHost& host);
 
   // `known` is a record that the ledger has held, however long ago. It saves reading the ledger.
-  void start(std::optional<Record> known = std::nullopt);
+  // `peer` is the node that it came from, if one did.
+  void start(std::optional<Record> known = {}, std::optional<Address> peer = {});
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
@@ -53,6 +55,7 @@ class Node {
   NodeContext context_;
   LedgerView ledger_;
   Prober prober_{context_};
+  Relay relay_{context_};
   LeaderElection election_;
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};

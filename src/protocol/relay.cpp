@@ -1,25 +1,85 @@
 #include "protocol/relay.hpp"
 
+#include <cmath>
+
 namespace bw {
+namespace {
 
-void relay(NodeContext& context, const Record& before, const Record& now) {
-  const View& view = *now.view;
-  std::vector<const NodeInfo*> heap{&view.coordinator};
-  for (const Member& member : view.members) {
+// The live members of each group, apart from the coordinator. The groups follow from the ids, so a
+// death changes the relay of one group at most, and the others keep their connections.
+std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Settings& settings) {
+  const std::size_t machines = std::max<std::size_t>(settings.machines, view.members.size());
+  const std::size_t size = !settings.has_relays() ? 1 : std::max<std::size_t>(
+      std::ceil(std::sqrt(machines)), (machines - 1) / settings.relay_width + 1);
+  std::vector<std::vector<const NodeInfo*>> groups((machines - 1) / size + 1);
+  for (std::size_t id = 0; id < view.members.size(); ++id) {
+    const Member& member = view.members[id];
     if (member.alive && member.node.instance != view.coordinator.instance)
-      heap.push_back(&member.node);
+      groups[id / size].push_back(&member.node);
   }
-  const std::size_t place =
-      std::ranges::find(heap, context.self.instance, &NodeInfo::instance) - heap.begin();
-  const std::size_t first = place * context.settings.relay_width + 1;
-  const std::size_t end = std::min(first + context.settings.relay_width, heap.size());
-  if (first >= end) return;
+  std::erase_if(groups, [](const auto& group) { return group.empty(); });
+  return groups;
+}
 
+}  // namespace
+
+void Relay::on_record(const Record& before, const Record& now) {
+  const View& view = *now.view;
+  const NodeInstanceId self = context_.self.instance;
   const bool same_view = before.view && before.view->epoch == view.epoch;
-  const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
-  for (std::size_t child = first; child < end; ++child) {
-    context.host.send(heap[child]->address, Lane::control, update);
+  if (before.view && (!same_view || view.started())) parent_.reset();
+  if (!same_view) direct_until_ = {};
+  coordinator_ = view.coordinator.address;
+
+  std::vector<const NodeInfo*> children;
+  for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
+    if (view.coordinator.instance == self) {
+      if (!now.outcome) children.push_back(group.back());  // ReplySender sends the outcome
+    } else if (group.back()->instance == self) {
+      children.assign(group.begin(), group.end() - 1);
+    } else if (std::ranges::count(group, self, &NodeInfo::instance) > 0) {
+      parent_ = group.back()->address;
+    }
   }
+  const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
+  for (const NodeInfo* child : children) context_.host.send(child->address, Lane::control, update);
+}
+
+void Relay::send(Heartbeat own, bool is_direct) {
+  if (!waiting_.empty()) {
+    waiting_.insert_or_assign(context_.self.instance, std::move(own));
+    return flush();
+  }
+  is_direct = is_direct || !parent_ || !context_.settings.has_relays() || context_.now < direct_until_;
+  context_.host.send(is_direct ? coordinator_ : *parent_, Lane::control, std::move(own));
+}
+
+// News goes on at once. But when a whole group has the same news, most of it waits for the next
+// tick, as the coordinator's next decision does.
+void Relay::on_heartbeat(Heartbeat of_child) {
+  if (!context_.settings.has_relays()) return;  // It was meant for an earlier coordinator.
+  const Duration hold = std::min(Timeouts::status_interval, context_.timeouts().heartbeat() / 2);
+  due_at_ = std::min(due_at_, of_child.has_news ? flushed_at_ + Timeouts::tick / 2 : context_.now + hold);
+  Heartbeat& waiting = waiting_[of_child.node.instance];
+  of_child.has_news = of_child.has_news || waiting.has_news;
+  if (of_child.serial > waiting.serial) waiting = std::move(of_child);
+  tick();
+}
+
+void Relay::tick() {
+  if (context_.now >= due_at_) flush();
+}
+
+void Relay::flush() {
+  Heartbeats batch{context_.self.address, {}};
+  for (auto& [node, heartbeat] : std::exchange(waiting_, {})) batch.heartbeats.push_back(std::move(heartbeat));
+  due_at_ = Time::max();
+  flushed_at_ = context_.now;
+  context_.host.send(coordinator_, Lane::control, std::move(batch));
+}
+
+void Relay::on_broken(const Address& node) {
+  if (node == parent_) go_around();
 }
 
 Update make_update(Record record, std::uint64_t base, bool same_view, bool same_commit) {

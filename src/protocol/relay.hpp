@@ -1,15 +1,45 @@
 #pragma once
 
-// A record grows with the number of machines, so the coordinator does not send it to them all. Each
-// node that learns of a new record passes it on down a tree, and the coordinator sends it directly
-// only to the nodes that the tree has failed to reach.
+// The tree that keeps the coordinator's load from growing with the job. The members of a large job
+// form groups of consecutive ids, and the last live member of each is its relay. A relay passes its
+// group's heartbeats up in batches, and replies and records down. Nothing rests on it: a node whose
+// relay fails goes around it, and no machine is evicted for the lack of heartbeats.
+//
+// The coordinator replies by the way that a node's last heartbeat came. So each node may choose its
+// own way, and one that is not a member yet sends through the peer that greeted it.
 
 #include "protocol/context.hpp"
 
 namespace bw {
 
-// Sends `now` to this node's children in the tree, which are assumed to know `before`.
-void relay(NodeContext& context, const Record& before, const Record& now);
+class Relay {
+ public:
+  explicit Relay(NodeContext& context) : context_(context) {}
+
+  void join_through(Address peer) { parent_ = std::move(peer); }
+  // Sends `now` to this node's children in the tree, which are assumed to know `before`.
+  void on_record(const Record& before, const Record& now);
+
+  // Sends this node's own heartbeat, and with it any that are waiting.
+  void send(Heartbeat own, bool is_direct);
+  void on_heartbeat(Heartbeat of_child);
+  void tick();
+
+  // Sends to the coordinator itself, until a new path to the relay has had time to open.
+  void go_around() { direct_until_ = context_.now + context_.timeouts().first_contact(); }
+  void on_broken(const Address& node);
+
+ private:
+  void flush();
+
+  NodeContext& context_;
+  Address coordinator_;
+  std::optional<Address> parent_;  // unless that is the coordinator
+  Time direct_until_{};
+  std::map<NodeInstanceId, Heartbeat> waiting_;  // only the latest of each node
+  Time due_at_ = Time::max();                    // when those must go
+  Time flushed_at_{};
+};
 
 Update make_update(Record record, std::uint64_t base, bool same_view, bool same_commit);
 

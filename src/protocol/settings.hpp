@@ -35,9 +35,11 @@ struct Settings {
   Duration slow_round = Timeouts::worker_progress_interval;
   // How fast a machine is taken to save its state, until a commit has been timed.
   double save_bytes_per_second = 40e6;
-  // The number of nodes to which each node passes on a new record.
-  std::uint32_t relay_width = 16;
+  // The most nodes that talk to the coordinator as a rule. A larger job has relays (relay.hpp).
+  std::uint32_t relay_width = 32;
   Timeouts timeouts{};
+
+  bool has_relays() const { return machines > relay_width; }
 };
 
 }  // namespace bw

@@ -21,6 +21,8 @@ std::vector<Bytes> seeds() {
   return {to_bytes(NodeMessage{heartbeat}),
           to_bytes(NodeMessage{Update{.record = record}}),
           to_bytes(NodeMessage{HeartbeatReply{.replicate_requests = {ReplicateRequest{}}}}),
+          to_bytes(NodeMessage{Heartbeats{.heartbeats = {heartbeat}}}),
+          to_bytes(NodeMessage{HeartbeatReplies{{{Address{}, HeartbeatReply{}}}}}),
           to_bytes(NodeMessage{TcpProbe{}}),
           to_bytes(NodeMessage{Suspicion{.suspect = "m1"}}),
           to_bytes(NodeMessage{BlobsWanted{.hashes = {Hash{1, 2}}}}),

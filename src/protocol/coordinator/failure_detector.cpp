@@ -31,7 +31,7 @@ void FailureDetector::on_view(const View& view, Generation generation) {
   observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;
 }
 
-void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
+void FailureDetector::on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay) {
   PeerState& peer = peers_[heartbeat.node.name];
   if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
     if (heartbeat.serial <= peer.heartbeat->serial) return;
@@ -47,6 +47,7 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
     peer.incarnation_began_at = context_.now;
   peer.node = heartbeat.node;
+  peer.relay = relay;
   peer.spoke_at = context_.now;
   peer.heartbeat = std::move(heartbeat);
   if (peer.heartbeat->worker_group) peer.returned_at.reset();
@@ -129,6 +130,7 @@ void FailureDetector::probe_if_in_doubt(PeerState& peer) {
                            (peer.suspected_since && unheard > context_.timeouts().probe_interval());
   if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
   peer.probed_at = context_.now;
+  peer.relay.reset();
   if (!peer.first_probed_at) peer.first_probed_at = context_.now;
   context_.probe_by_tcp(peer.node);
 }

@@ -25,6 +25,7 @@ struct PeerState {
   Time arrived_at{};            // when its first heartbeat came
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
+  std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
   std::uint32_t processes = 0;  // how many node processes have been heard under this name
 
   // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
@@ -58,7 +59,7 @@ class FailureDetector {
   FailureDetector(NodeContext& context, const View& view, const PreviousCoordinator& previous);
 
   void on_view(const View& view, Generation generation);
-  void on_heartbeat(Heartbeat heartbeat);
+  void on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay = {});
   bool on_suspicion(const Suspicion& suspicion);  // Returns whether it has made the suspect silent.
   void on_answer(NodeInstanceId from);
   void on_broken(const Address& node);

@@ -20,11 +20,15 @@ void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents)
     const bool is_waiting =
         peer.heartbeat && cluster.now - peer.spoke_at <= context_.heartbeat_timeout();
     if (!is_member && !is_waiting) continue;
+    // A new coordinator must not dial every member before their relays have spoken for them.
+    const bool is_awaited = !peer.heartbeat && peer.probed_at == Time() && !cluster.record.outcome;
+    if (is_awaited && cluster.settings.has_relays()) continue;
     Sent& sent = sent_[name];
     // A new process knows nothing of what the last one was told.
     if (std::exchange(sent.processes, peer.processes) != peer.processes) sent.reply = {};
     send_to(cluster, contents, peer, is_member, sent);
   }
+  for (auto& [relay, batch] : std::exchange(batches_, {})) context_.host.send(relay, Lane::control, std::move(batch));
   send_views(cluster);
 }
 
@@ -44,26 +48,27 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
   const auto gist = [](const HeartbeatReply& one) {
     return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output);
   };
-  if (gist(reply) == gist(sent.reply) &&
-      cluster.now - sent.reply_at < context_.timeouts().heartbeat()) {
-    return;
-  }
+  // Replies that only repeat themselves fall due together, so that they share their batches.
+  const Duration interval = context_.timeouts().heartbeat();
+  if (gist(reply) == gist(sent.reply) && cluster.now / interval == sent.reply_at / interval) return;
   send_record(cluster, peer, is_member, sent);
   reply.serial = ++serial_;
   sent.reply = reply;
   sent.reply_at = cluster.now;
-  context_.host.send(peer.node.address, Lane::control, std::move(reply));
+  if (!peer.relay) return context_.host.send(peer.node.address, Lane::control, std::move(reply));
+  batches_[*peer.relay].replies.emplace_back(peer.node.address, std::move(reply));
 }
 
 // A member gets a new record through the relay tree, and directly only if that seems to have
-// failed. Other nodes get it directly, and so does everyone once the job has ended.
+// failed. Other nodes get it directly. The outcome is sent only once, so it goes directly to all
+// but those whose relays are known to work and that have no output to write.
 void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
                               Sent& sent) {
   const Record& record = cluster.record;
   const std::uint64_t known = version_known_to(peer);
   if (known >= record.version) return;
   const bool is_new_version = sent.reply.version != record.version;
-  const bool is_relayed = is_member && !record.outcome;
+  const bool is_relayed = is_member && (!record.outcome || (peer.relay && std::ranges::count(record.outcome->log.holders, *peer.machine) == 0));
   if (is_relayed && known >= sent.reply.version) sent.record_at = cluster.now;
   const bool is_overdue =
       peer.broken_at || cluster.now - sent.record_at >

@@ -47,7 +47,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
       !situation.missing.empty() || !no_room.empty() || !situation.full_stores.empty();
   const JobState state = job_state(cluster, is_paused, total.recovering);
   const bool is_news = state != status_.state || status_.epoch != cluster.view.epoch;
-  if (!is_news && cluster.now - published_at_ < Timeouts::status_interval) return;
+  if (!is_news && !is_due(cluster.now)) return;
 
   if (total.slowest && total.slowest != status_.round && *total.slowest <= last_noted_round)
     host_.note(Event::round, fmt::format("every block is past {}", total.slowest->value));

@@ -23,6 +23,7 @@ class StatusPublisher {
   void publish(const ClusterSnapshot& cluster, const Situation& situation);
 
   const CoordinatorStatus& latest() const { return status_; }
+  bool is_due(Time now) const { return now - published_at_ >= Timeouts::status_interval; }
 
  private:
   Progress known_progress(const ClusterSnapshot& cluster) const;

@@ -42,6 +42,8 @@ void LeaderElection::on_record() {
   prober_.on_view(record.view, std::move(partners));
 }
 
+bool LeaderElection::is_successor() const { return rank_ < successors; }
+
 void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
   heard_at_ = context_.now;
   if (!reply.ledger_unreachable) effective_at_ = context_.now;

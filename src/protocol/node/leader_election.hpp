@@ -28,6 +28,7 @@ class LeaderElection {
   void on_answer(const TcpProbe& answer);
   void tick();
 
+  bool is_successor() const;
   Duration time_since_heard() const { return context_.now - heard_at_; }
   // How much of its failure timeout the coordinator has used up.
   Duration coordinator_silence() const {

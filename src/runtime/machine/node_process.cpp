@@ -71,7 +71,7 @@ class NodeProcess final : public NodeHost {
 
   void run(const Joining& joining) {
     note(Event::node_started, node_name(self_.address));
-    node_.start(joining.record);
+    node_.start(joining.record, joining.peer);
     schedule_tick();
     io_.run();
   }

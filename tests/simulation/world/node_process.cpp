@@ -17,13 +17,15 @@ void NodeProcess::start() {
   NodeHost& host = *this;
   node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
   std::optional<Record> known;
+  std::optional<Address> peer;
   if (machine.would_be_greeted()) {
+    peer = machine.peer()->node()->info.address;
     const Costs& costs = world_.hardware.costs;
     machine.peer()->processor.charge(world_.now(), 2 * (costs.handshake + costs.packet));
     known = world_.hardware.stale_greetings ? world_.ledger.any_past_record()
                                             : machine.peer()->node()->record();
   }
-  node_->start(std::move(known));
+  node_->start(std::move(known), peer);
   world_.timeline.after(world_.random.between(0ms, Timeouts::tick), *this, [this] { tick(); });
 }
 
