@@ -3,10 +3,7 @@
 #include <cmath>
 
 namespace bw {
-namespace {
 
-// The live members of each group, apart from the coordinator. The groups follow from the ids, so a
-// death changes the relay of one group at most, and the others keep their connections.
 std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Settings& settings) {
   const std::size_t machines = std::max<std::size_t>(settings.machines, view.members.size());
   const std::size_t size = !settings.has_relays() ? 1 : std::max<std::size_t>(
@@ -21,15 +18,13 @@ std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Sett
   return groups;
 }
 
-}  // namespace
-
 void Relay::on_record(const Record& before, const Record& now) {
   const View& view = *now.view;
   const NodeInstanceId self = context_.self.instance;
   const bool same_view = before.view && before.view->epoch == view.epoch;
   if (before.view && (!same_view || view.started())) parent_.reset();
   if (!same_view) direct_until_ = {};
-  coordinator_ = view.coordinator.address;
+  if (std::exchange(coordinator_, view.coordinator.address) != view.coordinator.address && probed_by_ == coordinator_) go_around();
 
   std::vector<const NodeInfo*> children;
   for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
@@ -76,6 +71,13 @@ void Relay::flush() {
   due_at_ = Time::max();
   flushed_at_ = context_.now;
   context_.host.send(coordinator_, Lane::control, std::move(batch));
+}
+
+// The coordinator probes a node whose heartbeats do not reach it. This node may not know yet that
+// the one who asks has become the coordinator.
+void Relay::on_probe(const Address& from) {
+  probed_by_ = from;
+  if (from == coordinator_) go_around();
 }
 
 void Relay::on_broken(const Address& node) {

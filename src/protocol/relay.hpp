@@ -12,6 +12,10 @@
 
 namespace bw {
 
+// The live members of each group, apart from the coordinator. The groups follow from the ids, so a
+// death changes the relay of one group at most, and the others keep their connections.
+std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Settings& settings);
+
 class Relay {
  public:
   explicit Relay(NodeContext& context) : context_(context) {}
@@ -27,6 +31,7 @@ class Relay {
 
   // Sends to the coordinator itself, until a new path to the relay has had time to open.
   void go_around() { direct_until_ = context_.now + context_.timeouts().first_contact(); }
+  void on_probe(const Address& from);
   void on_broken(const Address& node);
 
  private:
@@ -34,6 +39,7 @@ class Relay {
 
   NodeContext& context_;
   Address coordinator_;
+  Address probed_by_;  // last, over a connection
   std::optional<Address> parent_;  // unless that is the coordinator
   Time direct_until_{};
   std::map<NodeInstanceId, Heartbeat> waiting_;  // only the latest of each node

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/failure_detector.hpp"
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 
 FailureDetector::FailureDetector(NodeContext& context, const View& view,
@@ -115,6 +117,15 @@ void FailureDetector::on_broken(const Address& node) {
 }
 
 void FailureDetector::review(const View& view) {
+  // A new coordinator must hear from every member, so it does not wait for a relay that is suspected.
+  if (context_.settings.has_relays() && context_.now - began_at_ < context_.heartbeat_timeout()) {
+    for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
+      if (!peers_.at(group.back()->name).suspected_since) continue;
+      for (const NodeInfo* node : group) {
+        if (PeerState& peer = peers_.at(node->name); !peer.heartbeat && peer.probed_at == Time()) probe(peer);
+      }
+    }
+  }
   for (auto& [name, peer] : peers_) {
     if (peer.node.instance == context_.self.instance) continue;
     const bool is_member = peer.machine && view.member(*peer.machine).alive;
@@ -129,6 +140,10 @@ void FailureDetector::probe_if_in_doubt(PeerState& peer) {
   const bool is_in_doubt = peer.broken_at || unheard > 3 * interval ||
                            (peer.suspected_since && unheard > context_.timeouts().probe_interval());
   if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
+  probe(peer);
+}
+
+void FailureDetector::probe(PeerState& peer) {
   peer.probed_at = context_.now;
   peer.relay.reset();
   if (!peer.first_probed_at) peer.first_probed_at = context_.now;

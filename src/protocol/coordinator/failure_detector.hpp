@@ -93,6 +93,7 @@ class FailureDetector {
  private:
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);
+  void probe(PeerState& peer);
   bool has_timed_out(const PeerState& peer, bool is_member) const;
   Duration time_left(const PeerState& peer) const;  // until a suspicion makes it silent
 

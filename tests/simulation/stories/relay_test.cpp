@@ -40,7 +40,7 @@ struct Measured : Observer {
 };
 
 Measured measure(const Scenario& scenario, const std::function<void(World&)>& strike = [](World&) {}) {
-  sim::Run run(scenario, getenv("TR"));
+  sim::Run run(scenario, false);
   World& world = run.world();
   Measured measured;
   measured.world = &world;
@@ -87,9 +87,23 @@ TEST(Relays, AStarTakesThreeTimesAsMuch) {
 constexpr std::size_t relay = 95;
 bool is_in_its_group(std::size_t index) { return index >= 80 && index < relay; }
 
+// Every iteration ends in a merge, so all survivors soon wait for a machine that has died.
+DeclaredJob merges(const JobShape& shape, Mischief& /*mischief*/) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block&) { return Tile{}; }, Rereadable{});
+  const auto iteration = [&] {
+    job.each([](Tile& tile) { ++tile.loud; });
+    return job.merge([](const Tile& tile) { return tile.loud; }, [](std::uint64_t a, std::uint64_t b) { return std::max(a, b); });
+  };
+  job.repeat_while(iteration, [](std::uint64_t done) { return done < 60; });
+  return {detail::plan_of(job)};
+}
+
 TEST(Relays, TheDeathOfARelayOrOfTheCoordinatorEvictsNobodyElse) {
+  Scenario scenario = small_machines(256, 4s);
+  scenario.declare = merges;
   for (const std::set<std::size_t>& victims : {std::set<std::size_t>{relay - 3}, {relay}, {0}, {0, relay}}) {
-    const Measured measured = measure(small_machines(256, 4s), [&](World& world) {
+    const Measured measured = measure(scenario, [&](World& world) {
       for (const std::size_t victim : victims) world.machines[victim].lose_power();
     });
     EXPECT_EQ(measured.alive, 256 - victims.size());
@@ -109,14 +123,6 @@ TEST(Relays, AGroupThatCannotReachItsRelayGoesAroundIt) {
     });
     EXPECT_EQ(measured.recoveries, 0);
     EXPECT_LT(measured.took, undisturbed + 2s);
-  }
-}
-
-TEST(Relays, DISABLED_Big) {
-  for (const std::set<std::size_t>& victims : {std::set<std::size_t>{relay - 3}, {relay}, {0}, {0, relay}}) {
-    const Measured measured = measure(small_machines(1000, 4s), [&](World& world) {
-      for (const std::size_t victim : victims) world.machines[victim].lose_power();
-    });
   }
 }
 

@@ -1,8 +1,9 @@
 // The consortium's shape: nothing that a process does may grow with the size of the job, except
-// that the coordinator's load grows with the number of machines.
+// that the coordinator's load grows with the number of machines, and a relay's with its root.
 
 #include <gtest/gtest.h>
 
+#include "protocol/relay.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -26,6 +27,7 @@ struct Load {
 struct Loads {
   Load worker;
   Load node;
+  Load relay;
   Load coordinator;
   std::size_t record_bytes = 0;
   double seconds = 0;
@@ -56,6 +58,17 @@ void print(std::string_view role, const Load& load) {
 
 Loads measure(const Scenario& scenario) {
   Run run(scenario, false);
+  struct Relays : Observer {
+    void on_record(const Record* /*before*/, const Record& after) override {
+      for (const auto& group : groups_of(*after.view, settings)) {
+        if (group.size() > 1) names.insert(group.back()->name);
+      }
+    }
+    Settings settings;
+    std::set<std::string> names;
+  } relays;
+  relays.settings = scenario.settings;
+  run.world().add_observer(relays);
   const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   EXPECT_TRUE(outcome.events.contains("fault:fail-silent"));
@@ -69,7 +82,8 @@ Loads measure(const Scenario& scenario) {
               .seconds = std::chrono::duration<double>(outcome.took).count()};
   for (Machine& machine : world.machines) {
     const bool led = machine.index == 0 || machine.name == record.view->coordinator.name;
-    (led ? loads.coordinator : loads.node).include(machine.node()->traffic);
+    const bool relayed = relays.names.contains(machine.name);
+    (led ? loads.coordinator : relayed ? loads.relay : loads.node).include(machine.node()->traffic);
     for (const WorkerProcess& worker : machine.node()->workers())
       loads.worker.include(worker.traffic);
   }
@@ -78,6 +92,7 @@ Loads measure(const Scenario& scenario) {
              loads.record_bytes);
   print("worker", loads.worker);
   print("node", loads.node);
+  print("relay", loads.relay);
   print("coordinator", loads.coordinator);
   return loads;
 }
@@ -90,15 +105,22 @@ void expect_to_scale(std::uint32_t machines) {
   EXPECT_LE(full.worker.bytes, 2 * small.worker.bytes);
   EXPECT_LE(full.worker.peers, 2 * small.worker.peers);
 
-  // A node passes a few records on to a few others.
+  // An ordinary node is sent a few records, and passes none on.
   EXPECT_LE(full.node.messages, 2 * small.node.messages);
-  EXPECT_LE(full.node.bytes, small.node.bytes + 4 * Settings().relay_width * full.record_bytes);
+  EXPECT_LE(full.node.bytes, small.node.bytes + 8 * full.record_bytes);
   EXPECT_LE(full.node.peers, 128);
   EXPECT_LE(full.node.ledger_calls, 2 * small.node.ledger_calls);
 
-  // Each of the coordinator's counts, for each machine, is no more than twice what it was.
-  EXPECT_LE(full.coordinator.messages, 2 * 16 * small.coordinator.messages);
-  EXPECT_LE(full.coordinator.bytes, 2 * 16 * small.coordinator.bytes);
+  // A relay's group is four times as large.
+  const std::uint64_t records_passed_on = 4 * Settings().relay_width * full.record_bytes;
+  EXPECT_LE(full.relay.messages, 4 * std::max(small.relay.messages, small.node.messages));
+  EXPECT_LE(full.relay.bytes, small.node.bytes + records_passed_on);
+  EXPECT_LE(full.relay.peers, 128);
+  EXPECT_LE(full.relay.ledger_calls, 2 * small.node.ledger_calls);
+
+  // The coordinator has half as many messages for each machine, though these join with no peers.
+  EXPECT_LE(full.coordinator.messages, 8 * small.coordinator.messages);
+  EXPECT_LE(full.coordinator.bytes, 16 * small.coordinator.bytes + records_passed_on);
   EXPECT_LE(full.coordinator.peers, machines);
   EXPECT_LE(full.coordinator.ledger_calls, 2 * small.coordinator.ledger_calls);
 
