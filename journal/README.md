@@ -35,6 +35,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [joining-through-peers](joining-through-peers.md) | Only a few machines ask the ledger. The others get the resources, the input's index and the record from them. |
+| [relays](relays.md) | In a job of more than 32 machines, heartbeats, replies and records pass through one relay for each group. |
 | [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |

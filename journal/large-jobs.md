@@ -1,6 +1,6 @@
 # Joining, heartbeats and first packets in a job of 1,000 machines
 
-2027-01-05. The spreading of joins has been replaced by [joining through peers](joining-through-peers.md).
+2027-01-05. The spreading of joins has been replaced by [joining through peers](joining-through-peers.md), and the star of heartbeats by [relays](relays.md).
 
 ## The problem
 The simulator passed at 1,000 machines, but its messages and its ledger cost no processor time. So before taking 1,000 real machines

@@ -6,8 +6,10 @@ namespace bw {
 
 std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Settings& settings) {
   const std::size_t machines = std::max<std::size_t>(settings.machines, view.members.size());
-  const std::size_t size = !settings.has_relays() ? 1 : std::max<std::size_t>(
-      std::ceil(std::sqrt(machines)), (machines - 1) / settings.relay_width + 1);
+  const std::size_t size = !settings.has_relays()
+                               ? 1
+                               : std::max<std::size_t>(std::ceil(std::sqrt(machines)),
+                                                       (machines - 1) / settings.relay_width + 1);
   std::vector<std::vector<const NodeInfo*>> groups((machines - 1) / size + 1);
   for (std::size_t id = 0; id < view.members.size(); ++id) {
     const Member& member = view.members[id];
@@ -24,7 +26,9 @@ void Relay::on_record(const Record& before, const Record& now) {
   const bool same_view = before.view && before.view->epoch == view.epoch;
   if (before.view && (!same_view || view.started())) parent_.reset();
   if (!same_view) direct_until_ = {};
-  if (std::exchange(coordinator_, view.coordinator.address) != view.coordinator.address && probed_by_ == coordinator_) go_around();
+  if (std::exchange(coordinator_, view.coordinator.address) != view.coordinator.address &&
+      probed_by_ == coordinator_)
+    go_around();
 
   std::vector<const NodeInfo*> children;
   for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
@@ -45,7 +49,8 @@ void Relay::send(Heartbeat own, bool is_direct) {
     waiting_.insert_or_assign(context_.self.instance, std::move(own));
     return flush();
   }
-  is_direct = is_direct || !parent_ || !context_.settings.has_relays() || context_.now < direct_until_;
+  is_direct =
+      is_direct || !parent_ || !context_.settings.has_relays() || context_.now < direct_until_;
   context_.host.send(is_direct ? coordinator_ : *parent_, Lane::control, std::move(own));
 }
 
@@ -54,7 +59,8 @@ void Relay::send(Heartbeat own, bool is_direct) {
 void Relay::on_heartbeat(Heartbeat of_child) {
   if (!context_.settings.has_relays()) return;  // It was meant for an earlier coordinator.
   const Duration hold = std::min(Timeouts::status_interval, context_.timeouts().heartbeat() / 2);
-  due_at_ = std::min(due_at_, of_child.has_news ? flushed_at_ + Timeouts::tick / 2 : context_.now + hold);
+  due_at_ =
+      std::min(due_at_, of_child.has_news ? flushed_at_ + Timeouts::tick / 2 : context_.now + hold);
   Heartbeat& waiting = waiting_[of_child.node.instance];
   of_child.has_news = of_child.has_news || waiting.has_news;
   if (of_child.serial > waiting.serial) waiting = std::move(of_child);
@@ -67,7 +73,8 @@ void Relay::tick() {
 
 void Relay::flush() {
   Heartbeats batch{context_.self.address, {}};
-  for (auto& [node, heartbeat] : std::exchange(waiting_, {})) batch.heartbeats.push_back(std::move(heartbeat));
+  for (auto& [node, heartbeat] : std::exchange(waiting_, {}))
+    batch.heartbeats.push_back(std::move(heartbeat));
   due_at_ = Time::max();
   flushed_at_ = context_.now;
   context_.host.send(coordinator_, Lane::control, std::move(batch));

@@ -39,7 +39,7 @@ class Relay {
 
   NodeContext& context_;
   Address coordinator_;
-  Address probed_by_;  // last, over a connection
+  Address probed_by_;              // last, over a connection
   std::optional<Address> parent_;  // unless that is the coordinator
   Time direct_until_{};
   std::map<NodeInstanceId, Heartbeat> waiting_;  // only the latest of each node

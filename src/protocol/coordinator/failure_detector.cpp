@@ -117,12 +117,14 @@ void FailureDetector::on_broken(const Address& node) {
 }
 
 void FailureDetector::review(const View& view) {
-  // A new coordinator must hear from every member, so it does not wait for a relay that is suspected.
+  // A new coordinator must hear from every member, so it does not wait for a relay that is
+  // suspected.
   if (context_.settings.has_relays() && context_.now - began_at_ < context_.heartbeat_timeout()) {
     for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
       if (!peers_.at(group.back()->name).suspected_since) continue;
       for (const NodeInfo* node : group) {
-        if (PeerState& peer = peers_.at(node->name); !peer.heartbeat && peer.probed_at == Time()) probe(peer);
+        if (PeerState& peer = peers_.at(node->name); !peer.heartbeat && peer.probed_at == Time())
+          probe(peer);
       }
     }
   }

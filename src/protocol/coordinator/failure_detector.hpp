@@ -26,7 +26,7 @@ struct PeerState {
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
   std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
-  std::uint32_t processes = 0;  // how many node processes have been heard under this name
+  std::uint32_t processes = 0;     // how many node processes have been heard under this name
 
   // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
   std::map<NodeInstanceId, std::pair<Suspicion::Kind, Time>> suspicions{};

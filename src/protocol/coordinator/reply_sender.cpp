@@ -28,7 +28,8 @@ void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents)
     if (std::exchange(sent.processes, peer.processes) != peer.processes) sent.reply = {};
     send_to(cluster, contents, peer, is_member, sent);
   }
-  for (auto& [relay, batch] : std::exchange(batches_, {})) context_.host.send(relay, Lane::control, std::move(batch));
+  for (auto& [relay, batch] : std::exchange(batches_, {}))
+    context_.host.send(relay, Lane::control, std::move(batch));
   send_views(cluster);
 }
 
@@ -68,7 +69,10 @@ void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& p
   const std::uint64_t known = version_known_to(peer);
   if (known >= record.version) return;
   const bool is_new_version = sent.reply.version != record.version;
-  const bool is_relayed = is_member && (!record.outcome || (peer.relay && std::ranges::count(record.outcome->log.holders, *peer.machine) == 0));
+  const bool is_relayed =
+      is_member &&
+      (!record.outcome ||
+       (peer.relay && std::ranges::count(record.outcome->log.holders, *peer.machine) == 0));
   if (is_relayed && known >= sent.reply.version) sent.record_at = cluster.now;
   const bool is_overdue =
       peer.broken_at || cluster.now - sent.record_at >

@@ -9,7 +9,8 @@ namespace {
 
 // Neighbors exchange in every iteration, so every machine always has progress to report.
 Scenario small_machines(std::uint32_t machines, Duration job_time) {
-  Scenario scenario{.seed = 1, .job = {.grid = {.blocks = machines}}, .declare = long_job, .job_time = job_time};
+  Scenario scenario{
+      .seed = 1, .job = {.grid = {.blocks = machines}}, .declare = long_job, .job_time = job_time};
   scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.hardware.weigh = true;
@@ -25,7 +26,8 @@ Scenario small_machines(std::uint32_t machines, Duration job_time) {
 struct Measured : Observer {
   void on_record(const Record* before, const Record& after) override {
     if (began == 0s && after.view->started()) began = world->now();
-    if (before != nullptr && after.counters.recoveries > before->counters.recoveries) to_recovery = world->now() - struck_at;
+    if (before != nullptr && after.counters.recoveries > before->counters.recoveries)
+      to_recovery = world->now() - struck_at;
     recoveries = after.counters.recoveries;
     alive = after.view->count_alive();
   }
@@ -39,7 +41,8 @@ struct Measured : Observer {
   double coordinator = 0, busiest_other = 0;
 };
 
-Measured measure(const Scenario& scenario, const std::function<void(World&)>& strike = [](World&) {}) {
+Measured measure(
+    const Scenario& scenario, const std::function<void(World&)>& strike = [](World&) {}) {
   sim::Run run(scenario, false);
   World& world = run.world();
   Measured measured;
@@ -61,8 +64,11 @@ Measured measure(const Scenario& scenario, const std::function<void(World&)>& st
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
   EXPECT_GT(outcome.took, Measured::struck_at);
   measured.took = outcome.took;
-  fmt::print("{} machines: began after {} ms, recovery after {} ms, ended after {} ms; the coordinator is {:.1f}% busy, and the busiest other {:.1f}%\n",
-      world.machines.size(), measured.began / 1ms, measured.to_recovery / 1ms, measured.took / 1ms, 100 * measured.coordinator, 100 * measured.busiest_other);
+  fmt::print(
+      "{} machines: began after {} ms, recovery after {} ms, ended after {} ms; the coordinator is "
+      "{:.1f}% busy, and the busiest other {:.1f}%\n",
+      world.machines.size(), measured.began / 1ms, measured.to_recovery / 1ms, measured.took / 1ms,
+      100 * measured.coordinator, 100 * measured.busiest_other);
   return measured;
 }
 
@@ -93,7 +99,8 @@ DeclaredJob merges(const JobShape& shape, Mischief& /*mischief*/) {
   job.load([](const Block&) { return Tile{}; }, Rereadable{});
   const auto iteration = [&] {
     job.each([](Tile& tile) { ++tile.loud; });
-    return job.merge([](const Tile& tile) { return tile.loud; }, [](std::uint64_t a, std::uint64_t b) { return std::max(a, b); });
+    return job.merge([](const Tile& tile) { return tile.loud; },
+                     [](std::uint64_t a, std::uint64_t b) { return std::max(a, b); });
   };
   job.repeat_while(iteration, [](std::uint64_t done) { return done < 60; });
   return {detail::plan_of(job)};
@@ -102,7 +109,8 @@ DeclaredJob merges(const JobShape& shape, Mischief& /*mischief*/) {
 TEST(Relays, TheDeathOfARelayOrOfTheCoordinatorEvictsNobodyElse) {
   Scenario scenario = small_machines(256, 4s);
   scenario.declare = merges;
-  for (const std::set<std::size_t>& victims : {std::set<std::size_t>{relay - 3}, {relay}, {0}, {0, relay}}) {
+  for (const std::set<std::size_t>& victims :
+       {std::set<std::size_t>{relay - 3}, {relay}, {0}, {0, relay}}) {
     const Measured measured = measure(scenario, [&](World& world) {
       for (const std::size_t victim : victims) world.machines[victim].lose_power();
     });
@@ -117,7 +125,8 @@ TEST(Relays, AGroupThatCannotReachItsRelayGoesAroundIt) {
   for (const bool is_upward : {true, false}) {
     const Measured measured = measure(small_machines(256, 4s), [&](World& world) {
       world.network.partition([=](const Process& from, const Machine& to, const Process*) {
-        const auto [upper, lower] = is_upward ? std::pair(to.index, from.machine.index) : std::pair(from.machine.index, to.index);
+        const auto [upper, lower] = is_upward ? std::pair(to.index, from.machine.index)
+                                              : std::pair(from.machine.index, to.index);
         return !from.is_worker && upper == relay && is_in_its_group(lower);
       });
     });
