@@ -7,7 +7,7 @@ Among 256 machines of one core, the coordinator needed over half of its core, an
 a second, and as many replies. But a packet costs about 110 µs on such a machine, mostly in the kernel and the tunnel, while a kilobyte more in a packet costs 30 µs.
 So the cost was in the number of packets, and in opening two connections for each machine at the start and after each takeover.
 
-We had [rejected a tree](large-jobs.md#what-was-in-the-way) because a death inside it would silence healthy machines. Since [machines watch each other](failure-detection.md), a missing heartbeat evicts nobody.
+We had [rejected a tree](large-jobs.md#what-was-in-the-way) because a death inside it would silence healthy machines. Since machines watch each other, a missing heartbeat evicts nobody.
 
 ## The choice
 A job of more than 32 machines has groups of √n consecutive ids, 32 groups at most. The last live member of each is its **relay**, since the first ids tend to have other roles.

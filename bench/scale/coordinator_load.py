@@ -38,7 +38,8 @@ def main():
             nodes = {machine["name"]: machine["pids"][0] for machine in first["machines"]}
             before = {name: processor_seconds(pid) for name, pid in nodes.items()}
             time.sleep(options.seconds)
-            shares = {name: 100 * (processor_seconds(pid) - before[name]) / options.seconds for name, pid in nodes.items()}
+            shares = {name: 100 * (processor_seconds(pid) - before[name]) / options.seconds
+                      for name, pid in nodes.items()}
             last = status()
         finally:
             job.kill()
