@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +13,8 @@ namespace bw {
 struct FileStamp {
   std::int64_t bytes = 0;
   std::int64_t modified_ns = 0;  // for a directory, a hash of its files' names and stamps
+
+  static FileStamp of_object(std::int64_t bytes, const std::string& etag);  // in a store
 
   // Asks about several at a time, since remote storage is slow to answer. Throws BadInput, naming
   // the first that is missing.
@@ -29,10 +33,14 @@ struct Rereadable {
   // which spares the file system most of that. They are all checked before the output is written.
   std::vector<std::pair<std::string, FileStamp>> inspected{};
 
+  // For those of `inspected` that their reader checks by itself, what throws if one has changed.
+  std::map<std::string, std::function<void()>> checks{};
+
   // For a job with several inputs: `u.rereadable() + v.rereadable()`.
   friend Rereadable operator+(Rereadable all, const Rereadable& more) {
     all.files.insert(all.files.end(), more.files.begin(), more.files.end());
     all.inspected.insert(all.inspected.end(), more.inspected.begin(), more.inspected.end());
+    all.checks.insert(more.checks.begin(), more.checks.end());
     return all;
   }
 };

@@ -27,6 +27,13 @@ std::string describe_timeout();
 // must own whatever it touches. What it throws is passed on.
 [[nodiscard]] bool call_with_deadline(std::function<void()> call);
 
+// The same, but it throws an Error that names the file.
+template <class Error>
+void wait_for_storage(const std::string& path, std::function<void()> call) {
+  if (call_with_deadline(std::move(call))) return;
+  throw Error(path + ": its storage does not answer: " + describe_timeout() + "; try again when it does");
+}
+
 // A child process may leave the deadline to its parent, and its calls then need no threads. While
 // it waits under a deadline of its own, it raises that count to keep the parent waiting.
 void leave_deadline_to_parent(std::atomic<std::uint64_t>& signs_of_progress);

@@ -28,7 +28,12 @@ void in_parallel(std::size_t count, std::size_t max_threads,
                  const std::function<void(std::size_t)>& work) {
   std::atomic<std::size_t> next = 0;
   const auto take_turns = [&] {
-    for (std::size_t task = next++; task < count; task = next++) work(task);
+    try {
+      for (std::size_t task = next++; task < count; task = next++) work(task);
+    } catch (...) {
+      next = count;  // The rest may each take as long to fail.
+      throw;
+    }
   };
   std::vector<std::future<void>> others;
   while (others.size() + 1 < std::min(count, max_threads)) {

@@ -6,7 +6,7 @@ target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)
 set(dependencies fmt::fmt Threads::Threads external::json external::xxhash external::blosc external::bzip2
                  external::deflate external::isal external::lz4 external::szip external::zstd)
 if(BLOCKWORK_WITH_NETCDF)
-  list(APPEND dependencies external::netcdf external::hdf5)
+  list(APPEND dependencies external::netcdf external::hdf5_hl external::hdf5)
 endif()
 target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork blockwork_objects PRIVATE ${dependencies})
 # Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let

@@ -81,7 +81,8 @@ std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
   return std::nullopt;
 }
 
-Dataset::Dataset(const std::vector<std::string>& paths) {
+Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
+  const std::vector<std::string> paths = expand_urls(paths_or_patterns);
   if (paths.empty()) throw BadInput("a dataset needs at least one file");
   std::map<std::string, std::shared_ptr<const io::FileIndex>> indexes;
   std::vector<std::string> distinct;

@@ -90,7 +90,7 @@ struct Storage {
 // is read by the process that needs them.
 struct FileIndex {
   std::string path;
-  FileStamp stamp;  // of a Zarr store: that of its root's metadata
+  FileVersion version;  // of a Zarr store: a stamp of its metadata
   // A store's chunks can be written again without a change to its stamp. So that a notebook which
   // then opens it again gets nothing from a cache, this counts the times that it opened a dataset.
   std::uint64_t opening = 0;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/input_file.hpp"
+#include "io/local_file.hpp"
 
 namespace bw::io {
 
@@ -18,9 +18,9 @@ namespace bw::io {
 // there before.
 class FileMapping {
  public:
-  // Null if the system refuses, the process has too many, or the file may be this machine's own
+  // Null if the system refuses, the process has too many, or the file is an object or may be this machine's own
   // copy, whose cells must be checked before they are used.
-  static std::shared_ptr<FileMapping> map(std::shared_ptr<const InputFile> file,
+  static std::shared_ptr<FileMapping> map(const std::shared_ptr<const InputFile>& input,
                                           std::int64_t offset, std::int64_t bytes);
 
   FileMapping(const FileMapping&) = delete;
@@ -44,7 +44,7 @@ class FileMapping {
   bool install_guard();
   static void on_bus_error(int signal, siginfo_t* info, void* context);
 
-  std::shared_ptr<const InputFile> file_;
+  std::shared_ptr<const LocalFile> file_;
   std::span<std::byte> pages_;
   const std::byte* data_ = nullptr;
   std::vector<Stretch> ready_;  // in order, and none touches the next

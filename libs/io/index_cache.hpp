@@ -28,6 +28,12 @@ class IndexCache {
     return entry->page;
   }
 
+  // Whether it has been asked for lately, so that get() will probably not have to read it.
+  bool has(std::uint64_t array, std::uint64_t place) {
+    const std::lock_guard lock(mutex_);
+    return entries_.find({array, place}) != nullptr;
+  }
+
  private:
   struct Entry {
     std::mutex mutex;

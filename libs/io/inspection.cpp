@@ -1,6 +1,7 @@
 #include "io/inspection.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -16,31 +17,59 @@
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/stored_array.hpp"
+#include "objects/request.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
 
 constexpr std::int64_t max_coordinate_bytes = 4 << 20;
+constexpr std::size_t max_threads_for_a_store = 16;
 
 // Opening a NetCDF-4 file takes milliseconds, which for years of daily files is longer than a
 // census. On remote storage most of that is waiting, so even a few cores get several processes.
-std::size_t count_processes(std::size_t files) {
+std::size_t count_processes(std::span<const std::string> paths) {
   constexpr std::int64_t min_files_for_a_process = 2;
-  return std::min<std::int64_t>(divide_up(files, min_files_for_a_process),
-                                std::clamp(usable_cores(), 8, 32));
+  constexpr int max_processes = 32;
+  if (std::ranges::any_of(paths, objects::is_url)) return std::min<std::size_t>(paths.size(), max_processes);
+  return std::min<std::int64_t>(divide_up(std::ssize(paths), min_files_for_a_process),
+                                std::clamp(usable_cores(), 8, max_processes));
+}
+
+FileIndex inspect_netcdf(const InputFile& file) try {
+  if (file.size() < 4) refuse(file.path(), "is empty or truncated; copy it again");
+  return file.read(0, 3) == "CDF" ? inspect_netcdf_classic(file) : inspect_netcdf4(file);
+} catch (const BadInput&) {
+  file.check_not_being_written();
+  throw;
+}
+
+// Nothing says whether a URL names a file or a store, so the likelier is tried first. A web server
+// may answer for a store's directory with a page, or with a refusal.
+FileIndex inspect_remote(const std::string& url) {
+  const bool is_likely_zarr = url.ends_with('/') || (url + "/").find(".zarr/") != std::string::npos;
+  if (std::optional<FileIndex> store = is_likely_zarr ? inspect_zarr(url) : std::nullopt) return std::move(*store);
+  try {
+    const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
+    if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
+    return inspect_netcdf(*file);
+  } catch (const BadInput&) {
+    try {
+      if (std::optional<FileIndex> store = is_likely_zarr ? std::nullopt : inspect_zarr(url)) return std::move(*store);
+    } catch (const objects::Refused&) {  // NOLINT(bugprone-empty-catch): the first error says more
+    }
+    throw;
+  }
 }
 
 FileIndex inspect_header(const std::string& path) {
+  if (objects::is_url(path)) return inspect_remote(path);
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
-  if (file->is_directory()) return inspect_zarr(path);
-  try {
-    if (file->size() < 4) refuse(path, "is empty or truncated; copy it again");
-    return file->read(0, 3) == "CDF" ? inspect_netcdf_classic(*file) : inspect_netcdf4(*file);
-  } catch (const BadInput&) {
-    file->check_not_being_written();
-    throw;
-  }
+  if (!file->is_directory()) return inspect_netcdf(*file);
+  std::optional<FileIndex> store = inspect_zarr(path);
+  if (!store) refuse(path, "is a directory, but not a Zarr store; name the files in it");
+  return std::move(*store);
 }
 
 // Nothing if it is too large, or cannot be read. That is an error only if someone goes on to use
@@ -52,10 +81,10 @@ std::optional<Bytes> read_coordinate(const std::shared_ptr<const FileIndex>& ind
     const std::int64_t bytes = array.shape()[0] * array.strides()[0];
     if (bytes == 0 || std::max(bytes, array.decoded_bytes()) > max_coordinate_bytes) return {};
     const Bytes cells(array.chunk_counts()[0] * array.decoded_bytes());
-    for (std::int64_t chunk = 0; chunk < array.chunk_counts()[0]; ++chunk) {
-      array.load(chunk, {cells.data() + chunk * array.decoded_bytes(),
-                         static_cast<std::size_t>(array.decoded_bytes())});
-    }
+    const std::size_t chunk_bytes = array.decoded_bytes();
+    in_parallel(array.chunk_counts()[0], array.is_remote() ? max_threads_for_a_store : 1, [&](std::size_t chunk) {
+      array.load(static_cast<std::int64_t>(chunk), {cells.data() + chunk * chunk_bytes, chunk_bytes});
+    });
     return cells.slice(0, bytes);
   } catch (const BadInput&) {
     return std::nullopt;
@@ -89,6 +118,19 @@ struct Failure {
 };
 using Outcome = std::variant<FileIndex, Failure>;
 
+// Of the current exception. Any other ending of the child counts as a crash.
+[[noreturn]] void send_failure(const Forked::Send& send) {
+  try {
+    if (std::current_exception()) throw;
+  } catch (const BadInput& error) {
+    send(to_bytes(Outcome(Failure{error.what(), true})));
+  } catch (const JobFailed& error) {
+    send(to_bytes(Outcome(Failure{error.what(), false})));
+  } catch (...) {  // NOLINT(bugprone-empty-catch)
+  }
+  _exit(1);
+}
+
 FileIndex receive_index(const Forked& child, const std::string& path) {
   const auto received = child.receive();
   if (const auto* failure = std::get_if<Forked::Failure>(&received)) {
@@ -109,18 +151,20 @@ FileIndex receive_index(const Forked& child, const std::string& path) {
 }
 
 std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
-  const std::size_t processes = count_processes(paths.size());
+  const std::size_t processes = count_processes(paths);
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
     children.emplace_back([&](const Forked::Send& send) {
-      for (std::size_t i = first; i < paths.size(); i += processes) {
-        try {
+      // See RemoteImage for why an error may arrive by way of std::terminate.
+      static const Forked::Send* to_parent = nullptr;
+      to_parent = &send;
+      std::set_terminate([] { send_failure(*to_parent); });
+      try {
+        for (std::size_t i = first; i < paths.size(); i += processes) {
           send(to_bytes(Outcome(inspect_file(paths[i]))));
-        } catch (const BadInput& error) {
-          return send(to_bytes(Outcome(Failure{error.what(), true})));
-        } catch (const JobFailed& error) {
-          return send(to_bytes(Outcome(Failure{error.what(), false})));
         }
+      } catch (...) {
+        send_failure(send);
       }
     });
   }
@@ -130,24 +174,6 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
     pool.share(indexes.emplace_back(receive_index(children[i % processes], paths[i])));
   }
   return indexes;
-}
-
-// The headers of a series of files are nearly alike, so they shrink to a small fraction.
-Bytes compress(const Bytes& bytes) {
-  const Bytes packed(ZSTD_compressBound(bytes.size()));
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), bytes.data(), bytes.size(), 3);
-  if (ZSTD_isError(size) != 0) throw std::bad_alloc();
-  return packed.slice(0, size);
-}
-
-Bytes decompress(const Bytes& packed) {
-  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  Bytes bytes(size < ZSTD_CONTENTSIZE_ERROR ? size : 0);
-  if (ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size()) != size) {
-    throw Malformed("the index of the input that another machine made is damaged");
-  }
-  return bytes;
 }
 
 // Divides a list of files into parts for bw::share_work. There are few parts, since every machine
@@ -176,7 +202,7 @@ class Parts {
     std::vector<std::int64_t> times;
     std::error_code ignored;
     for (const std::string& path : paths_) {
-      names.insert(names.end(), {path, std::filesystem::absolute(path, ignored)});
+      names.insert(names.end(), {path, objects::is_url(path) ? "" : std::filesystem::absolute(path, ignored)});
     }
     const std::size_t samples = std::min(paths_.size(), max_samples);
     for (std::size_t i = 0; i < samples; ++i) {
@@ -193,9 +219,27 @@ class Parts {
 
 }  // namespace
 
+Bytes compress(const Bytes& bytes) {
+  const Bytes packed(ZSTD_compressBound(bytes.size()));
+  const std::size_t size =
+      ZSTD_compress(packed.data(), packed.size(), bytes.data(), bytes.size(), 3);
+  if (ZSTD_isError(size) != 0) throw std::bad_alloc();
+  return packed.slice(0, size);
+}
+
+Bytes decompress(const Bytes& packed) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  Bytes bytes(size < ZSTD_CONTENTSIZE_ERROR ? size : 0);
+  if (ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size()) != size) {
+    throw Malformed("the index of the input that another machine made is damaged");
+  }
+  return bytes;
+}
+
 FileIndex inspect_file(const std::string& path) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
-  for (std::size_t i = 0; i < index->variables.size(); ++i) {
+  const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
+  in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
@@ -207,7 +251,7 @@ FileIndex inspect_file(const std::string& path) {
     }
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
     if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i);
-  }
+  });
   return std::move(*index);
 }
 

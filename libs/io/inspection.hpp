@@ -15,4 +15,9 @@ std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::ui
 // FileStamp::of, once for all the machines of a job.
 std::vector<FileStamp> shared_stamps(std::span<const std::string> paths);
 
+// For what machines share. The headers of a series of files are nearly alike, and so are the keys
+// of a store, so they shrink to a small fraction.
+Bytes compress(const Bytes& bytes);
+Bytes decompress(const Bytes& packed);
+
 }  // namespace bw::io

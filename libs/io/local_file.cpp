@@ -1,4 +1,4 @@
-#include "io/input_file.hpp"
+#include "io/local_file.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -27,12 +27,6 @@ namespace {
 
 [[noreturn]] void cannot_read(const std::string& path, int error) {
   refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
-}
-
-void wait_for(const std::string& path, std::function<void()> call) {
-  if (call_with_deadline(std::move(call))) return;
-  throw JobFailed(fmt::format("{}: its storage does not answer: {}; try again when it does", path,
-                              describe_timeout()));
 }
 
 FileStamp stamp_in(const struct stat& status) {
@@ -77,7 +71,7 @@ struct OpenFiles {
   // Threads that want the same file wait for one of them to open it.
   struct Entry {
     std::mutex mutex;
-    std::shared_ptr<const InputFile> file;
+    std::shared_ptr<const LocalFile> file;
     // The openings that the file is known to serve. Earlier ones saw another under its name.
     std::uint64_t first_opening = 0;
     std::uint64_t last_opening = 0;
@@ -131,40 +125,27 @@ struct OpenFiles {
 
 }  // namespace
 
-void refuse(const std::string& path, const std::string& reason) {
-  std::string line = fmt::format("{}: {}", path, reason);
-  // The reason may quote names from a damaged file.
-  std::ranges::replace_if(
-      line, [](char letter) { return static_cast<unsigned char>(letter) < ' '; }, '?');
-  throw BadInput(line);
-}
-
-void refuse_as_changed(const std::string& path) {
-  refuse(path, "changed while it was being read; start a new job");
-}
-
-std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
-  const auto file = std::make_shared<std::shared_ptr<const InputFile>>();
+std::shared_ptr<const LocalFile> LocalFile::open_if_present(const std::string& path) {
+  const auto file = std::make_shared<std::shared_ptr<const LocalFile>>();
   const auto open = [file, path] {
-    const int descriptor = open_descriptor(path);
-    if (descriptor >= 0) *file = std::make_shared<InputFile>(path, descriptor);
+    Fd fd(open_descriptor(path));
+    if (!fd) return;
+    struct stat status {};
+    if (fstat(fd.get(), &status) != 0) cannot_read(path, errno);
+    *file = std::make_shared<LocalFile>(path, std::move(fd), status);
   };
-  OpenFiles::of_process().may_wait_for_ever() ? wait_for(path, open) : open();
+  OpenFiles::of_process().may_wait_for_ever() ? wait_for_storage<JobFailed>(path, open) : open();
   return *file;
 }
 
-std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
-  std::shared_ptr<const InputFile> file = open_if_present(path);
-  if (!file) cannot_read(path, ENOENT);
-  return file;
-}
-
-std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp,
+std::shared_ptr<const LocalFile> LocalFile::open_cached(const std::string& path, FileStamp stamp,
                                                         std::uint64_t opening) {
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
   if (!entry->file || entry->file->stamp() != stamp || opening > entry->last_opening) {
-    const std::shared_ptr<const InputFile> old = std::exchange(entry->file, open(path));
+    const std::shared_ptr<const LocalFile> present = open_if_present(path);
+    if (!present) cannot_read(path, ENOENT);
+    const std::shared_ptr<const LocalFile> old = std::exchange(entry->file, present);
     if (old && old->inode_ != entry->file->inode_) entry->first_opening = opening;
     entry->last_opening = std::max(entry->last_opening, opening);
   }
@@ -172,47 +153,31 @@ std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path,
   return entry->file;
 }
 
-std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& path) {
+std::shared_ptr<const LocalFile> LocalFile::open_and_cache(const std::string& path) {
   const auto entry = OpenFiles::of_process().entry(path);
   const std::lock_guard lock(entry->mutex);
   entry->first_opening = entry->last_opening = 0;
   return entry->file = open_if_present(path);
 }
 
-InputFile::InputFile(std::string path, int descriptor) : path_(std::move(path)), fd_(descriptor) {
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0) cannot_read(path_, errno);
-  stamp_ = stamp_in(status);
+LocalFile::LocalFile(std::string path, Fd fd, const struct stat& status)
+    : InputFile(std::move(path), {stamp_in(status)}), fd_(std::move(fd)) {
   is_directory_ = S_ISDIR(status.st_mode);
   inode_ = status.st_ino;
-  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor);
+  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor());
   static const bool is_spread = has_several_hosts();
   may_be_a_copy_ = is_spread && !is_shared_;
 }
 
-void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
-  if (offset < 0 || bytes < 0 || offset > size() || bytes > size() - offset) {
-    damaged(fmt::format("it has {} bytes, but refers to {} at {}, so it is truncated or damaged",
-                        size(), bytes, offset));
-  }
-}
-
-void InputFile::read(std::int64_t offset, std::span<std::byte> out) const {
-  read(offset, std::span(&out, 1));
-}
-
-void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> outs) const {
+void LocalFile::read_cells(std::int64_t offset, Buffers outs) const {
   std::vector<iovec> buffers;
-  std::int64_t bytes = 0;
   for (const std::span<std::byte> out : outs) {
     if (!out.empty()) buffers.push_back({out.data(), out.size()});
-    bytes += std::ssize(out);
   }
-  check_range(offset, bytes);
   for (std::span rest(buffers); !rest.empty();) {
     const std::int64_t count =
         read_some(offset, rest.first(std::min<std::size_t>(rest.size(), IOV_MAX)));
-    if (count == 0) refuse_as_changed(path_);
+    if (count == 0) refuse_as_changed(path());
     ++detail::input_counters().reads;
     detail::input_counters().bytes_read += count;
     offset += count;
@@ -222,12 +187,12 @@ void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> 
 }
 
 // A read that misses its deadline may still write to its buffer, so it gets one of its own.
-std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> buffers) const {
-  const auto read_into = [offset](const InputFile& file, std::span<const iovec> into) {
+std::int64_t LocalFile::read_some(std::int64_t offset, std::span<const iovec> buffers) const {
+  const auto read_into = [offset](const LocalFile& file, std::span<const iovec> into) {
     while (true) {
       const ssize_t count = preadv(file.descriptor(), into.data(), int(into.size()), offset);
       if (count >= 0) return count;
-      if (errno != EINTR) cannot_read(file.path_, errno);
+      if (errno != EINTR) cannot_read(file.path(), errno);
     }
   };
   if (!is_shared_) return read_into(*this, buffers);
@@ -240,7 +205,7 @@ std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> bu
   if (!request) request.reset(new Request);  // whose pages stay untouched
   request->count = 0;
   for (const iovec& buffer : buffers) request->count += buffer.iov_len;
-  wait_for(path_, [request, read_into, file = shared_from_this()] {
+  wait_for_storage<JobFailed>(path(), [request, read_into, file = shared_from_this()] {
     const iovec all{request->bytes.data(), std::min(request->count, request->bytes.size())};
     request->count = read_into(*file, {&all, 1});
   });
@@ -254,40 +219,33 @@ std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> bu
   return static_cast<std::int64_t>(spare->count);
 }
 
-std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
-  check_range(offset, bytes);
-  std::string text(bytes, '\0');
-  read(offset, std::as_writable_bytes(std::span(text)));
-  return text;
-}
-
-bool InputFile::is_cached(std::int64_t offset) const {
+bool LocalFile::is_cached(std::int64_t offset) const {
   char byte = 0;
   const iovec buffer{&byte, 1};
   return preadv2(descriptor(), &buffer, 1, offset, RWF_NOWAIT) == 1;
 }
 
-bool InputFile::has_changed() const {
+bool LocalFile::has_changed() const {
   struct stat status {};
-  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp_;
+  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp();
 }
 
-FileStamp InputFile::present_stamp() const {
+FileStamp LocalFile::present_stamp() const {
   const auto status = std::make_shared<struct stat>();
   const auto look = [status, file = shared_from_this()] {
-    if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path_, errno);
+    if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path(), errno);
   };
-  is_shared_ ? wait_for(path_, look) : look();
+  is_shared_ ? wait_for_storage<JobFailed>(path(), look) : look();
   return stamp_in(*status);
 }
 
-void InputFile::check_unchanged() const {
-  if (present_stamp() != stamp_) refuse_as_changed(path_);
+void LocalFile::check_unchanged() const {
+  if (present_stamp() != stamp()) refuse_as_changed(path());
 }
 
 // HDF5 locks a file that it writes. Any other writer on this host shows by the refusal of a lease,
 // which only the file's owner may ask for.
-void InputFile::check_not_being_written() const {
+void LocalFile::check_not_being_written() const {
   const bool is_locked = flock(descriptor(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   flock(descriptor(), LOCK_UN);
   fcntl(descriptor(), F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
@@ -295,14 +253,8 @@ void InputFile::check_not_being_written() const {
       !is_shared_ && fcntl(descriptor(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
   fcntl(descriptor(), F_SETLEASE, F_UNLCK);
   if (is_locked || has_writer) {
-    refuse(path_, "cannot be read while a program has it open for writing; close it there first");
+    refuse(path(), "cannot be read while a program has it open for writing; close it there first");
   }
-}
-
-void InputFile::damaged(const std::string& what) const {
-  check_unchanged();
-  check_not_being_written();
-  refuse(path_, fmt::format("cannot be read: {}; copy it again", what));
 }
 
 }  // namespace bw::io

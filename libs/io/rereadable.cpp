@@ -4,19 +4,26 @@
 
 #include "io/formats/zarr_copies.hpp"
 #include "io/inspection.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 
 void InputList::add(const FileIndex& file, std::size_t variable) {
-  if (const std::string& directory = file.storage[variable].directory; !directory.empty()) {
+  const std::string& directory = file.storage[variable].directory;
+  if (objects::is_url(directory)) {
+    remote_arrays_[directory] = {&file, &file.storage[variable]};
+  } else if (!directory.empty()) {
     directories_.insert(directory);
   } else {
-    files_[file.path] = file.stamp;
+    files_[file.path] = file.version.stamp;
   }
 }
 
 Rereadable InputList::rereadable() const {
   Rereadable input{.inspected = {files_.begin(), files_.end()}};
+  std::vector<ChunkListing::Array> arrays;
+  for (const auto& [directory, array] : remote_arrays_) arrays.push_back(array);
+  input = std::move(input) + ChunkListing::watch(arrays);
   if (directories_.empty()) return input;
   const std::vector<std::string> directories(directories_.begin(), directories_.end());
   // A machine with a copy of its own must list that, since an absent chunk is no error.

@@ -3,7 +3,7 @@
 #include <blockwork/input.hpp>
 #include <set>
 
-#include "io/file_index.hpp"
+#include "io/remote/chunk_listing.hpp"
 
 namespace bw::io {
 
@@ -16,6 +16,7 @@ class InputList {
  private:
   std::map<std::string, FileStamp> files_;
   std::set<std::string> directories_;  // of Zarr arrays, whose chunks no inspection has looked at
+  std::map<std::string, ChunkListing::Array> remote_arrays_;
 };
 
 }  // namespace bw::io

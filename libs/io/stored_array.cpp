@@ -11,7 +11,9 @@
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/hdf5_new_indexes.hpp"
 #include "io/formats/zarr_chunks.hpp"
+#include "io/remote/chunk_listing.hpp"
 #include "io/reorder.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -74,7 +76,7 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
   }
   encoding_.scale *= conversion.scale;
   encoding_.offset = conversion(encoding_.offset);
-  const Bytes identity = to_bytes(file_->path, file_->stamp, file_->opening, name_);
+  const Bytes identity = to_bytes(file_->path, file_->version, file_->opening, name_);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
   chunk_shape_ = unit_of_reading(storage_);
@@ -83,11 +85,12 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
 }
 
 bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
+bool StoredArray::is_remote() const { return !is_in_memory() && objects::is_url(file_->path); }
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
 void StoredArray::check_unchanged() const {
   if (is_in_memory() || !storage_.directory.empty()) return;
-  InputFile::open_cached(file_->path, file_->stamp, file_->opening)->check_unchanged();
+  InputFile::open_cached(file_->path, file_->version, file_->opening)->check_unchanged();
 }
 
 std::int64_t StoredArray::chunk_at(const Coords& cell) const {
@@ -123,21 +126,28 @@ bool StoredArray::is_in_one_file() const {
 }
 
 bool StoredArray::is_on_shared_file_system() const noexcept {
+  if (is_remote()) return true;
   if (is_in_memory() || !is_in_one_file()) return false;
   try {
-    return InputFile::open_cached(file_->path, file_->stamp, file_->opening)
+    return InputFile::open_cached(file_->path, file_->version, file_->opening)
         ->is_on_shared_file_system();
   } catch (const std::exception&) {  // which its reader will meet
     return false;
   }
 }
 
+bool StoredArray::asks_store_to_locate() const {
+  const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
+  return zarr != nullptr && is_remote() &&
+         (zarr->shards || !ChunkListing::of(storage_.directory, file_->opening));
+}
+
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
-    return locate_zarr_chunk(storage_.directory, *zarr, position, id_);
+    return locate_zarr_chunk(storage_.directory, *zarr, position, id_, file_->opening);
   }
   const auto open = [&] {
-    return InputFile::open_cached(file_->path, file_->stamp, file_->opening);
+    return InputFile::open_cached(file_->path, file_->version, file_->opening);
   };
   const std::int64_t number = index_of(position, count_chunks(shape_, storage_.chunk_shape));
   if (const auto* contiguous = std::get_if<Contiguous>(&storage_.chunks)) {

@@ -25,7 +25,7 @@ struct ChunkLocation {
 // One variable of one file, as a regular grid of chunks that are numbered in C order. Uncompressed
 // variables are presented as chunks of whole rows, of a few megabytes at most.
 //
-// Any thread may use it. Reading uses only pread, and every failure throws BadInput.
+// Any thread may use it. It fails as an InputFile does.
 class StoredArray {
  public:
   // The conversion follows unpacking, as part of encoding().
@@ -54,9 +54,13 @@ class StoredArray {
   bool is_compressed() const;
   // True if the cells came with the file's header. Then load() does no I/O.
   bool is_in_memory() const;
+  // True if they must come from an object store or a web server.
+  bool is_remote() const;
+  // Whether locate() may need a request of its own for each chunk.
+  bool asks_store_to_locate() const;
   // False for a Zarr array, whose chunks are files.
   bool is_in_one_file() const;
-  // Whether it is in one file that all machines read from the same server. It may open the file.
+  // Whether it is known that all machines read it from the same server. It may open the file.
   bool is_on_shared_file_system() const noexcept;
 
   // Throws if its file has changed. It does not look at the chunks of a Zarr array.

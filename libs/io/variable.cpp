@@ -101,6 +101,11 @@ bool Variable::is_compressed() const {
                              [](const Segment& segment) { return segment.array->is_compressed(); });
 }
 
+bool Variable::is_remote() const {
+  return std::ranges::any_of(layout_->segments,
+                             [](const Segment& segment) { return segment.array->is_remote(); });
+}
+
 bool Variable::fits_float() const {
   return std::ranges::all_of(layout_->segments, [](const Segment& segment) {
     const Encoding& encoding = segment.array->encoding();

@@ -67,6 +67,19 @@ std::optional<Object> Client::head(const std::string& url) const {
   return start ? std::optional(start->object) : std::nullopt;
 }
 
+std::vector<Object> Client::head_all(std::span<const std::string> urls) const {
+  std::vector<Request> requests;
+  for (const std::string& url : urls) requests.push_back({"HEAD", url});
+  std::vector<Object> found(urls.size());
+  send_all(requests, patience_, [&](std::size_t i, const Reply& reply, const std::exception_ptr& error) {
+    if (error) std::rethrow_exception(error);
+    if (is_absent(urls[i], reply)) return;
+    found[i] = reply.is_ok() ? object_in(reply, urls[i]) : head(urls[i]).value_or(Object());
+  });
+  std::erase_if(found, [](const Object& object) { return object.url.empty(); });
+  return found;
+}
+
 std::optional<Contents> Client::get(const std::string& url) const { return fetch({"GET", url}); }
 
 std::optional<Contents> Client::get_start(const std::string& url, std::int64_t max_bytes) const {
@@ -115,6 +128,7 @@ void Client::read_all(std::span<const Read> reads, const OnRead& on_read) const 
 Listing Client::list(const std::string& prefix, const ListOptions& options) const {
   const S3Name name = S3Name::of(prefix);
   Request request{"GET", S3Name{name.bucket, ""}.url(), {{"list-type", "2"}, {"prefix", name.key}}};
+  request.query.emplace("max-keys", std::to_string(options.page_objects));
   if (options.is_shallow) request.query.emplace("delimiter", "/");
   if (!options.after.empty()) request.query["start-after"] = S3Name::of(options.after).key;
   const auto is_beyond = [&](const Object& object) {

@@ -45,7 +45,8 @@ struct ListOptions {
   bool is_shallow = false;           // What lies beyond a further slash is given as a folder.
   std::string after{};               // Only the URLs that are greater than this,
   std::string last{};                // and no greater than this, unless it is empty.
-  std::size_t max_pages = SIZE_MAX;  // of about 1,000 objects each
+  std::size_t max_pages = SIZE_MAX;
+  int page_objects = 1000;
 };
 
 struct Listing {
@@ -79,6 +80,9 @@ class Client {
   std::optional<Object> head(const std::string& url) const;
   std::optional<Contents> get(const std::string& url) const;
   std::optional<Contents> get_start(const std::string& url, std::int64_t max_bytes) const;
+
+  // Asks about many at once, and gives those that exist, in the same order.
+  std::vector<Object> head_all(std::span<const std::string> urls) const;
 
   // Throws Changed if the object has another ETag, or is gone.
   void read(const Read& read) const;

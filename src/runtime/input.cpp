@@ -4,11 +4,14 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 
+#include "base/deadline.hpp"
 #include "base/threads.hpp"
 #include "core/hash.hpp"
+#include "objects/client.hpp"
 
 namespace bw {
 namespace {
@@ -25,6 +28,10 @@ struct Status {
 
 // Asks the server, since a client of NFS may remember a file's stamp for a minute.
 Status status_of(const std::string& path) {
+  if (objects::is_url(path)) {
+    const std::optional<objects::Object> object = objects::Client().head(path);
+    return object ? Status{0, false, FileStamp::of_object(object->bytes, object->etag)} : Status{ENOENT};
+  }
   constexpr unsigned wanted = STATX_TYPE | STATX_SIZE | STATX_MTIME;
   struct statx about {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, wanted, &about) != 0) {
@@ -39,10 +46,17 @@ Status status_of(const std::string& path) {
 
 std::vector<Status> stat_all(std::span<const std::string> paths) {
   constexpr std::size_t max_threads = 32;
-  constexpr std::size_t min_files_for_a_thread = 16;
+  const std::size_t in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
   std::vector<Status> all(paths.size());
-  in_parallel(paths.size(), 1 + std::min(paths.size() / min_files_for_a_thread, max_threads),
-              [&](std::size_t i) { all[i] = status_of(paths[i]); });
+  in_parallel((paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
+    const auto some = paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
+    const auto found = std::make_shared<std::vector<Status>>();
+    const auto look = [found, own = std::vector(some.begin(), some.end())] {
+      std::ranges::transform(own, std::back_inserter(*found), status_of);
+    };
+    objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
+    std::ranges::copy(*found, &all[batch * in_batch]);
+  });
   return all;
 }
 
@@ -79,6 +93,10 @@ FileStamp stamp_of_directory(const std::string& root) {
 
 }  // namespace
 
+FileStamp FileStamp::of_object(std::int64_t bytes, const std::string& etag) {
+  return {bytes, static_cast<std::int64_t>(hash_of(to_bytes(etag)).low >> 1)};
+}
+
 std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
   std::vector<FileStamp> stamps;
   for (const Status& status : stat_all(paths)) {
@@ -91,15 +109,18 @@ std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
 
 void check_inspected_input(const detail::Plan& plan) {
   if (!plan.rereadable) return;
+  std::vector<std::function<void()>> checks;
+  for (const auto& [path, check] : plan.rereadable->checks) checks.push_back(check);
+  in_parallel(checks.size(), 4, [&](std::size_t i) { checks[i](); });
   std::map<std::string, FileStamp> present;
   std::vector<std::string> paths;
   for (const auto& [path, stamp] : plan.rereadable->inspected) {
-    if (present.try_emplace(path).second) paths.push_back(path);
+    if (!plan.rereadable->checks.contains(path) && present.try_emplace(path).second) paths.push_back(path);
   }
   const std::vector<FileStamp> stamps = FileStamp::of(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
   for (const auto& [path, stamp] : plan.rereadable->inspected) {
-    if (present[path] == stamp) continue;
+    if (!present.contains(path) || present[path] == stamp) continue;
     throw BadInput(fmt::format("{}: changed while it was being read; start a new job", path));
   }
 }

@@ -66,9 +66,9 @@ bool parse(const Bytes& input) {
   std::ofstream(store.path / (is_version3 ? "v/c/0/0" : "v/0.0")) << chunk;
   bool has_array = false;
   const auto read = [&] {
-    io::FileIndex index = io::inspect_zarr(store.path);
+    io::FileIndex index = io::inspect_zarr(store.path).value_or(io::FileIndex());
     has_array = !index.storage.empty() && index.storage[0].unreadable.empty();
-    index.stamp.modified_ns = ++serial;  // or the last input's shard index would be remembered
+    index.version.stamp.modified_ns = ++serial;  // or the last input's shard index would be remembered
     load_some_chunks(std::move(index));
   };
   return is_taken(read) && has_array;

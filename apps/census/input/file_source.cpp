@@ -99,6 +99,7 @@ class FileSource : public Source {
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
     return std::prev(encodings_.upper_bound(snapshot))->second;
   }
+  bool is_remote() const override { return u().is_remote(); }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
@@ -156,7 +157,7 @@ class FileSource : public Source {
     const bw::Coords cells = model_.axes.shape();
     const bw::Box snapshot{{0, 0, 0, 0}, {1, cells[depth_axis], 1, 1}};
     const bool by_size = u().slice(snapshot).is_compressed();
-    if (!by_size && v().slice(snapshot).is_compressed()) return {};
+    if (!by_size && (v().slice(snapshot).is_compressed() || is_remote())) return {};
     // Some models have a row or a column of faces fewer than of cells.
     const std::int64_t rows = std::min(cells[y_axis], v().shape()[y_axis]);
     const std::int64_t columns = std::min(cells[x_axis], u().shape()[x_axis]);

@@ -117,6 +117,9 @@ class Source {
   // Whether it reads no input, and so needs no cache.
   virtual bool computes_cells() const { return false; }
 
+  // Whether each read takes tens of milliseconds, so that many must be under way.
+  virtual bool is_remote() const { return false; }
+
   virtual bw::Rereadable rereadable() const { return {}; }
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;

@@ -21,6 +21,7 @@ constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
 constexpr double run_bytes_per_cell = 0.8;          // of a window
 // Uncompressed input is read in bands of rows, of which each worker has a few in hand.
 constexpr double band_bytes_per_worker = 4 << 20;
+constexpr double remote_bytes_per_worker = 64 << 20;  // that are read ahead
 // For each byte of the chunks in it, a cache also holds compressed bytes and gaps.
 constexpr double cache_overhead = 1.3;
 constexpr double decoding_overhead = 1.25;  // a chunk that is being decoded has all of them
@@ -157,6 +158,10 @@ std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
   const double cache = cache_bytes(portion);
   constexpr double max_batches = 16;
   if (needs.batch_input == 0) return 1;
+  if (source_.is_remote()) {  // A store is fast only if much is asked of it at once.
+    const double ahead = std::min(remote_bytes_per_worker * resources_.workers, cache / 2);
+    return std::llround(std::clamp(ahead / needs.batch_input, 1.0, 4 * max_batches));
+  }
   const double for_workers = needs.decoding / decoding_overhead;
   const double bytes = std::max(std::min(for_workers, cache), std::min(2 * for_workers, cache / 2));
   const double wanted = bytes / needs.batch_input;

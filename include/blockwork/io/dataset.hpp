@@ -49,8 +49,9 @@ class DataFile {
 // Files that belong together. It is immutable, is cheap to copy, and keeps no file open.
 class Dataset {
  public:
-  // Inspects the header of every file, in parallel. A directory is taken for a Zarr store.
-  explicit Dataset(const std::vector<std::string>& paths);
+  // Inspects the header of every file, in parallel. A directory is taken for a Zarr store. A path
+  // may be an s3://, http:// or https:// URL, or a pattern of those.
+  explicit Dataset(const std::vector<std::string>& paths_or_patterns);
 
   const std::vector<DataFile>& files() const { return files_; }  // in the order given
   std::vector<DataFile> files_with(const std::string& name) const;
@@ -70,6 +71,10 @@ class Dataset {
  private:
   std::vector<DataFile> files_;
 };
+
+// Replaces each URL that has `*` or `[...]` in it, or for S3 `?`, by those that match, in
+// alphabetical order. Throws BadInput if there are none.
+std::vector<std::string> expand_urls(const std::vector<std::string>& paths);
 
 // Short for Dataset(paths).variable(name, options).
 Variable open(const std::vector<std::string>& paths, const std::string& name,

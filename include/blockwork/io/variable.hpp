@@ -84,6 +84,7 @@ class Variable {
   std::vector<std::int64_t> chunk_boundaries(int axis) const;
   // Whether any file's chunks have to be decoded, so that they can only be read whole.
   bool is_compressed() const;
+  bool is_remote() const;  // whether any of its files is in an object store or on a web server
   // The encoding and the path of the file that holds a cell. They live as long as the variable.
   const Encoding& encoding_at(const Coords& cell) const;
   const std::string& path_at(const Coords& cell) const;

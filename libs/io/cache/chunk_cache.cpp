@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/require.hpp"
+#include "base/threads.hpp"
 #include "io/file_index.hpp"
 
 namespace bw::io {
@@ -41,6 +42,12 @@ bool is_read_directly(const Chunk& chunk) {
 EventCount::Topics topic_of(const ChunkKey& key) {
   constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
   return 1U << ((key.array + key.index) * golden_ratio >> 59);
+}
+
+bool is_bad_input(const std::exception_ptr& error) try {
+  std::rethrow_exception(error);
+} catch (const std::exception& thrown) {
+  return dynamic_cast<const BadInput*>(&thrown) != nullptr;
 }
 
 Cells load_privately(const Chunk& chunk, ByteRange range) {
@@ -78,15 +85,18 @@ struct ChunkCache::Shared {
 
 // A claimed chunk on its way from storage.
 struct ChunkCache::Read {
-  const Chunk* chunk;
-  Entry* entry;
+  const Chunk* chunk = nullptr;
+  Entry* entry = nullptr;
   ChunkLocation location{};
 
+  bool is_plain = false;  // The bytes are the cells, and go straight to their place.
+
   bool is_direct() const { return location.bytes == 0; }  // also if it was never written
+  Buffer buffer() const { return is_plain ? entry->cells.first(location.bytes) : entry->stored; }
 
   bool follows(const Read& before) const {
     const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
-    return location.file == before.location.file && gap >= 0 &&
+    return location.file->path() == before.location.file->path() && gap >= 0 &&
            gap <= std::min(max_gap_bytes, location.bytes / min_bytes_per_gap_byte);
   }
 };
@@ -328,12 +338,10 @@ void ChunkCache::settle(Entry& entry, State state) {
 // Gives up a claim. If the error cannot be passed on, each waiter meets it by itself.
 void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
   std::string text;
-  bool is_bad_input = false;
   try {
     std::rethrow_exception(error);
   } catch (const std::exception& thrown) {
     text = thrown.what();
-    is_bad_input = dynamic_cast<const BadInput*>(&thrown) != nullptr;
   }
   const Lock lock(shared_.monitor);
   const Buffer copy =
@@ -342,7 +350,7 @@ void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
   std::ranges::copy(std::as_bytes(std::span(text)).first(copy.size()), copy.begin());
   entry.stored = copy;
   entry.failed_at = version();
-  entry.is_bad_input = is_bad_input;
+  entry.is_bad_input = is_bad_input(error);
 }
 
 bool ChunkCache::claim_for_reading(const Chunk& chunk) {
@@ -370,31 +378,40 @@ ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
 }
 
 std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
-  std::vector<Read> reads;
-  std::vector<Chunk> deferred;
-  for (const Chunk& chunk : chunks) {
-    Read read{&chunk, &claimed(chunk)};
+  enum class Next : std::uint8_t { nothing, defer, read };
+  std::vector<Read> all(chunks.size());
+  std::vector<Next> next(chunks.size());
+  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
+  in_parallel(chunks.size(), is_slow ? chunks.size() : 1, [&](std::size_t i) {
+    Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
     try {
       if (!locate_and_allocate(read)) {
-        deferred.push_back(chunk);
+        next[i] = Next::defer;
       } else if (read.is_direct()) {
         load_directly(read);
       } else {
-        reads.push_back(std::move(read));
+        next[i] = Next::read;
       }
     } catch (...) {
       fail(*read.entry, std::current_exception());
     }
+  });
+  std::vector<Read> reads;
+  std::vector<Chunk> deferred;
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    if (next[i] == Next::defer) deferred.push_back(chunks[i]);
+    if (next[i] == Next::read) reads.push_back(std::move(all[i]));
   }
   std::ranges::sort(reads, {}, [](const Read& read) {
-    return std::pair(read.location.file.get(), read.location.offset);
+    return std::tie(read.location.file->path(), read.location.offset);
   });
-  for (std::span<const Read> rest = reads; !rest.empty();) {
+  std::vector<std::span<const Read>> groups;
+  for (std::span<const Read> rest = reads; !rest.empty(); rest = rest.subspan(groups.back().size())) {
     std::size_t count = 1;
     while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
-    finish_reads(rest.first(count));
-    rest = rest.subspan(count);
+    groups.push_back(rest.first(count));
   }
+  read_groups(groups);
   return deferred;
 }
 
@@ -413,6 +430,15 @@ bool ChunkCache::locate_and_allocate(Read& read) {
     lock.lock();
     entry.skipped_codecs = read.location.skipped_codecs;
     if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);
+  } else if (!entry.cells.empty() && read.chunk->array->is_remote()) {
+    lock.unlock();  // Its request is to go out along with the others.
+    read.location = read.chunk->array->locate_cells(read.chunk->index);
+    read.is_plain = read.location.file != nullptr;
+    if (read.is_plain && read.chunk->range_bytes > 0) {
+      read.location.offset += read.chunk->range_offset;
+      read.location.bytes = read.chunk->range_bytes;
+    }
+    return true;
   }
   const bool has_room = read.is_direct() ? !entry.cells.empty() : !entry.stored.empty();
   if (!has_room) settle(entry, State::deferred);
@@ -428,54 +454,42 @@ void ChunkCache::load_directly(const Read& read) {
   settle(*read.entry, State::ready);
 }
 
-void ChunkCache::finish_reads(std::span<const Read> reads) {
-  const ChunkLocation& first = reads.front().location;
-  std::vector<std::byte> gaps(reads.size() > 1 ? max_gap_bytes : 0);
-  std::vector<Buffer> buffers;
-  std::int64_t end = first.offset;
-  for (const Read& read : reads) {
-    if (read.location.offset > end) buffers.emplace_back(gaps.data(), read.location.offset - end);
-    huge_pages_.prepare(read.entry->stored, shared_.trims);
-    buffers.push_back(read.entry->stored);
-    end = read.location.offset + read.location.bytes;
+// Each group lies close together in one file.
+void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
+  const auto has_gaps = [](std::span<const Read> group) { return group.size() > 1; };
+  std::vector<std::byte> gaps(std::ranges::any_of(groups, has_gaps) ? max_gap_bytes : 0);
+  std::vector<InputFile::Range> ranges;
+  for (const std::span<const Read> group : groups) {
+    std::int64_t end = group[0].location.offset;
+    ranges.push_back({group[0].location.file.get(), end});
+    for (const Read& read : group) {
+      if (read.location.offset > end) ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
+      huge_pages_.prepare(read.buffer(), shared_.trims);
+      ranges.back().outs.push_back(read.buffer());
+      end = read.location.offset + read.location.bytes;
+    }
   }
-  const Clock::time_point start = Clock::now();
-  try {
-    read_in_steps(*first.file, first.offset, buffers);
-  } catch (const BadInput&) {
-    if (reads.size() == 1) return fail(*reads.front().entry, std::current_exception());
-    for (const Read& read : reads) finish_reads({&read, 1});  // to find which of them are bad
-    return;
-  } catch (...) {
-    for (const Read& read : reads) fail(*read.entry, std::current_exception());
-    return;
-  }
-  const Lock lock(shared_.monitor);
-  const Clock::duration cost = (Clock::now() - start) / reads.size();
-  for (const Read& read : reads) {
-    read.entry->cost = cost;
-    settle(*read.entry, State::stored);
-  }
-  shared_.monitor.announce_arrivals(static_cast<int>(reads.size()));
+  std::vector<std::span<const Read>> singles;  // to find which chunks of a bad group are bad
+  Clock::time_point start = Clock::now();
+  InputFile::read_all(ranges, [&](std::size_t i, bool is_last, const std::exception_ptr& error) {
+    ++shared_.read_steps;
+    if (!is_last) return;
+    const Clock::time_point before = std::exchange(start, Clock::now());
+    if (!error) return finish_group(groups[i], start - before);
+    for (const Read& read : groups[i]) {
+      groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1)) : fail(*read.entry, error);
+    }
+  });
+  if (!singles.empty()) read_groups(singles);
 }
 
-// One large chunk may take longer than other machines wait without a sign of progress.
-void ChunkCache::read_in_steps(const InputFile& file, std::int64_t offset,
-                               std::span<Buffer> buffers) {
-  constexpr std::size_t step_bytes = 4 << 20;
-  while (!buffers.empty()) {
-    std::vector<Buffer> step;
-    std::size_t bytes = 0;
-    while (!buffers.empty() && bytes < step_bytes) {
-      step.push_back(buffers[0].first(std::min(buffers[0].size(), step_bytes - bytes)));
-      bytes += step.back().size();
-      buffers[0] = buffers[0].subspan(step.back().size());
-      if (buffers[0].empty()) buffers = buffers.subspan(1);
-    }
-    file.read(offset, step);
-    offset += static_cast<std::int64_t>(bytes);
-    ++shared_.read_steps;
+void ChunkCache::finish_group(std::span<const Read> group, std::chrono::nanoseconds cost) {
+  const Lock lock(shared_.monitor);
+  for (const Read& read : group) {
+    read.entry->cost = cost / group.size();
+    settle(*read.entry, read.is_plain ? State::ready : State::stored);
   }
+  shared_.monitor.announce_arrivals(static_cast<int>(group.size()));
 }
 
 std::uint64_t ChunkCache::progress() const { return version() + shared_.read_steps; }

@@ -108,8 +108,8 @@ class ChunkCache {
   void fail(Entry& entry, const std::exception_ptr& error);
   bool locate_and_allocate(Read& read);
   void load_directly(const Read& read);
-  void finish_reads(std::span<const Read> reads);
-  void read_in_steps(const InputFile& file, std::int64_t offset, std::span<Buffer> buffers);
+  void read_groups(std::span<const std::span<const Read>> groups);
+  void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);
 
   Shared& shared_;
   SpilledChunks spilled_;

@@ -160,6 +160,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   if (planner.block()) cache_.on_epoch(worker_->epoch());
   const bool may_map = need == Need::now && planner.block();
   std::vector<Chunk> coming;
+  std::vector<Chunk> own;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
     if (may_map) pending.at_hand = mapped_.find(part, *planner.block());
@@ -176,13 +177,15 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     }
     if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
 
-    const bool is_queued = queue && !is_cached && read_ahead_.is_available();
+    const bool is_own = need == Need::now && part.chunk.array->is_remote() && !read_ahead_.is_available();
+    const bool is_queued = queue && !is_cached && (is_own || read_ahead_.is_available());
     const State state =
         cache_.want(part.chunk, planner.lifetime(part, need == Need::later), is_queued);
-    if (state == State::queued) coming.push_back(part.chunk);
+    if (state == State::queued) (is_own ? own : coming).push_back(part.chunk);
     if (part.chunk.array->is_compressed()) decoders_.start();
   }
   read_ahead_.add(std::move(coming), need);
+  read_ahead_.read_now(std::move(own));
 }
 
 // False if the chunk is to be read on this machine.

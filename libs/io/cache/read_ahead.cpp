@@ -1,6 +1,7 @@
 #include "io/cache/read_ahead.hpp"
 
 #include <system_error>
+#include <utility>
 
 namespace bw::io {
 namespace {
@@ -13,10 +14,20 @@ constexpr std::size_t max_run_chunks = 64;  // each may be a file, and so hold a
 constexpr std::chrono::nanoseconds min_retry_interval = std::chrono::microseconds(500);
 constexpr std::chrono::nanoseconds max_retry_interval = std::chrono::seconds(1);
 
+constexpr std::size_t remote_threads_factor = 4;
+
 using State = ChunkCache::State;
 
+// A store is fast only if many requests are under way, so its chunks count for less than their size.
+// One that needs a request of its own counts as large, which bounds the connections.
+std::int64_t weight_of(const Chunk& chunk) {
+  constexpr std::int64_t min_bytes_of_a_request = 1 << 20;
+  if (!chunk.array->is_remote()) return chunk.decoded_bytes();
+  return std::max(chunk.decoded_bytes(), chunk.array->is_in_one_file() ? 0 : min_bytes_of_a_request) / 4;
+}
+
 bool is_cached(const Chunk& chunk) {
-  if (chunk.array->is_in_memory()) return true;
+  if (chunk.array->is_in_memory() || chunk.array->is_remote()) return chunk.array->is_in_memory();
   try {
     const ChunkLocation location = chunk.array->locate(chunk.index);
     const std::int64_t end =
@@ -67,6 +78,7 @@ bool ReadAhead::start_thread() {
 void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   if (chunks.empty()) return;
   const std::lock_guard lock(mutex_);
+  if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true)) max_threads_ *= remote_threads_factor;
   if (need == Need::now) {
     to_read_.insert(to_read_.begin(), chunks.begin(), chunks.end());
   } else if (deferred_.empty()) {
@@ -76,6 +88,13 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
     deferred_.insert(deferred_.end(), chunks.begin(), chunks.end());
   }
   threads_.empty() ? void(start_thread()) : has_work_.notify_one();
+}
+
+void ReadAhead::read_now(std::vector<Chunk> chunks) {
+  std::erase_if(chunks, [&](const Chunk& chunk) { return !cache_.claim_for_reading(chunk); });
+  for (std::size_t first = 0; first < chunks.size(); first += max_run_chunks) {
+    cache_.read_claimed(std::span(chunks).subspan(first, std::min(max_run_chunks, chunks.size() - first)));
+  }
 }
 
 bool ReadAhead::is_busy() {
@@ -102,7 +121,7 @@ void ReadAhead::run_thread() {
     const std::vector<Chunk> run = claim_run();
     if (run.empty()) continue;
     std::int64_t bytes = 0;
-    for (const Chunk& chunk : run) bytes += chunk.decoded_bytes();
+    for (const Chunk& chunk : run) bytes += weight_of(chunk);
     reading_bytes_ += bytes;
     if (may_begin_read()) {
       idle_threads_ > 0 ? has_work_.notify_one() : void(start_thread());
@@ -123,7 +142,7 @@ std::vector<Chunk> ReadAhead::claim_run() {
   std::int64_t bytes = 0;
   for (; !line.empty() && run.size() < max_run_chunks; line.pop_front()) {
     Chunk& next = line.front();
-    const std::int64_t more = next.decoded_bytes();
+    const std::int64_t more = weight_of(next);
     if (!run.empty() && (next.array != run.back().array || bytes + more > run_bytes)) break;
     if (!cache_.claim_for_reading(next)) continue;
     bytes += more;

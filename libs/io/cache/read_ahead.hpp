@@ -30,6 +30,8 @@ class ReadAhead {
 
   // Takes chunks that have been queued, here or by another process.
   void add(std::vector<Chunk> chunks, Need need);
+  // Where there are no threads, the caller reads queued chunks of a store itself, side by side.
+  void read_now(std::vector<Chunk> chunks);
   bool is_busy();  // whether stored bytes may be about to arrive
 
  private:
@@ -56,6 +58,7 @@ class ReadAhead {
   std::vector<std::thread> threads_;
   std::size_t idle_threads_ = 0;
   bool is_stopping_ = false;
+  bool has_read_remote_ = false;
   // Finding a chunk may wait for storage too, so callers do it only while that has been quick,
   // or in a file that is already open.
   std::atomic<bool> was_last_cached_ = true;

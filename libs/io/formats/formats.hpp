@@ -13,8 +13,8 @@ FileIndex inspect_netcdf_classic(const InputFile& file);
 // Uses the NetCDF and HDF5 libraries, which allow no threads and may crash on a damaged file.
 FileIndex inspect_netcdf4(const InputFile& file);
 
-// A directory that holds a group or one array, of version 2 or 3.
-FileIndex inspect_zarr(const std::string& path);
+// A directory that holds a group or one array, of version 2 or 3. Nothing if it holds neither.
+std::optional<FileIndex> inspect_zarr(const std::string& path);
 
 // The type that NetCDF gives this number.
 DataType netcdf_type(std::uint64_t number);

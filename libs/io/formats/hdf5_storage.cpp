@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <hdf5.h>
+#include <hdf5_hl.h>
 
 #include <bit>
 #include <map>
@@ -44,9 +45,14 @@ Status checked(Status status, const InputFile& file) {
   return status;
 }
 
+hid_t open_hdf5(const InputFile& file, void* image) {
+  if (image == nullptr) return H5Fopen(file.path().c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  return H5LTopen_file_image(image, file.size(), H5LT_FILE_IMAGE_DONT_COPY | H5LT_FILE_IMAGE_DONT_RELEASE);
+}
+
 struct Hdf5File {
-  explicit Hdf5File(const InputFile& file)
-      : input(file), id(checked(H5Fopen(file.path().c_str(), H5F_ACC_RDONLY, H5P_DEFAULT), file)) {
+  Hdf5File(const InputFile& file, void* image)
+      : input(file), id(checked(open_hdf5(file, image), file)) {
     const Handle properties(checked(H5Fget_create_plist(id), file));
     checked(H5Pget_userblock(properties, &user_block_bytes), file);
     checked(H5Pget_sizes(properties, &address_bytes, &length_bytes), file);
@@ -272,10 +278,10 @@ class Hdf5Dataset {
 
 }  // namespace
 
-std::vector<Storage> inspect_hdf5_storage(const InputFile& file,
+std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,
                                           std::span<const VariableInfo> variables) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  const Hdf5File hdf5(file);
+  const Hdf5File hdf5(file, image);
   std::vector<Storage> all;
   for (const VariableInfo& variable : variables) {
     all.push_back(storage_for(variable, false));

@@ -5,7 +5,8 @@
 namespace bw::io {
 
 // Asks the HDF5 library how each variable of a NetCDF-4 file is stored. Throws BadInput.
-std::vector<Storage> inspect_hdf5_storage(const InputFile& file,
+// `image` is the file in memory, or null if the library can open it by its path.
+std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,
                                           std::span<const VariableInfo> variables);
 
 }  // namespace bw::io

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 #include <netcdf.h>
+#include <netcdf_mem.h>
 
 #include <algorithm>
 #include <filesystem>
 
 #include "io/formats/formats.hpp"
 #include "io/formats/hdf5_storage.hpp"
+#include "io/remote/remote_image.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -16,11 +19,11 @@ using Name = std::array<char, NC_MAX_NAME + 1>;
 
 class NetcdfHeader {
  public:
-  explicit NetcdfHeader(const std::string& path) : path_(path) {
+  NetcdfHeader(const InputFile& file, void* image) : path_(file.path()) {
     // The library would take a relative path that looks like a URL for one.
-    const int status = nc_open(std::filesystem::absolute(path).c_str(), NC_NOWRITE, &id_);
+    const int status = image != nullptr ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_) : nc_open(std::filesystem::absolute(path_).c_str(), NC_NOWRITE, &id_);
     if (status == NC_NOERR) return;
-    refuse(path, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
+    refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
                              nc_strerror(status)));
   }
   NetcdfHeader(const NetcdfHeader&) = delete;
@@ -127,12 +130,14 @@ void check_extent(Storage& storage, const VariableInfo& variable, const FileInde
 }  // namespace
 
 FileIndex inspect_netcdf4(const InputFile& file) {
-  const NetcdfHeader header(file.path());
-  FileIndex index{file.path(), file.stamp()};
+  const auto remote = objects::is_url(file.path()) ? std::make_unique<RemoteImage>(file) : nullptr;
+  void* const image = remote ? remote->data() : nullptr;
+  const NetcdfHeader header(file, image);
+  FileIndex index{file.path(), file.version()};
   index.attributes = header.attributes(NC_GLOBAL);
   index.unlimited_dimensions = header.unlimited_dimensions();
   index.variables = header.variables();
-  index.storage = inspect_hdf5_storage(file, index.variables);
+  index.storage = inspect_hdf5_storage(file, image, index.variables);
   for (std::size_t i = 0; i < index.variables.size(); ++i) {
     check_extent(index.storage[i], index.variables[i], index);
   }

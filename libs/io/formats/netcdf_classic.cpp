@@ -187,7 +187,7 @@ class Parser {
   std::vector<Dimension> dimensions_;
   std::vector<Place> places_;
   std::set<std::string> variable_names_;
-  FileIndex index_{file_.path(), file_.stamp()};
+  FileIndex index_{file_.path(), file_.version()};
 };
 
 }  // namespace

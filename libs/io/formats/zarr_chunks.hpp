@@ -5,8 +5,11 @@
 
 namespace bw::io {
 
+// The name, beneath its array's directory, of the file at this position in the grid of files.
+std::string zarr_key(const ZarrChunks& chunks, const Coords& position);
+
 // `position` counts chunks, not shards. `array` identifies the variable. Throws BadInput.
 ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& chunks,
-                                const Coords& position, std::uint64_t array);
+                                const Coords& position, std::uint64_t array, std::uint64_t opening);
 
 }  // namespace bw::io

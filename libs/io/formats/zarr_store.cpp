@@ -6,8 +6,11 @@
 #include <filesystem>
 #include <set>
 
+#include "base/threads.hpp"
 #include "io/formats/formats.hpp"
 #include "io/formats/zarr_metadata.hpp"
+#include "io/remote/patterns.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -21,14 +24,15 @@ class StoreReader {
     while (root_.size() > 1 && root_.ends_with('/')) root_.pop_back();
   }
 
-  FileIndex inspect() {
+  std::optional<FileIndex> inspect() {
     try {
-      if (const std::optional<Json> root = read("zarr.json")) {
+      fetch({""}, {"zarr.json", ".zmetadata", ".zattrs", ".zarray", ".zgroup"});
+      if (const std::optional<Json> root = may_be_version3() ? read("zarr.json") : std::nullopt) {
         inspect_version3(*root);
       } else if (const std::optional<Json> consolidated = read(".zmetadata")) {
         inspect_consolidated_version2(consolidated->at("metadata"));
-      } else {
-        inspect_version2();
+      } else if (!inspect_version2()) {
+        return std::nullopt;
       }
     } catch (const Json::exception& error) {
       invalid(error.what());
@@ -43,17 +47,60 @@ class StoreReader {
     refuse(document_, fmt::format("is not valid Zarr metadata ({}); write the store again", why));
   }
 
-  std::optional<Json> read(const std::string& key) {
+  struct Document {
+    std::optional<FileStamp> stamp;  // none if it is absent
+    std::string text;
+    std::exception_ptr error;
+  };
+
+  Document load(const std::string& key) const try {
     const std::shared_ptr<const InputFile> file = InputFile::open_if_present(root_ + "/" + key);
-    if (!file) return std::nullopt;
-    document_ = file->path();
-    index_.stamp.bytes += file->size();
-    index_.stamp.modified_ns = std::max(index_.stamp.modified_ns, file->stamp().modified_ns);
-    return parse_zarr_json(file->read(0, file->size()));
+    return file ? Document{file->stamp(), file->read(0, file->size())} : Document();
+  } catch (const BadInput&) {
+    return {.error = std::current_exception()};
   }
 
-  std::set<std::string> children() const {
+  // Asks a remote store at once for all the documents that may be wanted.
+  void fetch(const std::set<std::string>& folders, std::initializer_list<const char*> names) {
+    constexpr std::size_t max_threads = 32;
+    if (!objects::is_url(root_)) return;
+    std::vector<std::pair<const std::string, Document>*> wanted;
+    for (const std::string& folder : folders) {
+      for (const char* name : names) {
+        wanted.push_back(&*fetched_.try_emplace(folder.empty() ? name : folder + "/" + name).first);
+      }
+    }
+    in_parallel(wanted.size(), max_threads, [&](std::size_t i) { wanted[i]->second = load(wanted[i]->first); });
+  }
+
+  // A bucket that may be read but not listed denies access to whatever is absent.
+  bool may_be_version3() {
+    return fetched_.empty() || !fetched_["zarr.json"].error || !fetched_[".zmetadata"].stamp;
+  }
+
+  std::optional<Json> read(const std::string& key) {
+    const Document document = fetched_.contains(key) ? std::move(fetched_[key]) : load(key);
+    if (document.error) std::rethrow_exception(document.error);
+    if (!document.stamp) return std::nullopt;
+    document_ = root_ + "/" + key;
+    FileStamp& stamp = index_.version.stamp;
+    stamp = {stamp.bytes + document.stamp->bytes, std::max(stamp.modified_ns, document.stamp->modified_ns)};
+    return parse_zarr_json(document.text);
+  }
+
+  // Those that may be arrays, whose documents of these names it also fetches.
+  std::set<std::string> children(std::initializer_list<const char*> documents) {
     std::set<std::string> names;
+    if (objects::is_url(root_)) {
+      for (const std::string& name : names_beneath(root_ + "/")) {
+        if (!name.starts_with(".z") && name != "zarr.json") names.insert(name);
+      }
+      if (names.empty() && !objects::is_s3(root_)) {
+        refuse(root_, "a web server cannot tell the arrays of a store; consolidate its metadata, or name one array");
+      }
+      fetch(names, documents);
+      return names;
+    }
     std::error_code error;
     for (fs::directory_iterator entry(root_, error), end; !error && entry != end;
          entry.increment(error)) {
@@ -82,7 +129,7 @@ class StoreReader {
       }
       return;
     }
-    for (const std::string& name : children()) {
+    for (const std::string& name : children({"zarr.json"})) {
       if (const std::optional<Json> node = read(name + "/zarr.json")) add(name, *node);
     }
   }
@@ -99,30 +146,31 @@ class StoreReader {
     }
   }
 
-  void inspect_version2() {
+  bool inspect_version2() {
     const Json attributes = read(".zattrs").value_or(Json());
     if (const std::optional<Json> array = read(".zarray")) {
-      return add_zarr2_array(index_, own_name(), root_, *array, attributes);
+      add_zarr2_array(index_, own_name(), root_, *array, attributes);
+      return true;
     }
-    if (!read(".zgroup")) {
-      refuse(index_.path, "is a directory, but not a Zarr store; name the files in it");
-    }
+    if (!read(".zgroup")) return false;
     index_.attributes = zarr_attributes(attributes);
-    for (const std::string& name : children()) {
+    for (const std::string& name : children({".zattrs", ".zarray"})) {
       const Json its_attributes = read(name + "/.zattrs").value_or(Json());
       if (const std::optional<Json> array = read(name + "/.zarray")) {
         add_zarr2_array(index_, name, root_ + "/" + name, *array, its_attributes);
       }
     }
+    return true;
   }
 
   std::string root_;
   std::string document_;  // the one that was read last, which any error is about
+  std::map<std::string, Document> fetched_;
   FileIndex index_;
 };
 
 }  // namespace
 
-FileIndex inspect_zarr(const std::string& path) { return StoreReader(path).inspect(); }
+std::optional<FileIndex> inspect_zarr(const std::string& path) { return StoreReader(path).inspect(); }
 
 }  // namespace bw::io

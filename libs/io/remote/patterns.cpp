@@ -1,0 +1,97 @@
+// A shell cannot expand a pattern in a URL, so we do.
+
+#include "io/remote/patterns.hpp"
+
+#include <fnmatch.h>
+
+#include <blockwork/io/dataset.hpp>
+#include <set>
+
+#include "base/threads.hpp"
+#include "io/input_file.hpp"
+#include "objects/client.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr std::size_t none = std::string::npos;
+
+// In a URL of the web, a question mark begins the query, and brackets may hold the host's address.
+std::size_t first_wildcard(const std::string& url, std::size_t from) {
+  from = std::max(from, url.find('/', url.find("://") + 3));
+  if (objects::is_s3(url)) return url.find_first_of("*?[", from);
+  return url.substr(0, url.find('?')).find_first_of("*[", from);
+}
+
+void add_links(const std::string& folder, std::set<std::string>& names) {
+  const std::string page = objects::Client().get(folder).value_or(objects::Contents()).bytes;
+  const std::string path = folder.substr(folder.find('/', folder.find("://") + 3));
+  constexpr std::string_view mark = "href=\"";
+  for (std::size_t at = page.find(mark); at != none; at = page.find(mark, at)) {
+    at += mark.size();
+    std::string link = page.substr(at, page.find('"', at) - at);
+    for (const std::string& start : {folder, path, std::string("./")}) {
+      if (link.starts_with(start)) link.erase(0, start.size());
+    }
+    if (link.ends_with('/')) link.pop_back();
+    if (!link.empty() && link != ".." && link.find_first_of("/?#:") == none) names.insert(link);
+  }
+}
+
+// `from` is where the part of the URL that is still a pattern begins.
+std::vector<std::string> matches_of(const std::string& url, std::size_t from) {
+  constexpr std::size_t max_threads = 16;
+  const std::size_t wildcard = first_wildcard(url, from);
+  const std::size_t begin = url.rfind('/', wildcard) + 1;
+  const std::size_t end = std::min(url.find('/', begin), url.size());
+  const std::string folder = url.substr(0, begin);
+  const std::string pattern = url.substr(begin, end - begin);
+  std::vector<std::string> names = names_beneath(folder, pattern.substr(0, wildcard - begin));
+  std::erase_if(names, [&](const std::string& name) {
+    return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD | FNM_NOESCAPE) != 0;
+  });
+  std::vector<std::vector<std::string>> found(names.size());
+  in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {
+    const std::string known = folder + names[i];
+    found[i] = end == url.size() ? std::vector{known} : matches_of(known + url.substr(end), known.size());
+  });
+  std::vector<std::string> all;
+  for (const std::vector<std::string>& some : found) all.insert(all.end(), some.begin(), some.end());
+  return all;
+}
+
+}  // namespace
+
+std::vector<std::string> names_beneath(const std::string& folder, const std::string& start) {
+  std::set<std::string> names;
+  if (objects::is_s3(folder)) {
+    const objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
+    for (const objects::Object& object : listing.objects) names.insert(object.url.substr(folder.size()));
+    for (const std::string& url : listing.folders) {
+      names.insert(url.substr(folder.size(), url.size() - folder.size() - 1));
+    }
+    names.erase("");  // Some tools mark a folder with an empty object.
+  } else {
+    add_links(folder, names);
+  }
+  return {names.begin(), names.end()};
+}
+
+}  // namespace bw::io
+
+std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
+  std::vector<std::string> all;
+  for (const std::string& path : paths) {
+    if (!objects::is_url(path) || io::first_wildcard(path, 0) == io::none) {
+      all.push_back(path);
+      continue;
+    }
+    const std::vector<std::string> found = io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0);
+    all.insert(all.end(), found.begin(), found.end());
+    if (!found.empty()) continue;
+    // A key may itself have such a letter.
+    if (!objects::Client().head(path)) io::refuse(path, "nothing matches this pattern");
+    all.push_back(path);
+  }
+  return all;
+}

@@ -1,0 +1,88 @@
+#include "io/remote/remote_file.hpp"
+
+#include <xxhash.h>
+
+#include <blockwork/detail/worker_context.hpp>
+#include <cstring>
+
+#include "io/index_cache.hpp"
+
+namespace bw::io {
+namespace {
+
+IndexCache<std::string>& pages() {
+  static auto& cache = *new IndexCache<std::string>(64);
+  return cache;
+}
+
+std::int64_t bytes_in(InputFile::Buffers buffers) {
+  std::int64_t bytes = 0;
+  for (const std::span<std::byte> buffer : buffers) bytes += std::ssize(buffer);
+  return bytes;
+}
+
+}  // namespace
+
+FileVersion version_of(const objects::Object& object) {
+  if (object.etag.empty() || object.bytes < 0) {
+    refuse(object.url, "its server gives no strong ETag, so a change would go unnoticed; download it");
+  }
+  return {FileStamp::of_object(object.bytes, object.etag), object.etag};
+}
+
+std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string& url) {
+  ++detail::input_counters().opens;
+  std::optional<objects::Contents> start = objects::Client().get_start(url, page_bytes);
+  if (!start) return nullptr;
+  detail::input_counters().bytes_read += std::ssize(start->bytes);
+  const auto file = std::make_shared<const RemoteFile>(url, version_of(start->object));
+  pages().get(file->id(), 0, [&] { return std::move(start->bytes); });
+  return file;
+}
+
+std::uint64_t RemoteFile::id() const {
+  return XXH3_64bits_withSeed(path().data(), path().size(), stamp().modified_ns);
+}
+
+// A small coordinate often lies in a page that came with the header.
+void RemoteFile::read_cells(std::int64_t offset, Buffers outs) const {
+  const std::int64_t page = offset / page_bytes;
+  const bool is_in_one_page = outs.size() == 1 && offset % page_bytes + bytes_in(outs) <= page_bytes;
+  is_in_one_page && pages().has(id(), page) ? read_metadata(offset, outs[0]) : fetch(offset, outs);
+}
+
+void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) const {
+  if (std::ssize(out) > 2 * page_bytes) return fetch(offset, {&out, 1});
+  while (!out.empty()) {
+    const std::int64_t first = offset / page_bytes * page_bytes;
+    const auto page = pages().get(id(), first / page_bytes, [&] {
+      std::string bytes(std::min(page_bytes, size() - first), '\0');
+      fetch(first, std::array{std::as_writable_bytes(std::span(bytes))});
+      return bytes;
+    });
+    const std::size_t count = page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - first);
+    offset += static_cast<std::int64_t>(count);
+    out = out.subspan(count);
+  }
+}
+
+void RemoteFile::fetch(std::int64_t offset, Buffers outs) const {
+  const Range range{this, offset, {outs.begin(), outs.end()}};
+  read_all({&range, 1}, [](std::size_t, bool, const std::exception_ptr& error) {
+    if (error) std::rethrow_exception(error);
+  });
+}
+
+void read_objects(std::span<const InputFile::Range> ranges, const objects::Client::OnRead& on_read) {
+  std::vector<objects::Read> reads;
+  for (const InputFile::Range& range : ranges) {
+    reads.push_back({range.file->path(), range.file->version().etag, range.offset, range.outs});
+  }
+  objects::Client().read_all(reads, [&](std::size_t i, const std::exception_ptr& error) {
+    ++detail::input_counters().reads;
+    if (!error) detail::input_counters().bytes_read += bytes_in(reads[i].outs);
+    on_read(i, error);
+  });
+}
+
+}  // namespace bw::io

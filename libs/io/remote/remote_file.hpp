@@ -1,0 +1,35 @@
+#pragma once
+
+#include "io/input_file.hpp"
+#include "objects/client.hpp"
+
+namespace bw::io {
+
+// One version of an object in a store or on a web server. Every request names its ETag, so a read
+// gives bytes of that version or throws. See journal/reading-objects.md.
+class RemoteFile final : public InputFile {
+ public:
+  // It fetches the first page too, which is all of a small object.
+  static std::shared_ptr<const RemoteFile> open_if_present(const std::string& url);
+
+  RemoteFile(std::string url, FileVersion version) : InputFile(std::move(url), std::move(version)) {}
+
+  bool is_on_shared_file_system() const override { return true; }
+
+  // Metadata is fetched in pages, of which the process keeps the latest.
+  static constexpr std::int64_t page_bytes = 256 << 10;
+
+ private:
+  void read_cells(std::int64_t offset, Buffers outs) const override;
+  void read_metadata(std::int64_t offset, std::span<std::byte> out) const override;
+  void fetch(std::int64_t offset, Buffers outs) const;
+  std::uint64_t id() const;
+};
+
+// Throws BadInput if it has no strong ETag.
+FileVersion version_of(const objects::Object& object);
+
+// Makes one request for each range, many at once.
+void read_objects(std::span<const InputFile::Range> ranges, const objects::Client::OnRead& on_read);
+
+}  // namespace bw::io

@@ -1,0 +1,277 @@
+"""The census of files in an object store or on a web server. Under every fault it gives the local catalog."""
+
+import functools
+import http.server
+import json
+import threading
+
+import netCDF4
+import numpy as np
+import pytest
+from harness import BLOCKWORK, blockwork, wait_until, words
+from object_store import KEY_ID, SECRET, ObjectStore
+from oceans import census, check, swirls
+
+pytestmark = pytest.mark.sanitized
+
+SHAPE, CHUNK = (6, 2, 120, 160), (1, 1, 60, 80)
+CHUNKS = 2 * 6 * 2 * 4
+FORMATS = {
+    "classic": dict(format="NETCDF3_64BIT_OFFSET", records=True),
+    "plain": dict(),
+    "deflated": dict(storage=dict(zlib=True, chunksizes=CHUNK)),
+}
+FAULTS = dict(slow_down=0.1, reset=0.1, lose_reply=0.05, truncate=0.1, stall=0.02, hang=0.01)
+
+
+def write_zarr(ocean, path, consolidated=True):
+    """Version 2, uncompressed, and without the chunks that are all land."""
+    documents = {".zgroup": dict(zarr_format=2)}
+    arrays = dict(u=(ocean.u, {}), v=(ocean.v, {}), time=(np.arange(len(ocean.u)), dict(units="days since 2001-01-01")),
+                  depth=(ocean.depth, dict(units="m")), y=(ocean.y, dict(units=ocean.units[1])),
+                  x=(ocean.x, dict(units=ocean.units[0])))
+    for name, (values, attributes) in arrays.items():
+        is_field = values.ndim == 4
+        chunk, dtype = (CHUNK, "<f4") if is_field else (values.shape, "<f8")
+        documents[f"{name}/.zarray"] = dict(zarr_format=2, shape=values.shape, chunks=chunk, dtype=dtype, order="C",
+                                            compressor=None, filters=None, fill_value="NaN")
+        documents[f"{name}/.zattrs"] = dict(attributes, _ARRAY_DIMENSIONS=ocean.axes if is_field else [name])
+        (path / name).mkdir(parents=True)
+        for at in np.ndindex(*(length // step for length, step in zip(values.shape, chunk))):
+            cells = values[tuple(slice(i * step, (i + 1) * step) for i, step in zip(at, chunk))].astype(dtype)
+            if not np.isnan(cells).all():
+                cells.tofile(path / name / ".".join(map(str, at)))
+    if consolidated:
+        documents[".zmetadata"] = dict(metadata=dict(documents), zarr_consolidated_format=1)
+    for key, document in documents.items():
+        (path / key).write_text(json.dumps(document))
+    return path
+
+
+def write(folder, kind, seed=0):
+    ocean = swirls(SHAPE, seed, **FORMATS.get(kind, {}))
+    ocean.u[:, 1, :60, :80] = np.nan
+    if kind in FORMATS:
+        return ocean.write(folder / "ocean.nc")
+    return write_zarr(ocean, folder / "ocean.zarr", consolidated=kind == "zarr")
+
+
+@pytest.fixture
+def local(jobs):
+    """Writes the input, and returns its path and the catalog that it must give."""
+    def write_and_count(kind):
+        path = write(jobs.folder, kind)
+        return path, census(jobs, path, name="local.csv").read_bytes()
+
+    return write_and_count
+
+
+def requests(counts):
+    return sum(counts.get(method, 0) for method in ("GET", "HEAD", "LIST"))
+
+
+def refusal(jobs, *arguments, status=2):
+    done = blockwork("census", *arguments, "-o c.csv --processes 2", cwd=jobs.folder)
+    assert (done.returncode, done.stderr.count("\n")) == (status, 1), done.stderr
+    assert not (jobs.folder / "c.csv").exists() and SECRET not in done.stderr
+    return done.stderr
+
+
+@pytest.mark.parametrize("kind, most", [("classic", 40), ("plain", 20), ("deflated", CHUNKS + 20),
+                                        ("zarr", CHUNKS + 20), ("unconsolidated", CHUNKS + 35)])
+def test_each_byte_is_fetched_about_once_and_in_few_requests(jobs, s3, local, kind, most):
+    path, expected = local(kind)
+    assert census(jobs, s3.upload(path)).read_bytes() == expected
+    counts = s3.counts()
+    size = sum(file.stat().st_size for file in [path, *path.rglob("*")] if file.is_file())
+    assert requests(counts) <= most and counts["bytes_down"] < (4 if kind == "deflated" else 1.5) * size, counts
+
+
+@pytest.mark.parametrize("scheme", ["s3", "http"])
+@pytest.mark.parametrize("kind", ["classic", "deflated", "zarr"])
+def test_faults_and_a_death_cost_only_time(jobs, s3, local, kind, scheme):
+    path, expected = local(kind)
+    url = s3.upload(path)
+    url = url if scheme == "s3" else f"{s3.make_public()}/{path.name}"
+    s3.faults(**FAULTS)
+    job = jobs.start("census", url, "-o c.csv --machines 3 --processes 2 --kill m1@1")
+    assert job.outcome()["recoveries"] > 0 and (jobs.folder / "c.csv").read_bytes() == expected
+    assert sum(s3.counts().get(fault, 0) for fault in FAULTS) > 0
+    for file in jobs.folder.rglob("*"):
+        assert not file.is_file() or not any(key.encode() in file.read_bytes() for key in (KEY_ID, SECRET)), file
+
+
+def test_a_pattern_names_files_in_several_folders(jobs, s3):
+    paths = []
+    for day in range(4):
+        paths.append(jobs.folder / f"day{day}.nc")
+        assert blockwork(f"synth 4,1,64,96 --snapshots {day}:{day + 1} -o", paths[-1]).returncode == 0
+        s3.upload(paths[-1], f"s3://bucket/run+1/year{day // 2}/day{day}.nc")
+    s3.put("s3://bucket/run+1/year0/notes.txt", b"")
+    assert check(census(jobs, "s3://bucket/run+1/year[01]/day?.nc"), *paths)
+    assert "nothing matches" in refusal(jobs, "s3://bucket/run+1/*/month*.nc")
+
+
+def test_the_machines_of_a_job_list_a_store_once(jobs, s3, local, start_node):
+    path, expected = local("zarr")
+    command = [BLOCKWORK, *words("census", s3.upload(path), "--json -o", jobs.folder / "c.csv")]
+    for node in [start_node(name, command) for name in ("ash", "birch", "cedar")]:
+        node.outcome()
+    assert (jobs.folder / "c.csv").read_bytes() == expected
+    assert s3.counts()["LIST"] <= 2 * 3  # for u and v: at the start, and by each holder of the result
+
+
+@pytest.mark.parametrize("kind, key, is_read", [
+    ("deflated", "ocean.nc", False), ("zarr", "ocean.zarr/v/5.0.1.1", False), ("zarr", "ocean.zarr/u/0.1.0.0", True)])
+@pytest.mark.parametrize("change", ["replace", "delete"])
+@pytest.mark.parametrize("scheme", ["s3", "http"])
+def test_an_object_that_changes_is_named(jobs, s3, kind, key, is_read, change, scheme):
+    """The last of these is absent when the job begins, so that only the check at its end can see it."""
+    path = write(jobs.folder, kind)
+    s3.upload(path)
+    root = "s3://bucket" if scheme == "s3" else s3.make_public()
+    key = "ocean.zarr/u/0.0.0.0" if is_read and change == "delete" else key
+    s3.faults(only=r"GET .*/5\.0\.1\.1" if kind == "zarr" else "GET", slow_down=kind == "zarr" and 1.0 or 0.0,
+              latency_ms=100 * (kind != "zarr"), stream_mb_s=1)
+    job = jobs.start("census", f"{root}/{path.name}", "-o c.csv --processes 1")
+    wait_until(lambda: s3.counts().get("slow_down") if kind == "zarr" else job.status(), "the job to begin")
+    url = f"s3://bucket/{key}"
+    s3.put(url, (s3.get(url) or bytes(4 * 60 * 80))[::-1]) if change == "replace" else s3.request("DELETE", url)
+    s3.faults(slow_down=0, latency_ms=0, stream_mb_s=0)
+    assert job.wait() == 2 and f"{root}/{key}: " in job.stderr, job.stderr
+    assert not (jobs.folder / "c.csv").exists()
+
+
+def test_a_store_that_goes_away_leaves_the_job_resumable(jobs, s3, local, monkeypatch):
+    path, expected = local("zarr")
+    url = s3.upload(path)
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "2")
+    s3.faults(only=r"/v/5\.", reset=1)
+    job = jobs.start("census", url, "-o c.csv --machines 2 --processes 1")
+    assert job.wait() == 1 and "ocean.zarr/v/5." in job.stderr and "has not answered" in job.stderr, job.stderr
+    s3.faults(only="")
+    assert "has not answered" in refusal(jobs, url, status=1)
+    s3.faults(reset=0)
+    monkeypatch.delenv("BLOCKWORK_INPUT_TIMEOUT")
+    jobs.resume(job).outcome()
+    assert (jobs.folder / "c.csv").read_bytes() == expected
+
+
+def test_an_error_while_a_library_reads_the_header_is_passed_on(jobs, s3):
+    """The header's later pages are fetched from within HDF5."""
+    path = write(jobs.folder, "plain")
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("late", "f4", "x").note = "lies beyond the first page"
+    url = s3.upload(path)
+    assert census(jobs, url).exists()
+    s3.faults(latency_ms=1000)
+    job = jobs.start("census", url, "-o c.csv")
+    wait_until(lambda: s3.counts().get("status_206"), "the first page")
+    s3.put(url, path.read_bytes() + b"\0")
+    assert job.wait() == 2 and f"{url}: changed" in job.stderr, job.stderr
+
+
+@pytest.mark.parametrize("kind", ["deflated", "zarr"])
+def test_wrong_keys_and_names_give_one_line(jobs, s3, monkeypatch, kind):
+    url = s3.upload(write(jobs.folder, kind))
+    assert "no such object" in refusal(jobs, url.replace("ocean", "sea"))
+    assert "no such bucket" in refusal(jobs, url.replace("bucket", "pail"))
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    assert "the keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not accepted" in refusal(jobs, url)
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    assert "without keys" in refusal(jobs, url)
+    s3.make_public()
+    assert census(jobs, url).exists()
+
+
+def test_certificates_are_verified(jobs, s3, local, monkeypatch):
+    path, expected = local("deflated")
+    with ObjectStore(s3.folder / "secure", tls=True) as secure:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", secure.endpoint)
+        urls = secure.upload(path), f"{secure.make_public()}/{path.name}"
+        for url in urls:
+            assert "cannot be trusted" in refusal(jobs, url)
+        for url, variable in zip(urls[::-1], ["SSL_CERT_FILE", "AWS_CA_BUNDLE"]):
+            monkeypatch.setenv(variable, str(secure.certificate))
+            assert census(jobs, url).read_bytes() == expected
+            monkeypatch.delenv(variable)
+
+
+class Handler(http.server.SimpleHTTPRequestHandler):
+    """Answers by its server's table if it can, and otherwise as Python's own, which has neither ranges nor ETags."""
+
+    def do_GET(self):
+        if self.path not in self.server.answers:
+            return super().do_GET()
+        status, headers, body = self.server.answers[self.path](self)
+        self.send_response(status)
+        for name, value in {"Content-Length": len(body), **headers}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body.encode())
+
+    do_PUT = do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def web(jobs):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), functools.partial(Handler, directory=jobs.folder)) as server:
+        server.url, server.answers = f"http://127.0.0.1:{server.server_port}", {}
+        server.handle_error = lambda *_: None
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def test_a_web_server_must_have_ranges_and_etags_and_may_redirect(jobs, s3, local, web):
+    path, expected = local("deflated")
+    assert "cannot send parts" in refusal(jobs, f"{web.url}/ocean.nc")
+    swirls((1, 1, 8, 8)).write(jobs.folder / "small.nc")
+    assert "no strong ETag" in refusal(jobs, f"{web.url}/small.nc")
+    s3.upload(path)
+    public = s3.make_public()
+    web.answers["/ocean.nc"] = lambda _: (302, {"Location": f"{public}/ocean.nc"}, "")
+    assert census(jobs, f"{web.url}/oc*.nc").read_bytes() == expected
+
+
+def test_expired_keys_are_called_so(jobs, s3, web, monkeypatch):
+    web.answers["/bucket/a.nc"] = lambda request: (400, {}, (
+        f"<Error><Code>ExpiredToken</Code><Token-0>{request.headers['x-amz-security-token']}</Token-0></Error>"))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    monkeypatch.setenv("AWS_SESSION_TOKEN", SECRET)
+    assert "have expired; renew them" in refusal(jobs, "s3://bucket/a.nc")
+
+
+@pytest.mark.parametrize("place", ["container", "instance", "web identity"])
+def test_keys_come_from_the_machines_role_and_are_renewed(jobs, s3, local, web, monkeypatch, place):
+    """These services follow AWS's documents, since there are no real ones here."""
+    path, expected = local("plain")
+    secrets = iter(["stale"])
+
+    def keys(is_allowed):
+        found = dict(AccessKeyId=KEY_ID, SecretAccessKey=next(secrets, SECRET), Expiration="2099-01-01T00:00:00Z")
+        xml = "".join(f"<{name}>{value}</{name}>" for name, value in found.items())
+        return (200, {}, xml if place == "web identity" else json.dumps(found)) if is_allowed else (401, {}, "")
+
+    roles = "/latest/meta-data/iam/security-credentials/"
+    web.answers |= {
+        "/container": lambda request: keys(request.headers["authorization"] == "pass"),
+        "/latest/api/token": lambda request: (200, {}, "pass"),
+        roles: lambda request: (200, {}, "analyst"),
+        roles + "analyst": lambda request: keys(request.headers["x-aws-ec2-metadata-token"] == "pass"),
+        "/sts": lambda request: keys(request.rfile.read(int(request.headers["content-length"])).endswith(b"Token=pass")),
+    }
+    (jobs.folder / "token").write_text("pass\n")
+    variables = {
+        "container": dict(AWS_CONTAINER_CREDENTIALS_FULL_URI=f"{web.url}/container",
+                          AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE=jobs.folder / "token"),
+        "instance": dict(AWS_EC2_METADATA_SERVICE_ENDPOINT=web.url, AWS_EC2_METADATA_DISABLED="false"),
+        "web identity": dict(AWS_ENDPOINT_URL_STS=f"{web.url}/sts", AWS_WEB_IDENTITY_TOKEN_FILE=jobs.folder / "token"),
+    }
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    for name, value in variables[place].items():
+        monkeypatch.setenv(name, str(value))
+    assert census(jobs, s3.upload(path)).read_bytes() == expected
