@@ -60,21 +60,22 @@ def _topmost_entries(path: str) -> list[str]:
     return entries
 
 
-def leaves_under(lazy: Any) -> Iterator[Any]:
-    """The arrays at the bottom of xarray's wrappers, or of a graph of Dask."""
+def stacks_under(lazy: Any) -> Iterator[list[Any]]:
+    """For each array that xarray has opened, its wrappers from the outermost on, and then the array."""
     if hasattr(lazy, "dask"):
         for name, layer in lazy.dask.layers.items():
             for opened in layer.values() if name.startswith("original-") else ():
-                yield from leaves_under(opened)
+                yield from stacks_under(opened)
         return
-    while hasattr(lazy, "array"):
-        lazy = lazy.array
-    yield lazy
+    stack = [lazy]
+    while hasattr(stack[-1], "array"):
+        stack.append(stack[-1].array)
+    yield stack
 
 
 def _paths_under(lazy: Any) -> Iterator[str]:
     """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
-    return (path for leaf in leaves_under(lazy) for path in _paths_of_leaf(leaf))
+    return (path for stack in stacks_under(lazy) for path in _paths_of_leaf(stack[-1]))
 
 
 def _paths_of_leaf(lazy: Any) -> Iterator[str]:
@@ -86,9 +87,11 @@ def _paths_of_leaf(lazy: Any) -> Iterator[str]:
     elif type(lazy).__module__.startswith("netCDF4"):
         parts = getattr(lazy, "_recVar", [lazy])  # an MFDataset has a variable in each file
         yield from filter(os.path.exists, [part.group().filepath() for part in parts])
+    elif type(lazy).__module__.startswith("h5py"):
+        yield from filter(os.path.exists, [lazy.file.filename] if lazy else [])
     elif root := getattr(getattr(zarr_array, "store", None), "root", None):
         yield os.path.join(root, zarr_array.path)
-    elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str):
+    elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str) and os.path.exists(file):
         yield file
 
 

@@ -13,11 +13,33 @@ DESCRIBING = "units", "Unit", "standard_name", "coordinates"
 _IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 
-def has_unmasked_land(variable: Any) -> bool:
-    """Packed ROMS output has a fill value that no integer can hold, and zeros on land, which xarray unpacks."""
+def _as_xarray_decodes(stored: np.ndarray, packing: dict[str, Any]) -> np.ndarray:
+    import xarray
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # whatever the attributes give it to say, it has said once
+        decoded = xarray.decode_cf(xarray.Dataset({"cells": (("cell",), stored.ravel(), packing)}))
+        return decoded["cells"].values.reshape(stored.shape)
+
+
+def _undone(variable: Any) -> dict[str, Any]:
+    """The attributes by which xarray has decoded it."""
     encoding = getattr(variable, "encoding", {})
-    fills = [fill for key in PACKING[:2] for fill in np.ravel(encoding.get(key, [])) if isinstance(fill, np.floating)]
-    return np.dtype(encoding.get("dtype", float)).kind in "iu" and any(abs(fill) > 2.0 ** 64 for fill in fills)
+    return {key: encoding[key] for key in PACKING if encoding.get(key) is not None}
+
+
+def has_unmasked_land(variable: Any) -> bool:
+    """Whether xarray unpacks its missing integers as if they were values.
+
+    Packed ROMS output has a fill value that no integer can hold, and zeros on land. And xarray rounds an
+    int32 to the type of a float32 scale before it compares it with the fill value.
+    """
+    undone = _undone(variable)
+    if not undone or (dtype := np.dtype(variable.encoding.get("dtype", float))).kind not in "iu":
+        return False
+    fills = [fill for key in ("_FillValue", "missing_value") for fill in np.ravel(undone.get(key, []))
+             if isinstance(fill, np.number) and (abs(float(fill)) > 2.0 ** 64 or fill in _cast(fill, dtype))]
+    return any(not np.isnan(_as_xarray_decodes(_cast(fill, dtype), undone)).all() for fill in fills)
 
 
 class NotAsStored(Exception):
@@ -40,7 +62,7 @@ class StoredForm:
 
     def __init__(self, name: str, variable: Any, is_changed: bool) -> None:
         self._name, self._variable = name, variable
-        undone = {key: variable.encoding[key] for key in PACKING if variable.encoding.get(key) is not None}
+        undone = _undone(variable)
         stored_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
         self._packs = bool(undone) and variable.dtype.kind == "f" and (
             stored_type.kind in "iu" or "scale_factor" in undone or "add_offset" in undone)
@@ -60,9 +82,9 @@ class StoredForm:
 
     def _refuse_if_land_is_lost(self) -> None:
         if has_unmasked_land(self._variable):
-            raise BadInput(f"xarray has not masked the land of {self._name}, whose fill value does not fit its type. "
-                           "Nor can it be found again, since the values were changed or come from files that are "
-                           "packed differently. Pass the paths instead, or mask it with .where()")
+            raise BadInput(f"xarray has not masked the land of {self._name}. Nor can it be found again, since the "
+                           "values were changed or come from files that are packed differently. "
+                           "Pass the paths instead, or mask it with .where()")
 
     def create_in(self, file: Any) -> Any:
         for axis, size in self._variable.sizes.items():
@@ -76,22 +98,21 @@ class StoredForm:
 
     def pack(self, values: np.ndarray) -> np.ndarray:
         """Raises NotAsStored unless xarray would unpack the result to the same values."""
-        import xarray
-
         if not self._packs:
             return values.astype(self._dtype, copy=False)
-        absent, marks = np.isnan(values), np.concatenate([self._fill, self._missing])
+        marks = np.concatenate([self._fill, self._missing])
+        absent = np.isnan(values) | np.isin(values, _as_xarray_decodes(marks.view(self._signed), self._undone))
         scale, offset = np.ravel(self._undone.get("scale_factor", 1)), np.ravel(self._undone.get("add_offset", 0))
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # of values beyond the type, which the comparison below finds
+        with np.errstate(all="ignore"):  # the comparison below finds values beyond the type
             exact = (values.astype(float) - offset) / scale
             stored = (exact if self._dtype.kind == "f" else np.rint(exact)).astype(self._dtype)
-            as_read = xarray.Dataset({"cells": (("cell",), stored.view(self._signed).ravel(), self._undone)})
-            again = xarray.decode_cf(as_read)["cells"].values.reshape(values.shape)
-        if self._dtype.kind != "f" and absent.any():
-            if not marks.size:
-                raise NotAsStored(self._name)
-            stored[absent] = marks[0]
-        if not ((again == values) | absent).all():
+        again = _as_xarray_decodes(stored.view(self._signed), self._undone)
+        # Where the stored numbers are finer than the values, xarray has rounded them for good.
+        tolerance = 2 * np.finfo(values.dtype).eps if self._dtype.itemsize >= values.itemsize else 0
+        if not (np.isclose(again, values, rtol=tolerance, atol=0) | absent).all():
             raise NotAsStored(self._name)
+        if self._dtype.kind != "f" and absent.any() and not marks.size:
+            raise NotAsStored(self._name)
+        if marks.size:
+            stored[absent] = marks[0]
         return stored
