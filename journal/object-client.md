@@ -14,7 +14,7 @@ processes that fork.
 | a library | libcurl, which the wheel has for etcd, and our own signing | AWS's SDK is larger than Blockwork, and its threads do not survive a fork. curl 7.88 signs queries and unusual keys wrongly |
 | many requests at once | one thread drives up to 32 through libcurl's multi interface | A blocking handle for each would need a thousand threads on a host of 32 workers, and a blocked thread cannot compare itself with its peers |
 | connections | a pool for the process, which a forked child abandons | Handles that belong to threads would die with the short-lived threads that list and inspect |
-| a straggler | it is cancelled once it has taken four times as long as nine tenths of its latest 32 peers, and half a second at least. Each repeat gets twice the time | A second request beside the first would need a second buffer, and doubles the load just when the link is full |
+| a straggler | it is cancelled once it has taken four times as long as nine tenths of its latest 32 peers, and half a second at least. Each repeat gets twice the time, and at most one request in ten is repeated so soon | A second request beside the first would need a second buffer, and doubles the load just when the link is full |
 | a broken range | the repeat asks only for the bytes that are missing, of the same ETag | Starting again wastes a slow link, and might never finish on one |
 | giving up | [the deadline of all input](input-deadline.md), counted from the first failure without progress | A number of tries means seconds for a refused connection, and hours for a stall |
 | chains of roles, and single sign-on | we run `aws configure export-credentials` | They need a browser or a cache that only that program keeps up |
@@ -27,6 +27,9 @@ the question costs a timeout.
 
 We took status 404 to mean that an object is absent. The test of wrong keys showed that versitygw gives 404 for a key id that it does not know, which would have passed for an absent
 chunk or an empty ledger. Only the code `NoSuchKey` now means absence, and a HEAD, whose reply has no code, is confirmed by a GET.
+
+At first every late request was repeated. On a busy host a test then saw 702 requests for 600 chunks: the server had paused, so all were late together, and each repeat
+opened a new connection to it. Hence the limit of one in ten.
 
 ## Not tried
 

@@ -9,6 +9,7 @@
 #include "io/rereadable.hpp"
 #include "io/units.hpp"
 #include "io/variable_layout.hpp"
+#include "objects/access.hpp"
 
 namespace bw {
 namespace {
@@ -31,6 +32,7 @@ Variable with_time_axis(const Variable& variable, int axis, const std::string& n
 DataFile::DataFile(std::shared_ptr<const io::FileIndex> index) : index_(std::move(index)) {}
 
 const std::string& DataFile::path() const { return index_->path; }
+const std::string& DataFile::etag() const { return index_->version.etag; }
 const Attributes& DataFile::attributes() const { return index_->attributes; }
 const std::vector<VariableInfo>& DataFile::variables() const { return index_->variables; }
 
@@ -151,6 +153,10 @@ Rereadable Dataset::rereadable() const {
     for (std::size_t i = 0; i < file.variables().size(); ++i) input.add(file.index(), i);
   }
   return input.rereadable();
+}
+
+void set_bucket_alias(const std::string& alias, const std::string& settings) {
+  objects::set_alias(alias, settings);
 }
 
 Variable open(const std::vector<std::string>& paths, const std::string& name,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -25,19 +26,22 @@ class IndexCache {
     }
     const std::lock_guard lock(entry->mutex);
     if (!entry->page) entry->page = std::make_shared<const Page>(read());
+    entry->is_read = true;
     return entry->page;
   }
 
-  // Whether it has been asked for lately, so that get() will probably not have to read it.
-  bool has(std::uint64_t array, std::uint64_t place) {
+  // Null unless it has been read. It never waits for that.
+  std::shared_ptr<const Page> find(std::uint64_t array, std::uint64_t place) {
     const std::lock_guard lock(mutex_);
-    return entries_.find({array, place}) != nullptr;
+    const auto* entry = entries_.find({array, place});
+    return entry != nullptr && (*entry)->is_read ? (*entry)->page : nullptr;
   }
 
  private:
   struct Entry {
     std::mutex mutex;
     std::shared_ptr<const Page> page;
+    std::atomic<bool> is_read = false;
   };
 
   std::size_t max_pages_;

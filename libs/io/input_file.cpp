@@ -103,7 +103,7 @@ void InputFile::read_all(std::span<const Range> ranges, const OnStep& on_step) {
     const bool is_last = --steps_left[range] == 0;
     on_step(range, is_last, is_last ? errors[range] : nullptr);
   };
-  if (!steps.empty() && objects::is_url(steps[0].file->path())) return read_objects(steps, end_step);
+  if (!steps.empty() && objects::is_url(steps[0].file->path())) return RemoteFile::read_steps(steps, end_step);
   for (std::size_t i = 0; i < steps.size(); ++i) {
     std::exception_ptr error;
     try {

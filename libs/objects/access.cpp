@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 #include <ctime>
+#include <nlohmann/json.hpp>
 
 #include "objects/profile.hpp"
 #include "objects/shared.hpp"
@@ -21,16 +22,8 @@ struct Known {
 };
 
 struct State {
-  std::map<std::string, Settings> settings;  // by prefix
-  std::map<std::string, Known> known;        // by the longest of those prefixes, or else by bucket
-
-  std::string scope_of(const std::string& url, const std::string& bucket) const {
-    std::string scope = bucket;
-    for (const auto& [prefix, unused] : settings) {
-      if (url.starts_with(prefix)) scope = prefix;
-    }
-    return scope;
-  }
+  std::map<std::string, std::string> aliases;  // with their settings
+  std::map<std::string, Known> known;  // by bucket
 };
 
 // A notebook may set them between two calls.
@@ -47,26 +40,42 @@ std::string first_of(std::initializer_list<std::string> choices) {
   return found == choices.end() ? "" : *found;
 }
 
-Access find_access(const std::string& bucket, const Settings& settings) {
-  const Profile profile = Profile::read(settings.profile);
+using Settings = std::map<std::string, std::string>;
+
+Settings settings_of(const std::string& bucket) {
+  if (bucket.find('~') == std::string::npos) return {};
+  const std::string own = Shared<State>::with([&](State& state) { return state.aliases[bucket]; });
+  try {
+    if (!own.empty()) return nlohmann::json::parse(own);
+    return nlohmann::json::parse(variable("BLOCKWORK_S3_ALIASES")).at(bucket);
+  } catch (const nlohmann::json::exception&) {  // whose message may quote a key
+    throw BadInput("s3://" + bucket + " stands for a bucket as a script has opened it; run that script again, or set BLOCKWORK_S3_ALIASES");
+  }
+}
+
+Access find_access(const std::string& bucket) {
+  Settings settings = settings_of(bucket);
+  const Profile profile = Profile::read(settings["profile"]);
   Access access;
   access.endpoint =
-      first_of({settings.endpoint, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
+      first_of({settings["endpoint"], variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
                 profile["s3.endpoint_url"], profile["endpoint_url"]});
   if (access.endpoint.ends_with('/')) access.endpoint.pop_back();
   if (!access.endpoint.empty() && (!is_url(access.endpoint) || is_s3(access.endpoint))) {
     throw BadInput(
         "the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
   }
-  access.region = first_of({settings.region, variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"),
+  access.region = first_of({settings["region"], variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"),
                             profile["region"], "us-east-1"});
   access.ca_bundle =
-      first_of({settings.ca_bundle, variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
+      first_of({settings["ca_bundle"], variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   // AWS's certificates do not cover a host with further dots in it.
   const std::string style = profile["s3.addressing_style"];
   access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() &&
                                                      bucket.find('.') == std::string::npos);
-  access.keys = settings.keys ? *settings.keys : find_keys(profile, access.region);
+  if (settings.contains("anonymous")) return access;
+  access.keys = settings.contains("id") ? Keys{settings["id"], settings["secret"], settings["token"], "the script"}
+                                        : find_keys(profile, access.region);
   return access;
 }
 
@@ -77,17 +86,11 @@ std::shared_ptr<const Access> look_up(const std::string& url,
   const std::string bucket = S3Name::of(url).bucket;
   const std::string variables = aws_variables();
   const std::int64_t now_s = std::time(nullptr);
-  std::string scope;
-  Settings settings;
-  const Known known = Shared<State>::with([&](State& state) {
-    scope = state.scope_of(url, bucket);
-    if (state.settings.contains(scope)) settings = state.settings[scope];
-    return state.known[scope];
-  });
+  const Known known = Shared<State>::with([&](State& state) { return state.known[bucket]; });
   const bool is_current = known.access && known.variables == variables;
   if (is_current && now_s < known.renew_at_s && !correct) return known.access;
 
-  Access access = find_access(bucket, settings);
+  Access access = find_access(bucket);
   if (is_current) {
     access.region = known.access->region;
     access.clock_offset_s = known.access->clock_offset_s;
@@ -96,16 +99,16 @@ std::shared_ptr<const Access> look_up(const std::string& url,
   const std::int64_t left_s = std::max<std::int64_t>(access.keys.expires_s - now_s, 2);
   const Known renewed{std::make_shared<const Access>(std::move(access)), variables,
                       now_s + left_s - std::min(left_s / 2, max_margin_s)};
-  Shared<State>::with([&](State& state) { state.known[scope] = renewed; });
+  Shared<State>::with([&](State& state) { state.known[bucket] = renewed; });
   return renewed.access;
 }
 
 }  // namespace
 
-void configure(const std::string& prefix, Settings settings) {
+void set_alias(const std::string& alias, const std::string& settings) {
   Shared<State>::with([&](State& state) {
-    state.settings[prefix] = std::move(settings);
-    state.known.erase(prefix);
+    state.aliases[alias] = settings;
+    state.known.erase(alias);
   });
 }
 

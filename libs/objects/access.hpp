@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "objects/transfers.hpp"
@@ -28,18 +27,8 @@ struct Access {
   std::int64_t clock_offset_s = 0;  // by which the store is ahead of this machine
 };
 
-// Settings that a program gives for some URLs, as an fsspec or obstore object holds them. What is
-// left empty comes from the environment.
-struct Settings {
-  std::string endpoint;
-  std::string region;
-  std::string ca_bundle;
-  std::string profile;
-  std::optional<Keys> keys;
-};
-
-// For the URLs that begin with this prefix, in this process and those that it forks.
-void configure(const std::string& prefix, Settings settings);
+// See bw::set_bucket_alias.
+void set_alias(const std::string& alias, const std::string& settings);
 
 // It is remembered until the variables change or the keys are about to expire. Throws BadInput.
 std::shared_ptr<const Access> access_to(const std::string& url);

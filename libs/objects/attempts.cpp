@@ -136,10 +136,21 @@ void Attempts::watch(Transfers& transfers, Time now) {
   if (now >= overdue_at_) overdue_at_ = began_at_ + time_limit();
   const Time max_silence = patience_.timeout * (request_.is_slow ? times_longer_if_slow : 1);
   const Time silent_since = moved_bytes_ == 0 ? failing_since_.value_or(moved_at_) : moved_at_;
-  if (now < overdue_at_ && now - silent_since < max_silence) return;
+  const bool is_silent = now - silent_since >= max_silence;
+  if (!is_silent && !(now >= overdue_at_ && may_repeat(now))) return;
   transfers.cancel(transfer_);
-  transfer_.error = silent_since < began_at_ && now < overdue_at_ ? last_error_ : "it has stalled";
+  transfer_.error = is_silent && silent_since < began_at_ ? last_error_ : "it has stalled";
   ++straggles_;
+}
+
+// Even without leave, it is repeated in the end, since all connections may have been lost at once.
+bool Attempts::may_repeat(Time now) {
+  constexpr int times_longer_without_leave = 8;
+  constexpr Time until_it_asks_again{0.1};
+  if (now - began_at_ >= times_longer_without_leave * (overdue_at_ - began_at_)) return true;
+  if (Shared<Paces>::with([&](Paces& paces) { return paces[kind_].take_repeat(); })) return true;
+  overdue_at_ = now + until_it_asks_again;
+  return false;
 }
 
 bool Attempts::has_last_reply(Time now) {

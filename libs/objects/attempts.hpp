@@ -28,6 +28,7 @@ class Attempts {
   bool take_body(std::string_view bytes);
   bool is_right_range() const;
   void watch(Transfers& transfers, Time now);
+  bool may_repeat(Time now);
   bool has_last_reply(Time now);
   bool has_learned_from_refusal();
   void fail(const std::string& why, Time now);

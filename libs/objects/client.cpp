@@ -59,10 +59,11 @@ std::optional<Contents> Client::fetch(const Request& request) const {
   return Contents{std::move(object), std::move(reply.body)};
 }
 
-// The reply to a HEAD has no body to say why it is refused.
+// The reply to a HEAD has no body to say why it is refused, and some web servers take less
+// care over it than over a GET.
 std::optional<Object> Client::head(const std::string& url) const {
   const Reply reply = send_one({"HEAD", url}, patience_);
-  if (reply.is_ok()) return object_in(reply, url);
+  if (reply.is_ok() && !reply.header("etag").empty()) return object_in(reply, url);
   const std::optional<Contents> start = get_start(url, 1);
   return start ? std::optional(start->object) : std::nullopt;
 }

@@ -16,6 +16,7 @@ class Pace {
     constexpr std::size_t max_samples = 32;
     if (samples_.size() == max_samples) samples_.erase(samples_.begin());
     samples_.push_back(time / weight_of(bytes));
+    repeats_ = std::min(repeats_ + 0.1, max_repeats);
   }
 
   // A request that takes longer than this is a straggler. The slowest tenth of its peers are not
@@ -30,11 +31,22 @@ class Pace {
     return std::max(shortest, times_longer_than_peers * *slow * weight_of(bytes));
   }
 
+  // Whether a straggler may be repeated, which at most one request in ten may. When a link or a
+  // server pauses, all requests are late together, and repeating them would only add to its load.
+  bool take_repeat() {
+    if (repeats_ < 1) return false;
+    --repeats_;
+    return true;
+  }
+
  private:
+  static constexpr double max_repeats = 4;
+
   // A store takes about as long to begin a reply as to send two megabytes of it.
   static double weight_of(std::int64_t bytes) { return 1 + static_cast<double>(bytes) / (2 << 20); }
 
   std::vector<Seconds> samples_;
+  double repeats_ = max_repeats;
 };
 
 }  // namespace bw::objects

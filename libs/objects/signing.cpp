@@ -96,8 +96,8 @@ void address_and_sign(Transfer& transfer, const std::map<std::string, std::strin
   const std::size_t scheme_size = endpoint.find("://") + 3;
   std::string host = host_of(endpoint);
   std::string path = endpoint.substr(scheme_size + host.size());
-  access.has_bucket_in_host ? host.insert(0, name.bucket + ".")
-                            : path.append("/").append(name.bucket);
+  access.has_bucket_in_host ? host.insert(0, name.real_bucket() + ".")
+                            : path.append("/").append(name.real_bucket());
   if (!name.key.empty() || path.empty())
     path.append("/").append(percent_encode(name.key, /*keep_slashes=*/true));
   std::string encoded;

@@ -18,7 +18,7 @@ std::string send_copy(Request request, const std::string& from, const std::strin
   const S3Name source = S3Name::of(from);
   request.is_slow = true;
   request.headers["x-amz-copy-source"] =
-      source.bucket + "/" + percent_encode(source.key, /*keep_slashes=*/true);
+      source.real_bucket() + "/" + percent_encode(source.key, /*keep_slashes=*/true);
   if (!etag.empty()) request.headers["x-amz-copy-source-if-match"] = etag;
   const Reply reply = send_one(request, patience);
   const bool is_source_gone = xml_text(reply.body, "Code") == "NoSuchKey";

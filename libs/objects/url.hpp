@@ -16,6 +16,7 @@ struct S3Name {
   std::string key;
 
   static S3Name of(std::string_view url);  // Throws BadInput.
+  std::string real_bucket() const { return bucket.substr(0, bucket.find('~')); }  // of an alias
   std::string url() const { return "s3://" + bucket + "/" + key; }
 };
 

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _census_input, _engine, _identity, _node, _notebook, _options
+from . import _census_input, _engine, _identity, _node, _notebook, _options, _urls
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -89,7 +89,7 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         catalog = output or _scratch_catalog(shared_name, options, cleanup)
         words = _options.as_words(dict(options, output=catalog, json=True))
         words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
-        outcome = _run([*map(os.path.abspath, paths), *words], handover if shared_name else None,
+        outcome = _run([*map(_urls.absolute, paths), *words], handover if shared_name else None,
                        prints=command_line.json)
         if "delivered_by" in outcome:
             return None
@@ -156,7 +156,7 @@ def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
 
 
 def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
-    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
+    environment = os.environ | _urls.environment_for(words) | {_node.HANDOVER_VARIABLE: handover or ""}
     if handover is None:  # a resume of the calling script is not a resume of this job
         del environment[_node.HANDOVER_VARIABLE]
     if in_notebook := _notebook.is_in_notebook():

@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from . import _urls
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
 
@@ -52,6 +53,8 @@ def open_file(path: str, **options: Any) -> Any:
 
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening it has to say, it has said once
+        if path in _urls.openers:
+            return _urls.openers[path](**options)
         return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None, **options)
 
 

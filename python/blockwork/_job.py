@@ -419,7 +419,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                            self._variables.callbacks)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         self._declare_provenance(digest.arrays)
-        remote = _remote.RemoteInput(digest.arrays)
+        remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,

@@ -4,30 +4,29 @@ Their libraries work through connections, event loops and threads, which a fork 
 leaves every read of such an array to a `ReaderProcess` of its own.
 """
 
-import atexit
 import contextlib
 import dataclasses
 import io
 import pickle
 import re
-import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
 from ._stamps import is_in_memory, is_remote, unwrapped
+from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
 
 _redirected: list[Any] = []  # in a worker, the job's remote arrays
-_to_close: weakref.WeakSet = weakref.WeakSet()
 
 
 @dataclasses.dataclass
 class _Place:
     name: str
     pickled: bytes  # what `stamp_of` takes
+    is_watched_by_engine: bool
     stamp: str = ""  # by one request
     whole_stamp: str = ""
 
@@ -63,21 +62,6 @@ def _place_of(array: Any) -> tuple[str, Any] | None:
     return _place_of_file((getattr(manager, "_args", None) or [None])[0])
 
 
-def _close_at_exit(array: Any) -> None:
-    """A job's callbacks may keep an array until the process ends. HDF5 then crashes if it has to close one of
-    Python's file objects."""
-    if type(array).__name__ == "H5NetCDFArrayWrapper":
-        _to_close.add(array.datastore._manager)
-    elif type(array).__module__.startswith("h5py") and array.file.driver == "fileobj":
-        atexit.register(array.file.close)
-
-
-@atexit.register
-def _close_files() -> None:
-    for manager in list(_to_close):
-        manager.close()
-
-
 def _pickled(value: Any) -> bytes:
     """Cloudpickle, which comes with Dask, can also send a class that the script defines."""
     with contextlib.suppress(ImportError):
@@ -106,30 +90,36 @@ def _refusing(name: str) -> Iterator[None]:
 
 
 class RemoteInput(contextlib.AbstractContextManager):
-    """The remote ones among a job's arrays. Raises BadInput if a worker could not open one."""
+    """The remote ones among a job's arrays. Raises BadInput if a worker could not open one.
 
-    def __init__(self, arrays: Iterable[Any]) -> None:
+    The engine reads those whose URLs are in `watched`, and checks them for changes. They are only made safe, in
+    case a callback reads one for itself.
+    """
+
+    def __init__(self, arrays: Iterable[Any], watched: Container[str]) -> None:
         self._reader = _reader_process.ReaderProcess()
         self._places: dict[Any, _Place] = {}
         self._arrays: list[tuple[Any, bytes, _Place]] = []
         for array in arrays:
-            _close_at_exit(array)
+            close_at_exit(array)
             if found := _place_of(array):
-                self._add(array, *found)
+                self._add(array, *found, is_watched=path_of(array) in watched)
 
-    def _add(self, array: Any, name: str, where: Any) -> None:
+    def _add(self, array: Any, name: str, where: Any, is_watched: bool) -> None:
         key = where if isinstance(where, (str, tuple)) else id(array)
         with _refusing(name := _without_secrets(name)):
-            if key not in self._places:
-                self._places[key] = _Place(name, _pickled(where))
+            place = self._places.get(key) or _Place(name, _pickled(where), is_watched)
+            if not is_watched:
+                self._places[key] = place
             # netCDF4's own variables have no pickle. Its library connects again, and they are checked at the end.
             if not type(array).__module__.startswith("netCDF4"):
-                self._arrays.append((array, _pickled(array), self._places[key]))
+                self._arrays.append((array, _pickled(array), place))
 
     def __enter__(self) -> "RemoteInput":
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self._reader.stop)
-            for _, pickled, place in {type(entry[0]): entry for entry in self._arrays}.values():
+            for _, pickled, place in {type(entry[0]): entry for entry in self._arrays
+                                      if not entry[2].is_watched_by_engine}.values():
                 with _refusing(place.name):
                     self._reader.call(place.name, _reader_process.open_array, pickled)
             for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):

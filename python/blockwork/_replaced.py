@@ -52,7 +52,7 @@ def _has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:
     return tuple(then[1:]) != tuple(now[1:]) or tuple(now[:1]) < tuple(then[:1])
 
 
-def _is_other_zarr_array(opened: Any, path: str) -> bool:
+def _is_other_zarr_array(opened: Any) -> bool:
     import zarr
 
     def meaning(array: Any) -> str:
@@ -60,7 +60,7 @@ def _is_other_zarr_array(opened: Any, path: str) -> bool:
         names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
         return repr((sorted(metadata.items()), [array.attrs.get(name) for name in names]))
 
-    now = zarr.open_array(path, mode="r")
+    now = zarr.open_array(opened.store, path=opened.path, mode="r")
     return meaning(opened) != meaning(now) or _has_other_shape(opened.shape, now.shape)
 
 
@@ -118,13 +118,15 @@ class ReplacementCheck:
         """
         leaf = stack[-1]
         if type(leaf).__name__ == "ZarrArrayWrapper":
-            return _is_other_zarr_array(leaf._array, path)
+            return _is_other_zarr_array(leaf._array)
         has_other_type = leaf.dtype.itemsize != np.dtype(stored.type()).itemsize
         if has_other_type or _has_other_shape(leaf.shape or (1,), stored.shape()):
             return True
         with contextlib.suppress(*NOT_RECOGNISED):
             if _has_other_packing(stack, stored, remembered):
                 return True
+        if "://" in path:
+            return all(leaf.shape or [0]) and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
         manager = leaf.datastore._manager
         return manager._key in manager._cache and self._holds_another_file(leaf, path, stored)
 

@@ -7,16 +7,18 @@ private parts, so whatever it does not recognise is left to xarray, as is everyt
 knows them.
 """
 
+import atexit
 import contextlib
 import functools
 import itertools
 import os
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
-from . import _engine, _versions
+from . import _engine, _urls, _versions
 from ._dask import Translator
 from ._errors import BadInput
 from ._identity import stacks_under
@@ -26,16 +28,49 @@ from ._replaced import ReplacementCheck
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
 
+_to_close: weakref.WeakSet = weakref.WeakSet()
+
+
+def close_at_exit(array: Any) -> None:
+    """A job's callbacks may keep an array until the process ends. HDF5 then crashes if it has to close one of
+    Python's file objects."""
+    if type(array).__name__ == "H5NetCDFArrayWrapper":
+        _to_close.add(array.datastore._manager)
+    elif type(array).__module__.startswith("h5py") and array.file.driver == "fileobj":
+        atexit.register(array.file.close)
+
+
+@atexit.register
+def _close_files() -> None:
+    for manager in list(_to_close):
+        manager.close()
+
+
+def _path_of_zarr(array: Any) -> str:
+    if type(array.store).__name__ != "LocalStore":
+        return _urls.url_of_zarr(array)
+    return os.path.abspath(os.path.join(array.store.root, array.path))
+
+
+def path_of(array: Any) -> str | None:
+    """Where the engine finds an array of Zarr, or of one of xarray's backends; or None."""
+    with contextlib.suppress(*NOT_RECOGNISED):
+        return _path_of_zarr(array) if type(array).__module__.startswith("zarr") else _array_in_file(array)[0]
+    return None
+
 
 def _array_in_file(leaf: Any) -> tuple[str, str | None]:
-    """The path of a NetCDF file and the variable's name; or the directory of a Zarr array."""
+    """The path of a NetCDF file and the variable's name; or the directory of a Zarr array. Either may be a URL."""
     if type(leaf).__name__ == "ZarrArrayWrapper":
-        require(type(leaf._array.store).__name__ == "LocalStore")
-        return os.path.abspath(os.path.join(leaf._array.store.root, leaf._array.path)), None
+        return _path_of_zarr(leaf._array), None
     require(type(leaf).__name__ in _NETCDF)
     manager = leaf.datastore._manager
     require(manager._mode == "r" and getattr(leaf.datastore, "_group", None) in (None, "", "/"))
-    path = os.fspath(manager._args[0])
+    if hasattr(file := manager._args[0], "fs"):
+        close_at_exit(leaf)
+        engine = "scipy" if type(leaf).__name__ == "ScipyArrayWrapper" else "h5netcdf"
+        return _urls.url_of_file(file, engine), leaf.variable_name
+    path = os.fspath(file)
     require(isinstance(path, str) and os.path.isabs(path))
     return path, leaf.variable_name
 
@@ -89,6 +124,8 @@ class Files:
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         with contextlib.suppress(*NOT_RECOGNISED):
             path, name = _array_in_file(stack[-1])
+            if name and _urls.is_url(path) and (as_opened := _urls.etag_of(stack[-1].datastore._manager._args[0])):
+                return path if as_opened != self._files[path].etag() else None
             remembered = variable.attrs | variable.encoding if variable.encoding.get("source") == path else None
             stored = name and self._stored(path, name)  # a Zarr array is compared by Zarr itself
             return path if check().is_replaced(stack, path, stored, remembered) else None

@@ -88,8 +88,11 @@ void bind_variable(nb::module_& module) {
 }
 
 void bind_dataset(nb::module_& module) {
+  module.def("expand_urls", &bw::expand_urls);
+  module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })
+      .def("etag", &bw::DataFile::etag)
       .def("first_name", [](const bw::DataFile& self) { return self.variables().at(0).name; })
       .def("variable", &bw::DataFile::variable);
   nb::class_<bw::Dataset>(module, "Dataset")

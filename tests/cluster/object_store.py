@@ -73,7 +73,7 @@ class ObjectStore:
         with socket.create_server((self.host, 0)) as probe:
             self._port = probe.getsockname()[1]
         server = self._start(SERVER, self.folder / "buckets", f"{self.host}:{self._port}", *self._options,
-                             stdout=subprocess.DEVNULL)
+                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while server.poll() is None:
             try:
                 socket.create_connection((self.host, self._port)).close()

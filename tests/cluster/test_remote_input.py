@@ -94,7 +94,7 @@ def test_faults_and_a_death_cost_only_time(jobs, s3, local, kind, scheme):
     url = s3.upload(path)
     url = url if scheme == "s3" else f"{s3.make_public()}/{path.name}"
     s3.faults(**FAULTS)
-    job = jobs.start("census", url, "-o c.csv --machines 3 --processes 2 --kill m1@1")
+    job = jobs.start("census", url, "-o c.csv --blocks 2,2,2,1 --machines 3 --processes 2 --kill m1@1")
     assert job.outcome()["recoveries"] > 0 and (jobs.folder / "c.csv").read_bytes() == expected
     assert sum(s3.counts().get(fault, 0) for fault in FAULTS) > 0
     for file in jobs.folder.rglob("*"):
@@ -118,7 +118,7 @@ def test_the_machines_of_a_job_list_a_store_once(jobs, s3, local, start_node):
     for node in [start_node(name, command) for name in ("ash", "birch", "cedar")]:
         node.outcome()
     assert (jobs.folder / "c.csv").read_bytes() == expected
-    assert s3.counts()["LIST"] <= 2 * 3  # for u and v: at the start, and by each holder of the result
+    assert s3.counts()["LIST"] < 12  # 8 but for stragglers: u, v, x and y, at the start and at the end
 
 
 @pytest.mark.parametrize("kind, key, is_read", [
@@ -188,6 +188,7 @@ def test_certificates_are_verified(jobs, s3, local, monkeypatch):
     path, expected = local("deflated")
     with ObjectStore(s3.folder / "secure", tls=True) as secure:
         monkeypatch.setenv("AWS_ENDPOINT_URL", secure.endpoint)
+        monkeypatch.delenv("CURL_CA_BUNDLE", raising=False)
         urls = secure.upload(path), f"{secure.make_public()}/{path.name}"
         for url in urls:
             assert "cannot be trusted" in refusal(jobs, url)

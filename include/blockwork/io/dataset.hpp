@@ -24,6 +24,7 @@ class DataFile {
   explicit DataFile(std::shared_ptr<const io::FileIndex> index);
 
   const std::string& path() const;
+  const std::string& etag() const;  // of a NetCDF file that has a URL; otherwise empty
   const Attributes& attributes() const;
   const std::vector<VariableInfo>& variables() const;       // in the file's order
   const VariableInfo* find(const std::string& name) const;  // null if there is none
@@ -75,6 +76,12 @@ class Dataset {
 // Replaces each URL that has `*` or `[...]` in it, or for S3 `?`, by those that match, in
 // alphabetical order. Throws BadInput if there are none.
 std::vector<std::string> expand_urls(const std::vector<std::string>& paths);
+
+// Gives a bucket settings of its own under a name of the form BUCKET~ANYTHING, which URLs may then
+// use, in this process and those that it forks. `settings` is a JSON object with any of the strings
+// endpoint, region, ca_bundle, profile, id, secret, token and anonymous. The variable
+// BLOCKWORK_S3_ALIASES may hold such objects too, by name.
+void set_bucket_alias(const std::string& alias, const std::string& settings);
 
 // Short for Dataset(paths).variable(name, options).
 Variable open(const std::vector<std::string>& paths, const std::string& name,

@@ -44,20 +44,23 @@ std::uint64_t RemoteFile::id() const {
   return XXH3_64bits_withSeed(path().data(), path().size(), stamp().modified_ns);
 }
 
-// A small coordinate often lies in a page that came with the header.
-void RemoteFile::read_cells(std::int64_t offset, Buffers outs) const {
-  const std::int64_t page = offset / page_bytes;
-  const bool is_in_one_page = outs.size() == 1 && offset % page_bytes + bytes_in(outs) <= page_bytes;
-  is_in_one_page && pages().has(id(), page) ? read_metadata(offset, outs[0]) : fetch(offset, outs);
+// A small chunk or a coordinate often lies in the page that came when the object was opened.
+bool RemoteFile::copy_from_known_page(const Range& range) const {
+  const std::int64_t page = range.offset / page_bytes;
+  const auto bytes = range.offset % page_bytes + bytes_in(range.outs) <= page_bytes ? pages().find(id(), page) : nullptr;
+  if (!bytes) return false;
+  std::size_t at = range.offset % page_bytes;
+  for (const std::span<std::byte> out : range.outs) at += bytes->copy(reinterpret_cast<char*>(out.data()), out.size(), at);
+  return true;
 }
 
 void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) const {
-  if (std::ssize(out) > 2 * page_bytes) return fetch(offset, {&out, 1});
+  if (std::ssize(out) > 2 * page_bytes) return read_cells(offset, {&out, 1});
   while (!out.empty()) {
     const std::int64_t first = offset / page_bytes * page_bytes;
     const auto page = pages().get(id(), first / page_bytes, [&] {
       std::string bytes(std::min(page_bytes, size() - first), '\0');
-      fetch(first, std::array{std::as_writable_bytes(std::span(bytes))});
+      read_cells(first, std::array{std::as_writable_bytes(std::span(bytes))});
       return bytes;
     });
     const std::size_t count = page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - first);
@@ -66,22 +69,29 @@ void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) co
   }
 }
 
-void RemoteFile::fetch(std::int64_t offset, Buffers outs) const {
+void RemoteFile::read_cells(std::int64_t offset, Buffers outs) const {
   const Range range{this, offset, {outs.begin(), outs.end()}};
   read_all({&range, 1}, [](std::size_t, bool, const std::exception_ptr& error) {
     if (error) std::rethrow_exception(error);
   });
 }
 
-void read_objects(std::span<const InputFile::Range> ranges, const objects::Client::OnRead& on_read) {
+void RemoteFile::read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read) {
   std::vector<objects::Read> reads;
-  for (const InputFile::Range& range : ranges) {
-    reads.push_back({range.file->path(), range.file->version().etag, range.offset, range.outs});
+  std::vector<std::size_t> step_of_read;
+  for (std::size_t i = 0; i < steps.size(); ++i) {
+    const auto& file = dynamic_cast<const RemoteFile&>(*steps[i].file);
+    if (file.copy_from_known_page(steps[i])) {
+      on_read(i, nullptr);
+    } else {
+      reads.push_back({file.path(), file.version().etag, steps[i].offset, steps[i].outs});
+      step_of_read.push_back(i);
+    }
   }
   objects::Client().read_all(reads, [&](std::size_t i, const std::exception_ptr& error) {
     ++detail::input_counters().reads;
     if (!error) detail::input_counters().bytes_read += bytes_in(reads[i].outs);
-    on_read(i, error);
+    on_read(step_of_read[i], error);
   });
 }
 

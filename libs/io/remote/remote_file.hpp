@@ -16,20 +16,20 @@ class RemoteFile final : public InputFile {
 
   bool is_on_shared_file_system() const override { return true; }
 
+  // For InputFile::read_all. Makes one request for each step, many at once.
+  static void read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read);
+
   // Metadata is fetched in pages, of which the process keeps the latest.
   static constexpr std::int64_t page_bytes = 256 << 10;
 
  private:
   void read_cells(std::int64_t offset, Buffers outs) const override;
   void read_metadata(std::int64_t offset, std::span<std::byte> out) const override;
-  void fetch(std::int64_t offset, Buffers outs) const;
+  bool copy_from_known_page(const Range& range) const;
   std::uint64_t id() const;
 };
 
 // Throws BadInput if it has no strong ETag.
 FileVersion version_of(const objects::Object& object);
-
-// Makes one request for each range, many at once.
-void read_objects(std::span<const InputFile::Range> ranges, const objects::Client::OnRead& on_read);
 
 }  // namespace bw::io
