@@ -24,7 +24,7 @@ class Node {
   void tick();  // Call it every Timeouts::tick.
 
   void on_message(NodeMessage message);
-  void on_probe(const Probe& /*probe*/) {}
+  void on_probe(const Probe& probe);  // a datagram, which the host has answered if it asks
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
@@ -39,9 +39,11 @@ class Node {
  private:
   void on_record(const Record& before);
   void on_reply(HeartbeatReply reply);
+  void on_tcp_probe(const TcpProbe& message);
   void on_blob(const BlobGiven& given);
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
+  bool is_idle() const;
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -49,11 +51,12 @@ class Node {
 
   NodeContext context_;
   LedgerView ledger_;
+  Prober prober_{context_};
   LeaderElection election_;
   ReplicaManager replica_manager_;
+  PieceList pieces_{context_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
-  PieceList pieces_{context_, replica_manager_};
   OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
   std::optional<Coordinator> coordinator_;
 
@@ -73,7 +76,8 @@ class Node {
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
   CongestionTracker congestion_;
-  Heartbeat sent_;  // the last heartbeat
+  Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
+  Heartbeat sent_;    // the last heartbeat
   Time sent_at_{};
 };
 

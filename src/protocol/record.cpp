@@ -18,6 +18,14 @@ std::optional<MachineId> View::find_alive(IncarnationId incarnation) const {
   return std::nullopt;
 }
 
+std::vector<const Member*> View::sample() const {
+  constexpr std::size_t max_size = 16;
+  std::vector<const Member*> sample(std::min(members.size(), max_size));
+  for (std::size_t i = 0; i < sample.size(); ++i)
+    sample[i] = &members[i * members.size() / sample.size()];
+  return sample;
+}
+
 std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
 
 void validate(const Record& record) {
@@ -42,7 +50,7 @@ void validate(const Record& record) {
   };
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
-  if (record.outcome) check_shard(record.outcome->result);
+  if (record.outcome) check_shard(record.outcome->log);
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

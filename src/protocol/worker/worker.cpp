@@ -24,9 +24,7 @@ void Worker::on_node_message(ToWorker message) {
   } else if (auto* restored = std::get_if<Restored>(&message)) {
     receiver_.on_restored(std::move(*restored));
     if (runner_.make_room()) receiver_.acknowledge();
-  } else if (const auto* stored = std::get_if<EmittedStored>(&message)) {
-    if (emitter_.on_stored(stored->bytes)) scheduler_.wake_parked();
-  } else if (checkpoints_.on_written(std::get<Written>(message).bytes)) {
+  } else if (sender_.on_written(std::get<Written>(message).bytes)) {
     scheduler_.wake_parked();
   }
 }
@@ -59,7 +57,6 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   router_.disconnect_evicted(*view);
   env_.view = std::move(view);
   env_.self.machine = *machine;
-  emitter_.on_epoch(env_.view->epoch);
 
   const Placement& placement = env_.view->placement;
   const bool keeps_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
@@ -69,6 +66,11 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
                    env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
   scheduler_.on_epoch(env_.plan.decomposition);
+  // A machine that was evicted may be back in a moment, and gets blocks only at a checkpoint.
+  std::set<MachineId> with_blocks;
+  for (const Placement::Range& range : placement.ranges) with_blocks.insert(range.worker.machine);
+  if (keeps_a_block && with_blocks.size() < env_.view->members.size())
+    scheduler_.expect_checkpoint();
   const bool gains_a_block = std::ranges::any_of(placement.ranges, [&](const auto& range) {
     return range.worker == env_.self && range.since > known;
   });

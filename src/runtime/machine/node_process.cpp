@@ -57,7 +57,7 @@ class NodeProcess final : public NodeHost {
             [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
             job.settings.timeouts),
         workers_(io_, job, machine, gauge_[0],
-                 {[this](std::uint16_t slot, FromWorker message) {
+                 {[this](std::uint16_t slot, FromWorker&& message) {
                     node_.on_worker_message(slot, std::move(message));
                   },
                   [this](const std::string& what, std::optional<Crash> crash) {
@@ -81,6 +81,7 @@ class NodeProcess final : public NodeHost {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
   void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
+  bool take_arrival() override { return gauge_[0].take_arrival(); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
   WorkerGroup start_workers(IncarnationId incarnation) override {
