@@ -87,6 +87,7 @@ nav:
       - Run:
           - docs/notebooks.md
           - Run under Slurm, or on any cluster: docs/cluster.md
+          - Run in the cloud, from S3: docs/cloud.md
           - Keep the ledger in etcd: docs/ledger.md
       - When something goes wrong:
           - docs/out-of-memory.md

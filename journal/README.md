@@ -98,6 +98,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
 | [object-client](object-client.md) | We sign requests ourselves and leave connections to libcurl. One loop repeats failures and stragglers, and resumes a range where it stopped. |
 | [one-route](one-route.md) | The census recognises a Dataset's grid from the Dataset alone. Private parts of xarray are gated by version, and a replaced file is refused. |
+| [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
 ## Writing output

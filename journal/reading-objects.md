@@ -1,0 +1,26 @@
+# Reading from an object store
+
+2027-01-05
+
+## The problem
+
+Much of the field's data is in S3, and `blockwork census s3://...` said "No such file". A store differs from a file system in three ways that matter. Each request takes about 30 ms, each
+connection carries only about 50 MB/s, and an object can be replaced at any time without its reader holding on to the old one. [The client](object-client.md) deals with faults.
+
+## The design
+
+`InputFile` is now an interface, with a local and a remote kind. Nothing above it knows the difference, except to ask for more at once.
+
+| question | choice | what lost, and why |
+| --- | --- | --- |
+| a change to an object | Its ETag is part of the file's index, and every read sends it as `If-Match`. So a worker opens an object without any request | Asking again after each read, as for a machine's own copy, would double the requests |
+| the chunks of a Zarr array | They are listed once before the job, which gives each one's size and ETag. Only a chunk that the listing lacks is the fill value | Opening each chunk costs a second request for a large one, and cannot tell a chunk that was deleted during the job from one that was never written |
+| the pages of a listing, which come one after another | We know the keys that the array can have, so we cut them into spans of one page, and list those side by side | Guessing where to cut from the first page needs no knowledge of Zarr, but most of its requests come back empty |
+| the check before the output | The reader hands the job a function, `Rereadable::checks`, which lists the same spans again and names the object that differs | A stamp for the whole directory, as on a disk, would have to be listed page by page, and could name only the array |
+| a read outside a job | It opens each chunk, many at once, and lists nothing | A glance at one snapshot would wait for a listing of millions |
+| a web server, which cannot list | A HEAD for each chunk stands in for the listing, up to 20,000 | Comparing each chunk's date with the start of the job misses deletions, and changes before a resume |
+| the header of a NetCDF-4 file | The libraries get the object as a range of memory, whose pages of 256 KB are fetched when first touched | A driver for HDF5 would have to follow each version's private structures, and NetCDF cannot be given one |
+| an object of fsspec with keys of its own | Its bucket gets an alias, such as `ocean~1`, under which the client knows them | Settings for a prefix would also apply to a later `bw.open` of the same name, and so read another store's data |
+
+A thread that reads ahead claims a run of chunks, as before, and now sends all its requests at once, in steps of 4 MB. A remote chunk counts for a quarter of its size against the limit on
+what is being read, and a small one that needs its own request counts as 1 MB, which bounds the connections.
