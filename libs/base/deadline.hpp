@@ -31,7 +31,8 @@ std::string describe_timeout();
 template <class Error>
 void wait_for_storage(const std::string& path, std::function<void()> call) {
   if (call_with_deadline(std::move(call))) return;
-  throw Error(path + ": its storage does not answer: " + describe_timeout() + "; try again when it does");
+  throw Error(path + ": its storage does not answer: " + describe_timeout() +
+              "; try again when it does");
 }
 
 // A child process may leave the deadline to its parent, and its calls then need no threads. While

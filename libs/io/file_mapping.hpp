@@ -18,8 +18,8 @@ namespace bw::io {
 // there before.
 class FileMapping {
  public:
-  // Null if the system refuses, the process has too many, or the file is an object or may be this machine's own
-  // copy, whose cells must be checked before they are used.
+  // Null if the system refuses, the process has too many, or the file is an object or may be this
+  // machine's own copy, whose cells must be checked before they are used.
   static std::shared_ptr<FileMapping> map(const std::shared_ptr<const InputFile>& input,
                                           std::int64_t offset, std::int64_t bytes);
 

@@ -57,7 +57,8 @@ std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
   return file;
 }
 
-std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, const FileVersion& version,
+std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path,
+                                                        const FileVersion& version,
                                                         std::uint64_t opening) {
   if (objects::is_url(path)) return std::make_shared<RemoteFile>(path, version);
   return LocalFile::open_cached(path, version.stamp, opening);
@@ -103,7 +104,8 @@ void InputFile::read_all(std::span<const Range> ranges, const OnStep& on_step) {
     const bool is_last = --steps_left[range] == 0;
     on_step(range, is_last, is_last ? errors[range] : nullptr);
   };
-  if (!steps.empty() && objects::is_url(steps[0].file->path())) return RemoteFile::read_steps(steps, end_step);
+  if (!steps.empty() && objects::is_url(steps[0].file->path()))
+    return RemoteFile::read_steps(steps, end_step);
   for (std::size_t i = 0; i < steps.size(); ++i) {
     std::exception_ptr error;
     try {

@@ -21,12 +21,14 @@ struct FileVersion {
   std::string etag{};  // of an object
 };
 
-// A file that is open for reading: a LocalFile, or a RemoteFile if its path is a URL. Any thread may
-// use it. Failures throw BadInput, or JobFailed if its storage does not answer (see deadline.hpp).
+// A file that is open for reading: a LocalFile, or a RemoteFile if its path is a URL. Any thread
+// may use it. Failures throw BadInput, or JobFailed if its storage does not answer (see
+// deadline.hpp).
 //
 // No cell of a file that has changed may reach an answer. If all machines see the same file, it is
 // enough that one of them checks it before the output is written. If each may have its own copy,
-// every read is checked, which on a local disk costs next to nothing. So is every read of an object.
+// every read is checked, which on a local disk costs next to nothing. So is every read of an
+// object.
 class InputFile {
  public:
   using Buffers = std::span<const std::span<std::byte>>;

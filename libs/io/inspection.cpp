@@ -31,7 +31,8 @@ constexpr std::size_t max_threads_for_a_store = 16;
 std::size_t count_processes(std::span<const std::string> paths) {
   constexpr std::int64_t min_files_for_a_process = 2;
   constexpr int max_processes = 32;
-  if (std::ranges::any_of(paths, objects::is_url)) return std::min<std::size_t>(paths.size(), max_processes);
+  if (std::ranges::any_of(paths, objects::is_url))
+    return std::min<std::size_t>(paths.size(), max_processes);
   return std::min<std::int64_t>(divide_up(std::ssize(paths), min_files_for_a_process),
                                 std::clamp(usable_cores(), 8, max_processes));
 }
@@ -48,14 +49,16 @@ FileIndex inspect_netcdf(const InputFile& file) try {
 // may answer for a store's directory with a page, or with a refusal.
 FileIndex inspect_remote(const std::string& url) {
   const bool is_likely_zarr = url.ends_with('/') || (url + "/").find(".zarr/") != std::string::npos;
-  if (std::optional<FileIndex> store = is_likely_zarr ? inspect_zarr(url) : std::nullopt) return std::move(*store);
+  if (std::optional<FileIndex> store = is_likely_zarr ? inspect_zarr(url) : std::nullopt)
+    return std::move(*store);
   try {
     const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
     if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
     return inspect_netcdf(*file);
   } catch (const BadInput&) {
     try {
-      if (std::optional<FileIndex> store = is_likely_zarr ? std::nullopt : inspect_zarr(url)) return std::move(*store);
+      if (std::optional<FileIndex> store = is_likely_zarr ? std::nullopt : inspect_zarr(url))
+        return std::move(*store);
     } catch (const objects::Refused&) {  // NOLINT(bugprone-empty-catch): the first error says more
     }
     throw;
@@ -82,9 +85,11 @@ std::optional<Bytes> read_coordinate(const std::shared_ptr<const FileIndex>& ind
     if (bytes == 0 || std::max(bytes, array.decoded_bytes()) > max_coordinate_bytes) return {};
     const Bytes cells(array.chunk_counts()[0] * array.decoded_bytes());
     const std::size_t chunk_bytes = array.decoded_bytes();
-    in_parallel(array.chunk_counts()[0], array.is_remote() ? max_threads_for_a_store : 1, [&](std::size_t chunk) {
-      array.load(static_cast<std::int64_t>(chunk), {cells.data() + chunk * chunk_bytes, chunk_bytes});
-    });
+    in_parallel(array.chunk_counts()[0], array.is_remote() ? max_threads_for_a_store : 1,
+                [&](std::size_t chunk) {
+                  array.load(static_cast<std::int64_t>(chunk),
+                             {cells.data() + chunk * chunk_bytes, chunk_bytes});
+                });
     return cells.slice(0, bytes);
   } catch (const BadInput&) {
     return std::nullopt;
@@ -202,7 +207,8 @@ class Parts {
     std::vector<std::int64_t> times;
     std::error_code ignored;
     for (const std::string& path : paths_) {
-      names.insert(names.end(), {path, objects::is_url(path) ? "" : std::filesystem::absolute(path, ignored)});
+      names.insert(names.end(),
+                   {path, objects::is_url(path) ? "" : std::filesystem::absolute(path, ignored)});
     }
     const std::size_t samples = std::min(paths_.size(), max_samples);
     for (std::size_t i = 0; i < samples; ++i) {

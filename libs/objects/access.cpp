@@ -23,7 +23,7 @@ struct Known {
 
 struct State {
   std::map<std::string, std::string> aliases;  // with their settings
-  std::map<std::string, Known> known;  // by bucket
+  std::map<std::string, Known> known;          // by bucket
 };
 
 // A notebook may set them between two calls.
@@ -49,7 +49,9 @@ Settings settings_of(const std::string& bucket) {
     if (!own.empty()) return nlohmann::json::parse(own);
     return nlohmann::json::parse(variable("BLOCKWORK_S3_ALIASES")).at(bucket);
   } catch (const nlohmann::json::exception&) {  // whose message may quote a key
-    throw BadInput("s3://" + bucket + " stands for a bucket as a script has opened it; run that script again, or set BLOCKWORK_S3_ALIASES");
+    throw BadInput("s3://" + bucket +
+                   " stands for a bucket as a script has opened it; run that script again, or set "
+                   "BLOCKWORK_S3_ALIASES");
   }
 }
 
@@ -65,8 +67,8 @@ Access find_access(const std::string& bucket) {
     throw BadInput(
         "the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
   }
-  access.region = first_of({settings["region"], variable("AWS_REGION"), variable("AWS_DEFAULT_REGION"),
-                            profile["region"], "us-east-1"});
+  access.region = first_of({settings["region"], variable("AWS_REGION"),
+                            variable("AWS_DEFAULT_REGION"), profile["region"], "us-east-1"});
   access.ca_bundle =
       first_of({settings["ca_bundle"], variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   // AWS's certificates do not cover a host with further dots in it.
@@ -74,8 +76,9 @@ Access find_access(const std::string& bucket) {
   access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() &&
                                                      bucket.find('.') == std::string::npos);
   if (settings.contains("anonymous")) return access;
-  access.keys = settings.contains("id") ? Keys{settings["id"], settings["secret"], settings["token"], "the script"}
-                                        : find_keys(profile, access.region);
+  access.keys = settings.contains("id")
+                    ? Keys{settings["id"], settings["secret"], settings["token"], "the script"}
+                    : find_keys(profile, access.region);
   return access;
 }
 

@@ -82,7 +82,7 @@ void Attempts::begin(Transfers& transfers, Time now) {
   transfers.start(transfer_);
 }
 
-// Each repeat of a straggler gets twice the time, so that a link which has become slow for all
+// Each repeat of a straggler gets twice the time, unless it has made progress, so that a link which has become slow for all
 // requests does not starve them.
 Attempts::Time Attempts::time_limit() const {
   if (request_.is_slow) return Time::max();
@@ -145,9 +145,10 @@ void Attempts::watch(Transfers& transfers, Time now) {
 
 // Even without leave, it is repeated in the end, since all connections may have been lost at once.
 bool Attempts::may_repeat(Time now) {
-  constexpr int times_longer_without_leave = 8;
+  constexpr int times_longer_without_leave = 6;
   constexpr Time until_it_asks_again{0.1};
-  if (now - began_at_ >= times_longer_without_leave * (overdue_at_ - began_at_)) return true;
+  const Time first_limit = (overdue_at_ - began_at_) / std::exp2(straggles_);
+  if (now - began_at_ >= times_longer_without_leave * first_limit) return true;
   if (Shared<Paces>::with([&](Paces& paces) { return paces[kind_].take_repeat(); })) return true;
   overdue_at_ = now + until_it_asks_again;
   return false;
@@ -193,7 +194,7 @@ void Attempts::fail(const std::string& why, Time now) {
   last_error_ = why;
   if (missing_bytes_ < asked_bytes_) {  // It has made progress all the same.
     failing_since_.reset();
-    failures_ = 0;
+    failures_ = straggles_ = 0;
   }
   if (!failing_since_) failing_since_ = moved_at_;
   if (now - *failing_since_ >= patience_.timeout) {

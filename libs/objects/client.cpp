@@ -72,11 +72,12 @@ std::vector<Object> Client::head_all(std::span<const std::string> urls) const {
   std::vector<Request> requests;
   for (const std::string& url : urls) requests.push_back({"HEAD", url});
   std::vector<Object> found(urls.size());
-  send_all(requests, patience_, [&](std::size_t i, const Reply& reply, const std::exception_ptr& error) {
-    if (error) std::rethrow_exception(error);
-    if (is_absent(urls[i], reply)) return;
-    found[i] = reply.is_ok() ? object_in(reply, urls[i]) : head(urls[i]).value_or(Object());
-  });
+  send_all(
+      requests, patience_, [&](std::size_t i, const Reply& reply, const std::exception_ptr& error) {
+        if (error) std::rethrow_exception(error);
+        if (is_absent(urls[i], reply)) return;
+        found[i] = reply.is_ok() ? object_in(reply, urls[i]) : head(urls[i]).value_or(Object());
+      });
   std::erase_if(found, [](const Object& object) { return object.url.empty(); });
   return found;
 }

@@ -42,9 +42,9 @@ struct Read {
 };
 
 struct ListOptions {
-  bool is_shallow = false;           // What lies beyond a further slash is given as a folder.
-  std::string after{};               // Only the URLs that are greater than this,
-  std::string last{};                // and no greater than this, unless it is empty.
+  bool is_shallow = false;  // What lies beyond a further slash is given as a folder.
+  std::string after{};      // Only the URLs that are greater than this,
+  std::string last{};       // and no greater than this, unless it is empty.
   std::size_t max_pages = SIZE_MAX;
   int page_objects = 1000;
 };

@@ -89,7 +89,7 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         catalog = output or _scratch_catalog(shared_name, options, cleanup)
         words = _options.as_words(dict(options, output=catalog, json=True))
         words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
-        outcome = _run([*map(_urls.absolute, paths), *words], handover if shared_name else None,
+        outcome = _run([*map(_identity.absolute, paths), *words], handover if shared_name else None,
                        prints=command_line.json)
         if "delivered_by" in outcome:
             return None

@@ -9,7 +9,7 @@ from typing import Any, overload
 
 import numpy as np
 
-from . import _engine, _urls
+from . import _engine, _identity
 from ._errors import BadInput
 
 Paths = str | os.PathLike | Iterable[str | os.PathLike]
@@ -183,12 +183,12 @@ def _whole(raw: Any) -> Variable:
 def expanded_paths(paths: Paths) -> list[str]:
     """A lone string may be a pattern, and so may any URL."""
     paths = os.path.expanduser(paths) if isinstance(paths, str) else paths
-    if isinstance(paths, str) and glob.has_magic(paths) and not _urls.is_url(paths) and not os.path.exists(paths):
+    if isinstance(paths, str) and glob.has_magic(paths) and not _identity.is_url(paths) and not os.path.exists(paths):
         if not (found := sorted(glob.glob(paths))):
             raise BadInput(f"no file matches {paths}")
         paths = found
     listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
-    return _engine.expand_urls(list(map(_urls.absolute, listed)))
+    return _engine.expand_urls(list(map(_identity.absolute, listed)))
 
 
 @overload

@@ -108,15 +108,19 @@ def paths_of(source: Any) -> set[str]:
     return set(filter(os.path.exists, paths))
 
 
-def _absolute(path: str) -> str:
-    return path if "://" in path else os.path.abspath(path)
+def is_url(path: Any) -> bool:
+    return isinstance(path, str) and path.startswith(("s3://", "http://", "https://"))
+
+
+def absolute(path: str | os.PathLike) -> str:
+    return os.fspath(path) if is_url(path) else os.path.abspath(os.path.expanduser(path))
 
 
 def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str]:
     """The files behind paths and arrays, of which one in memory has none. An array's are left out
     if they are in `without`, or are the Zarr store around one of those."""
     covered = {each for path in without for each in (path, os.path.dirname(path))}
-    paths = {path for source in sources for path in map(_absolute, paths_of(source))
+    paths = {path for source in sources for path in map(absolute, paths_of(source))
              if path not in covered or isinstance(source, (str, os.PathLike))}
     return [entry for path in sorted(paths) for entry in _topmost_entries(path)]
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _engine, _fields, _identity, _urls
+from . import _engine, _fields, _identity
 from ._datasets import Dataset, Variable
 from ._digest import Digest, cells_of
 from ._dimensions import names_of
@@ -63,8 +63,8 @@ class Input:
                   for path, variable in self._files.stored_under(source).items()}
         own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
         paths = files_to_watch(declared, without=stored)
-        if urls := list(filter(_urls.is_url, paths)):
-            own, paths = [*own, _engine.Dataset(urls)], [path for path in paths if not _urls.is_url(path)]
+        if urls := list(filter(_identity.is_url, paths)):
+            own, paths = [*own, _engine.Dataset(urls)], [path for path in paths if not _identity.is_url(path)]
         others = [one for one in others if _is_read_only(one) and not any(one is source for source in declared)]
         watched = set(paths)
         more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]

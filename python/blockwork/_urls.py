@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from . import _engine
+from ._identity import is_url
 from ._lazy import require
 
 _ALIASES_VARIABLE = "BLOCKWORK_S3_ALIASES"
@@ -30,14 +31,6 @@ _SETTING_OF_OPTION = {option: setting for setting, options in _SETTINGS.items() 
 
 _aliases: dict[str, dict[str, str]] = {}
 openers: dict[str, Callable[..., Any]] = {}  # by URL, what opens it with xarray as the script did
-
-
-def is_url(path: Any) -> bool:
-    return isinstance(path, str) and path.startswith(("s3://", "http://", "https://"))
-
-
-def absolute(path: str | os.PathLike) -> str:
-    return os.fspath(path) if is_url(path) else os.path.abspath(os.path.expanduser(path))
 
 
 def environment_for(urls: Iterable[str]) -> dict[str, str]:

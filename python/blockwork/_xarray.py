@@ -21,7 +21,7 @@ import numpy as np
 from . import _engine, _urls, _versions
 from ._dask import Translator
 from ._errors import BadInput
-from ._identity import stacks_under
+from ._identity import is_url, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
 from ._replaced import ReplacementCheck
 
@@ -124,7 +124,7 @@ class Files:
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         with contextlib.suppress(*NOT_RECOGNISED):
             path, name = _array_in_file(stack[-1])
-            if name and _urls.is_url(path) and (as_opened := _urls.etag_of(stack[-1].datastore._manager._args[0])):
+            if name and is_url(path) and (as_opened := _urls.etag_of(stack[-1].datastore._manager._args[0])):
                 return path if as_opened != self._files[path].etag() else None
             remembered = variable.attrs | variable.encoding if variable.encoding.get("source") == path else None
             stored = name and self._stored(path, name)  # a Zarr array is compared by Zarr itself

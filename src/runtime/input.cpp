@@ -30,7 +30,8 @@ struct Status {
 Status status_of(const std::string& path) {
   if (objects::is_url(path)) {
     const std::optional<objects::Object> object = objects::Client().head(path);
-    return object ? Status{0, false, FileStamp::of_object(object->bytes, object->etag)} : Status{ENOENT};
+    return object ? Status{0, false, FileStamp::of_object(object->bytes, object->etag)}
+                  : Status{ENOENT};
   }
   constexpr unsigned wanted = STATX_TYPE | STATX_SIZE | STATX_MTIME;
   struct statx about {};
@@ -49,7 +50,8 @@ std::vector<Status> stat_all(std::span<const std::string> paths) {
   const std::size_t in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
   std::vector<Status> all(paths.size());
   in_parallel((paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
-    const auto some = paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
+    const auto some =
+        paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
     const auto found = std::make_shared<std::vector<Status>>();
     const auto look = [found, own = std::vector(some.begin(), some.end())] {
       std::ranges::transform(own, std::back_inserter(*found), status_of);
@@ -115,7 +117,8 @@ void check_inspected_input(const detail::Plan& plan) {
   std::map<std::string, FileStamp> present;
   std::vector<std::string> paths;
   for (const auto& [path, stamp] : plan.rereadable->inspected) {
-    if (!plan.rereadable->checks.contains(path) && present.try_emplace(path).second) paths.push_back(path);
+    if (!plan.rereadable->checks.contains(path) && present.try_emplace(path).second)
+      paths.push_back(path);
   }
   const std::vector<FileStamp> stamps = FileStamp::of(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];

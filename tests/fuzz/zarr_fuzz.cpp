@@ -68,7 +68,8 @@ bool parse(const Bytes& input) {
   const auto read = [&] {
     io::FileIndex index = io::inspect_zarr(store.path).value_or(io::FileIndex());
     has_array = !index.storage.empty() && index.storage[0].unreadable.empty();
-    index.version.stamp.modified_ns = ++serial;  // or the last input's shard index would be remembered
+    index.version.stamp.modified_ns =
+        ++serial;  // or the last input's shard index would be remembered
     load_some_chunks(std::move(index));
   };
   return is_taken(read) && has_array;

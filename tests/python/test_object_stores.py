@@ -104,7 +104,8 @@ def analyse(s3, tmp_path, monkeypatch):
 
 SOURCES = {
     "s3fs": "data = xr.open_zarr('s3://bucket/ocean.zarr', storage_options=options)",
-    "anonymous": "data = xr.open_zarr('s3://bucket/ocean.zarr', storage_options=dict(anon=True, endpoint_url=endpoint))",
+    "anonymous": "options = dict(anon=True, endpoint_url=endpoint)\n"
+                 "data = xr.open_zarr('s3://bucket/ocean.zarr', storage_options=options)",
     "http": "data = xr.open_dataset(endpoint + '/bucket/ocean.zarr', engine='zarr')",
     "obstore": """
         store = obstore.store.S3Store("bucket", prefix="ocean.zarr", endpoint=endpoint, access_key_id=key,

@@ -406,7 +406,8 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
     return std::tie(read.location.file->path(), read.location.offset);
   });
   std::vector<std::span<const Read>> groups;
-  for (std::span<const Read> rest = reads; !rest.empty(); rest = rest.subspan(groups.back().size())) {
+  for (std::span<const Read> rest = reads; !rest.empty();
+       rest = rest.subspan(groups.back().size())) {
     std::size_t count = 1;
     while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
     groups.push_back(rest.first(count));
@@ -463,7 +464,8 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
     std::int64_t end = group[0].location.offset;
     ranges.push_back({group[0].location.file.get(), end});
     for (const Read& read : group) {
-      if (read.location.offset > end) ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
+      if (read.location.offset > end)
+        ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
       huge_pages_.prepare(read.buffer(), shared_.trims);
       ranges.back().outs.push_back(read.buffer());
       end = read.location.offset + read.location.bytes;
@@ -477,7 +479,8 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
     const Clock::time_point before = std::exchange(start, Clock::now());
     if (!error) return finish_group(groups[i], start - before);
     for (const Read& read : groups[i]) {
-      groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1)) : fail(*read.entry, error);
+      groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1))
+                                                  : fail(*read.entry, error);
     }
   });
   if (!singles.empty()) read_groups(singles);

@@ -177,7 +177,8 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     }
     if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
 
-    const bool is_own = need == Need::now && part.chunk.array->is_remote() && !read_ahead_.is_available();
+    const bool is_own =
+        need == Need::now && part.chunk.array->is_remote() && !read_ahead_.is_available();
     const bool is_queued = queue && !is_cached && (is_own || read_ahead_.is_available());
     const State state =
         cache_.want(part.chunk, planner.lifetime(part, need == Need::later), is_queued);

@@ -18,12 +18,14 @@ constexpr std::size_t remote_threads_factor = 4;
 
 using State = ChunkCache::State;
 
-// A store is fast only if many requests are under way, so its chunks count for less than their size.
-// One that needs a request of its own counts as large, which bounds the connections.
+// A store is fast only if many requests are under way, so its chunks count for less than their
+// size. One that needs a request of its own counts as large, which bounds the connections.
 std::int64_t weight_of(const Chunk& chunk) {
   constexpr std::int64_t min_bytes_of_a_request = 1 << 20;
   if (!chunk.array->is_remote()) return chunk.decoded_bytes();
-  return std::max(chunk.decoded_bytes(), chunk.array->is_in_one_file() ? 0 : min_bytes_of_a_request) / 4;
+  return std::max(chunk.decoded_bytes(),
+                  chunk.array->is_in_one_file() ? 0 : min_bytes_of_a_request) /
+         4;
 }
 
 bool is_cached(const Chunk& chunk) {
@@ -78,7 +80,8 @@ bool ReadAhead::start_thread() {
 void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   if (chunks.empty()) return;
   const std::lock_guard lock(mutex_);
-  if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true)) max_threads_ *= remote_threads_factor;
+  if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true))
+    max_threads_ *= remote_threads_factor;
   if (need == Need::now) {
     to_read_.insert(to_read_.begin(), chunks.begin(), chunks.end());
   } else if (deferred_.empty()) {
@@ -93,7 +96,8 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
 void ReadAhead::read_now(std::vector<Chunk> chunks) {
   std::erase_if(chunks, [&](const Chunk& chunk) { return !cache_.claim_for_reading(chunk); });
   for (std::size_t first = 0; first < chunks.size(); first += max_run_chunks) {
-    cache_.read_claimed(std::span(chunks).subspan(first, std::min(max_run_chunks, chunks.size() - first)));
+    cache_.read_claimed(
+        std::span(chunks).subspan(first, std::min(max_run_chunks, chunks.size() - first)));
   }
 }
 

@@ -47,7 +47,8 @@ Status checked(Status status, const InputFile& file) {
 
 hid_t open_hdf5(const InputFile& file, void* image) {
   if (image == nullptr) return H5Fopen(file.path().c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
-  return H5LTopen_file_image(image, file.size(), H5LT_FILE_IMAGE_DONT_COPY | H5LT_FILE_IMAGE_DONT_RELEASE);
+  return H5LTopen_file_image(image, file.size(),
+                             H5LT_FILE_IMAGE_DONT_COPY | H5LT_FILE_IMAGE_DONT_RELEASE);
 }
 
 struct Hdf5File {

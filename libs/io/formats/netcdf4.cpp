@@ -21,10 +21,12 @@ class NetcdfHeader {
  public:
   NetcdfHeader(const InputFile& file, void* image) : path_(file.path()) {
     // The library would take a relative path that looks like a URL for one.
-    const int status = image != nullptr ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_) : nc_open(std::filesystem::absolute(path_).c_str(), NC_NOWRITE, &id_);
+    const int status = image != nullptr
+                           ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_)
+                           : nc_open(std::filesystem::absolute(path_).c_str(), NC_NOWRITE, &id_);
     if (status == NC_NOERR) return;
     refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
-                             nc_strerror(status)));
+                              nc_strerror(status)));
   }
   NetcdfHeader(const NetcdfHeader&) = delete;
   NetcdfHeader& operator=(const NetcdfHeader&) = delete;

@@ -32,13 +32,15 @@ struct ShardIndex {
   std::string entries;
 };
 
-ShardIndex read_shard_index(const std::shared_ptr<const InputFile>& file, const ZarrChunks::Shards& shards) {
+ShardIndex read_shard_index(const std::shared_ptr<const InputFile>& file,
+                            const ZarrChunks::Shards& shards) {
   if (!file) return {};
   const std::int64_t bytes =
       shards.chunks.product() * entry_bytes + (shards.index_has_checksum ? 4 : 0);
   if (file->size() < bytes) file->damaged("it is shorter than its index, so it is truncated");
   ShardIndex index{file->version(), std::string(bytes, '\0')};
-  file->read(shards.index_at_end ? file->size() - bytes : 0, std::as_writable_bytes(std::span(index.entries)));
+  file->read(shards.index_at_end ? file->size() - bytes : 0,
+             std::as_writable_bytes(std::span(index.entries)));
   try {
     if (shards.index_has_checksum) verify_crc32c(std::as_bytes(std::span(index.entries)));
   } catch (const Malformed& error) {
@@ -59,8 +61,11 @@ ChunkLocation locate_in_shard(const std::string& directory, const ZarrChunks& ch
   }
   const std::string key = zarr_key(chunks, shard);
   const std::string path = directory + "/" + key;
-  const std::shared_ptr<const ShardIndex> index = indexes.get(
-      array, XXH3_64bits(path.data(), path.size()), [&] { return read_shard_index(find_file(directory, key, opening, InputFile::open_and_cache), shards); });
+  const std::shared_ptr<const ShardIndex> index =
+      indexes.get(array, XXH3_64bits(path.data(), path.size()), [&] {
+        return read_shard_index(find_file(directory, key, opening, InputFile::open_and_cache),
+                                shards);
+      });
   check_zarr_copy(directory, path);
   if (!index->version) return {};
   const std::string_view entry =
@@ -81,13 +86,15 @@ std::string zarr_key(const ZarrChunks& chunks, const Coords& position) {
 }
 
 ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& chunks,
-                                const Coords& position, std::uint64_t array, std::uint64_t opening) {
+                                const Coords& position, std::uint64_t array,
+                                std::uint64_t opening) {
   ChunkLocation location;
   if (chunks.shards) {
     location = locate_in_shard(directory, chunks, position, array, opening);
   } else {
     const std::string key = zarr_key(chunks, position);
-    if (const auto file = find_file(directory, key, opening, InputFile::open_if_present)) location = {file, 0, file->size()};
+    if (const auto file = find_file(directory, key, opening, InputFile::open_if_present))
+      location = {file, 0, file->size()};
     check_zarr_copy(directory, directory + "/" + key);
   }
   // An absent chunk is the fill value, but not if this machine cannot see the array at all.

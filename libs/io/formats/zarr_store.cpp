@@ -70,7 +70,8 @@ class StoreReader {
         wanted.push_back(&*fetched_.try_emplace(folder.empty() ? name : folder + "/" + name).first);
       }
     }
-    in_parallel(wanted.size(), max_threads, [&](std::size_t i) { wanted[i]->second = load(wanted[i]->first); });
+    in_parallel(wanted.size(), max_threads,
+                [&](std::size_t i) { wanted[i]->second = load(wanted[i]->first); });
   }
 
   // A bucket that may be read but not listed denies access to whatever is absent.
@@ -84,7 +85,8 @@ class StoreReader {
     if (!document.stamp) return std::nullopt;
     document_ = root_ + "/" + key;
     FileStamp& stamp = index_.version.stamp;
-    stamp = {stamp.bytes + document.stamp->bytes, std::max(stamp.modified_ns, document.stamp->modified_ns)};
+    stamp = {stamp.bytes + document.stamp->bytes,
+             std::max(stamp.modified_ns, document.stamp->modified_ns)};
     return parse_zarr_json(document.text);
   }
 
@@ -96,7 +98,9 @@ class StoreReader {
         if (!name.starts_with(".z") && name != "zarr.json") names.insert(name);
       }
       if (names.empty() && !objects::is_s3(root_)) {
-        refuse(root_, "a web server cannot tell the arrays of a store; consolidate its metadata, or name one array");
+        refuse(root_,
+               "a web server cannot tell the arrays of a store; consolidate its metadata, or name "
+               "one array");
       }
       fetch(names, documents);
       return names;
@@ -171,6 +175,8 @@ class StoreReader {
 
 }  // namespace
 
-std::optional<FileIndex> inspect_zarr(const std::string& path) { return StoreReader(path).inspect(); }
+std::optional<FileIndex> inspect_zarr(const std::string& path) {
+  return StoreReader(path).inspect();
+}
 
 }  // namespace bw::io

@@ -26,7 +26,7 @@ using Listings = objects::Shared<std::map<std::string, std::shared_ptr<const Chu
 constexpr std::int64_t keys_in_a_span = 256;
 constexpr std::int64_t max_spans = 1024;
 constexpr std::size_t max_threads = 32;
-constexpr std::int64_t max_keys_of_web = 20'000;  // Each costs two further requests.
+constexpr std::int64_t max_keys_of_web = 20'000;        // Each costs two further requests.
 constexpr std::int64_t keys_in_a_shared_part = 16'000;  // which must stay under a megabyte
 
 // In rising order. If there are more than `most`, they are spread evenly.
@@ -35,11 +35,13 @@ std::vector<std::string> keys_of(const Storage& storage, std::int64_t most) {
   if (chunks == nullptr) return {};  // Its cells came with the header.
   Coords counts = storage.shape;
   for (int axis = 0; axis < counts.size(); ++axis) {
-    counts[axis] = divide_up(counts[axis], storage.chunk_shape[axis] * (chunks->shards ? chunks->shards->chunks[axis] : 1));
+    counts[axis] = divide_up(counts[axis], storage.chunk_shape[axis] *
+                                               (chunks->shards ? chunks->shards->chunks[axis] : 1));
   }
   std::vector<std::string> keys;
   const std::int64_t step = std::max<std::int64_t>(divide_up(counts.product(), most), 1);
-  for (std::int64_t i = 0; i < counts.product(); i += step) keys.push_back(zarr_key(*chunks, cell_of(i, counts)));
+  for (std::int64_t i = 0; i < counts.product(); i += step)
+    keys.push_back(zarr_key(*chunks, cell_of(i, counts)));
   std::ranges::sort(keys);
   return keys;
 }
@@ -57,7 +59,10 @@ std::vector<Span> spans_of(const Storage& storage) {
   }
   spans[0].keys = keys_of(storage, 2 * max_keys_of_web);
   if (std::ssize(spans[0].keys) <= max_keys_of_web) return spans;
-  fmt::print(stderr, "blockwork: {} has too many chunks to be watched for changes on a web server; make sure that nobody writes to it during the job\n", storage.directory);
+  fmt::print(stderr,
+             "blockwork: {} has too many chunks to be watched for changes on a web server; make "
+             "sure that nobody writes to it during the job\n",
+             storage.directory);
   return {};
 }
 
@@ -67,8 +72,11 @@ Entries list(const Span& span, bool is_sample) {
   std::vector<objects::Object> found;
   if (objects::is_s3(folder)) {
     const auto url_of = [&](const std::string& key) { return key.empty() ? key : folder + key; };
-    found = objects::Client().list(folder, {.after = url_of(span.after), .last = url_of(span.last),
-                                            .page_objects = is_sample ? 1000 : int{keys_in_a_span} + 8}).objects;
+    found = objects::Client()
+                .list(folder, {.after = url_of(span.after),
+                               .last = url_of(span.last),
+                               .page_objects = is_sample ? 1000 : int{keys_in_a_span} + 8})
+                .objects;
   } else {
     std::vector<std::string> urls;
     for (const std::string& key : span.keys) urls.push_back(folder + key);
@@ -83,7 +91,9 @@ Entries list(const Span& span, bool is_sample) {
 
 std::vector<Entries> list_all(std::span<const Span> spans) {
   std::vector<Entries> found(spans.size());
-  in_parallel(spans.size(), max_threads, [&](std::size_t i) { found[i] = list(spans[i], std::ssize(spans) >= max_spans / 2); });
+  in_parallel(spans.size(), max_threads, [&](std::size_t i) {
+    found[i] = list(spans[i], std::ssize(spans) >= max_spans / 2);
+  });
   return found;
 }
 
@@ -92,11 +102,13 @@ std::vector<Entries> list_once(std::span<const Span> spans, const Bytes& topic) 
   const std::size_t parts = divide_up(std::ssize(spans), keys_in_a_shared_part / keys_in_a_span);
   const auto list_part = [&](std::size_t part) {
     const std::size_t first = spans.size() * part / parts;
-    return compress(to_bytes(list_all(spans.subspan(first, spans.size() * (part + 1) / parts - first))));
+    return compress(
+        to_bytes(list_all(spans.subspan(first, spans.size() * (part + 1) / parts - first))));
   };
   std::vector<Entries> found;
   for (const Bytes& part : share_work(topic, parts, list_part)) {
-    std::ranges::move(from_bytes<std::vector<Entries>>(decompress(part)), std::back_inserter(found));
+    std::ranges::move(from_bytes<std::vector<Entries>>(decompress(part)),
+                      std::back_inserter(found));
   }
   return found;
 }
@@ -140,7 +152,8 @@ Rereadable ChunkListing::watch(std::span<const Array> arrays) {
   return input;
 }
 
-std::shared_ptr<const ChunkListing> ChunkListing::of(const std::string& directory, std::uint64_t opening) {
+std::shared_ptr<const ChunkListing> ChunkListing::of(const std::string& directory,
+                                                     std::uint64_t opening) {
   return Listings::with([&](const auto& all) {
     const auto found = all.find(directory);
     return found != all.end() && found->second->opening_ >= opening ? found->second : nullptr;

@@ -20,7 +20,8 @@ class ChunkListing {
   static Rereadable watch(std::span<const Array> arrays);
 
   // Null if the array has not been listed since that opening.
-  static std::shared_ptr<const ChunkListing> of(const std::string& directory, std::uint64_t opening);
+  static std::shared_ptr<const ChunkListing> of(const std::string& directory,
+                                                std::uint64_t opening);
 
   std::optional<FileVersion> find(std::string_view key) const;
 

@@ -53,10 +53,12 @@ std::vector<std::string> matches_of(const std::string& url, std::size_t from) {
   std::vector<std::vector<std::string>> found(names.size());
   in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {
     const std::string known = folder + names[i];
-    found[i] = end == url.size() ? std::vector{known} : matches_of(known + url.substr(end), known.size());
+    found[i] =
+        end == url.size() ? std::vector{known} : matches_of(known + url.substr(end), known.size());
   });
   std::vector<std::string> all;
-  for (const std::vector<std::string>& some : found) all.insert(all.end(), some.begin(), some.end());
+  for (const std::vector<std::string>& some : found)
+    all.insert(all.end(), some.begin(), some.end());
   return all;
 }
 
@@ -66,7 +68,8 @@ std::vector<std::string> names_beneath(const std::string& folder, const std::str
   std::set<std::string> names;
   if (objects::is_s3(folder)) {
     const objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
-    for (const objects::Object& object : listing.objects) names.insert(object.url.substr(folder.size()));
+    for (const objects::Object& object : listing.objects)
+      names.insert(object.url.substr(folder.size()));
     for (const std::string& url : listing.folders) {
       names.insert(url.substr(folder.size(), url.size() - folder.size() - 1));
     }
@@ -86,7 +89,8 @@ std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) 
       all.push_back(path);
       continue;
     }
-    const std::vector<std::string> found = io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0);
+    const std::vector<std::string> found =
+        io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0);
     all.insert(all.end(), found.begin(), found.end());
     if (!found.empty()) continue;
     // A key may itself have such a letter.

@@ -25,7 +25,8 @@ std::int64_t bytes_in(InputFile::Buffers buffers) {
 
 FileVersion version_of(const objects::Object& object) {
   if (object.etag.empty() || object.bytes < 0) {
-    refuse(object.url, "its server gives no strong ETag, so a change would go unnoticed; download it");
+    refuse(object.url,
+           "its server gives no strong ETag, so a change would go unnoticed; download it");
   }
   return {FileStamp::of_object(object.bytes, object.etag), object.etag};
 }
@@ -35,7 +36,7 @@ std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string&
   std::optional<objects::Contents> start = objects::Client().get_start(url, page_bytes);
   if (!start) return nullptr;
   detail::input_counters().bytes_read += std::ssize(start->bytes);
-  const auto file = std::make_shared<const RemoteFile>(url, version_of(start->object));
+  auto file = std::make_shared<const RemoteFile>(url, version_of(start->object));
   pages().get(file->id(), 0, [&] { return std::move(start->bytes); });
   return file;
 }
@@ -47,10 +48,13 @@ std::uint64_t RemoteFile::id() const {
 // A small chunk or a coordinate often lies in the page that came when the object was opened.
 bool RemoteFile::copy_from_known_page(const Range& range) const {
   const std::int64_t page = range.offset / page_bytes;
-  const auto bytes = range.offset % page_bytes + bytes_in(range.outs) <= page_bytes ? pages().find(id(), page) : nullptr;
+  const auto bytes = range.offset % page_bytes + bytes_in(range.outs) <= page_bytes
+                         ? pages().find(id(), page)
+                         : nullptr;
   if (!bytes) return false;
   std::size_t at = range.offset % page_bytes;
-  for (const std::span<std::byte> out : range.outs) at += bytes->copy(reinterpret_cast<char*>(out.data()), out.size(), at);
+  for (const std::span<std::byte> out : range.outs)
+    at += bytes->copy(reinterpret_cast<char*>(out.data()), out.size(), at);
   return true;
 }
 
@@ -63,7 +67,8 @@ void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) co
       read_cells(first, std::array{std::as_writable_bytes(std::span(bytes))});
       return bytes;
     });
-    const std::size_t count = page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - first);
+    const std::size_t count =
+        page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - first);
     offset += static_cast<std::int64_t>(count);
     out = out.subspan(count);
   }

@@ -12,7 +12,8 @@ class RemoteFile final : public InputFile {
   // It fetches the first page too, which is all of a small object.
   static std::shared_ptr<const RemoteFile> open_if_present(const std::string& url);
 
-  RemoteFile(std::string url, FileVersion version) : InputFile(std::move(url), std::move(version)) {}
+  RemoteFile(std::string url, FileVersion version)
+      : InputFile(std::move(url), std::move(version)) {}
 
   bool is_on_shared_file_system() const override { return true; }
 

@@ -46,7 +46,8 @@ void RemoteImage::on_fault(int signal, siginfo_t* info, void* /*context*/) try {
     return;
   }
   const std::int64_t first = (address - pages.data()) / page_bytes * page_bytes;
-  const std::string page = current->file_.read(first, std::min(page_bytes, current->file_.size() - first));
+  const std::string page =
+      current->file_.read(first, std::min(page_bytes, current->file_.size() - first));
   if (mprotect(&pages[first], page_bytes, PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
   std::memcpy(&pages[first], page.data(), page.size());
 } catch (...) {
