@@ -34,12 +34,14 @@ def parse_options():
                         help="HOST,HOST,HOST on which ledger.sh runs")
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         help="HOST,HOST,...: the name by which each machine is reached")
+    parser.add_argument("--servers", type=lambda text: text.split(","), help="HOST,HOST,... on which store.py runs")
     parser.add_argument("--index", type=int, required=True, help="of this machine among those, from 0")
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
     parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
     parser.add_argument("--ports", help="FROM:TO")
     parser.add_argument("--job-options", type=str.split, default=[], help="for every job, such as a --failure-timeout")
     parser.add_argument("--founder", type=int, default=1)
+    parser.add_argument("--peers", type=int, default=32, help="how many hosts the others join through; 0 for none")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
     parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
     parser.add_argument("runs", nargs="+")
@@ -52,13 +54,15 @@ def parse_options():
 def node_command(options, job, load, store):
     blockwork, keys = options.bundle / "bin/blockwork", options.keys
     ledger = ",".join(f"https://{host}:2379" for host in options.ledger)
-    optional = {"--processes": options.processes, "--ports": options.ports}
+    # Of several machines on one host, the first to start is the peer.
+    peers = list(dict.fromkeys([options.hosts[options.founder % options.machines], *options.hosts]))[:options.peers]
+    optional = {"--processes": options.processes, "--ports": options.ports, "--peers": ",".join(peers)}
     return [str(word) for word in [
         blockwork, "node", "--name", f"m{options.index}", "--listen", options.host, "--store", store,
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
         "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
         *(f"{name}={value}" for name, value in optional.items() if value),
-        "--", blockwork, *loads.command(load, options.machines), *options.job_options, "--json"]]
+        "--", blockwork, *loads.command(load, options.machines, options.servers), *options.job_options, "--json"]]
 
 
 def processor_seconds():
@@ -129,7 +133,7 @@ def take_part(options, job, run, folder):
                *faults.freeze_options(fault_names)]
     begins_at = barrier.wait(options.ledger[0], job, options.machines)
     with faults.network_for(fault_names, options):
-        founders_head_start = 1 + options.machines / 125  # a large job's machines wait for their turns at etcd
+        founders_head_start = 1
         head_start = founders_head_start if options.index == options.founder else 0
         time.sleep(max(begins_at + founders_head_start - head_start - time.time(), 0))
         before = processor_seconds()

@@ -82,8 +82,8 @@ void Attempts::begin(Transfers& transfers, Time now) {
   transfers.start(transfer_);
 }
 
-// Each repeat of a straggler gets twice the time, unless it has made progress, so that a link which has become slow for all
-// requests does not starve them.
+// Each repeat of a straggler gets twice the time, unless it has made progress, so that a link which
+// has become slow for all requests does not starve them.
 Attempts::Time Attempts::time_limit() const {
   if (request_.is_slow) return Time::max();
   const std::int64_t bytes =

@@ -16,7 +16,14 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
 void NodeProcess::start() {
   NodeHost& host = *this;
   node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
-  node_->start();
+  std::optional<Record> known;
+  if (machine.would_be_greeted()) {
+    const Costs& costs = world_.hardware.costs;
+    machine.peer()->processor.charge(world_.now(), 2 * (costs.handshake + costs.packet));
+    known = world_.hardware.stale_greetings ? world_.ledger.any_past_record()
+                                            : machine.peer()->node()->record();
+  }
+  node_->start(std::move(known));
   world_.timeline.after(world_.random.between(0ms, Timeouts::tick), *this, [this] { tick(); });
 }
 
@@ -84,7 +91,8 @@ void NodeProcess::send_probe(const Address& node, const Probe& probe) {
 WorkerGroup NodeProcess::start_workers(IncarnationId incarnation) {
   for (WorkerProcess* worker : std::exchange(worker_group_, {})) worker->kill();
   world_.trace("{} starts incarnation {}", name, describe(incarnation));
-  WorkerGroup worker_group{incarnation};
+  WorkerGroup worker_group{.incarnation = incarnation,
+                           .cores = world_.hardware.workers_by_machine[machine.index]};
   for (std::uint16_t slot = 0; slot < world_.hardware.workers_by_machine[machine.index]; ++slot) {
     worker_group_.push_back(&workers_.emplace_back(world_, *this, incarnation, slot));
     worker_group.ports.push_back(static_cast<std::uint16_t>(workers_.size()));
