@@ -61,6 +61,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [rounds](rounds.md) | There is one kind of round for everything. Linked blocks always send in both directions, which bounds memory without credits. |
 | [conditions](conditions.md) | The root block evaluates each condition for the whole job, and broadcasts the answer in a round. |
 | [windows](windows.md) | A long axis is taken in windows, so that memory does not grow with the input and checkpoints are cheap. |
+| [windows-by-cores](windows-by-cores.md) | Windows and batches are sized by cores and not by workers. Fresh memory was the kernel's time, and cutting a snapshot is dear. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
 | [all-reduce](all-reduce.md) | A small merge in a loop ends in swap rounds, and a worker stays awake through short rounds. |
