@@ -70,8 +70,6 @@ only because, among 8 machines, the coordinator is nearly everyone's observer. T
 Among 1,000 the takeover itself came after 0.36 s. The other 3.1 s went to the new coordinator's handshakes with every member, while heartbeats still formed a star.
 
 ## What it gives
-BENCH
-
 **No healthy machine was evicted in 20 runs each** (`tests/soak/false_alarms.sh`): with 5% of packets lost, on a full link, with first packets that take 2 to 6 s, and
 beside 12 busy processes on one core. That was the ring, on a host of 32 cores with a load of about 100. We did not run the rival so. On the full link the role of coordinator
 moved 7 times, without an eviction. In the one case that we examined, the queue in front of the coordinator had cut it off from the ledger.

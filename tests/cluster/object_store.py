@@ -43,20 +43,20 @@ def make_certificate(folder, host):
 class ObjectStore:
     """Jobs use `endpoint`, which is the proxy's. The methods here go straight to the server, and are not counted.
 
-    With `tls` there is no proxy. Further options are the server's own.
+    With `tls` or a `port` there is no proxy. Further options are the server's own.
     """
 
-    def __init__(self, folder, *options, host="127.0.0.1", tls=False, region="us-east-1"):
+    def __init__(self, folder, *options, host="127.0.0.1", port=0, tls=False, region="us-east-1"):
         self.folder, self.host, self.region, self.certificate = Path(folder), host, region, None
         self._options, self._processes = ["--region", region, *options], []
         self.folder.mkdir(parents=True, exist_ok=True)
         if tls:
             self.certificate, key = make_certificate(self.folder, host)
             self._options += ["--cert", self.certificate, "--key", key]
-        while not self._start_server():  # Another test may have taken the port.
+        while not self._start_server(port):  # Another test may have taken the port.
             assert len(self._processes) < 5, "the S3 server does not start"
         self.endpoint = self.server = f"{'https' if tls else 'http'}://{host}:{self._port}"
-        if not tls:
+        if not tls and not port:
             proxy = self._start(sys.executable, PROXY, f"{host}:0", f"{host}:{self._port}", stdout=subprocess.PIPE)
             self.endpoint = f"http://{host}:{int(proxy.stdout.readline())}"
         self.request("PUT", "s3://bucket")
@@ -69,11 +69,11 @@ class ObjectStore:
         self._processes.append(subprocess.Popen([*DIES_WITH_PARENT, *command], stdin=subprocess.DEVNULL, **popen))
         return self._processes[-1]
 
-    def _start_server(self):
-        with socket.create_server((self.host, 0)) as probe:
+    def _start_server(self, port):
+        with socket.create_server((self.host, port)) as probe:
             self._port = probe.getsockname()[1]
         server = self._start(SERVER, self.folder / "buckets", f"{self.host}:{self._port}", *self._options,
-                             stdout=subprocess.DEVNULL)
+                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while server.poll() is None:
             try:
                 socket.create_connection((self.host, self._port)).close()
