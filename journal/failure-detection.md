@@ -68,6 +68,7 @@ They are about as quick, so we kept the ring, which costs a third. At 110 µs a 
 only because, among 8 machines, the coordinator is nearly everyone's observer. The ring waits for the connection to break, which the simulator takes 2 to 5 s to do.
 
 Among 1,000 the takeover itself came after 0.36 s. The other 3.1 s went to the new coordinator's handshakes with every member, while heartbeats still formed a star.
+With [relays](relays.md), the same story replays a machine after 0.41 s, and the coordinator after 0.55 s.
 
 ## What it gives
 **No healthy machine was evicted in 20 runs each** (`tests/soak/false_alarms.sh`): with 5% of packets lost, on a full link, with first packets that take 2 to 6 s, and

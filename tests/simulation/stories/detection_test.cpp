@@ -186,8 +186,7 @@ TEST(Detection, Among1000SmallMachines) {
     const auto check = [&](const Ending& ending) {
       fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n",
                  victim, ending.to_recovery / 1ms, ending.to_takeover / 1ms, ending.datagrams);
-      // A new coordinator must first hear from every member, which costs it a handshake each.
-      evicts({victim}, 150ms, victim == 0 ? 4s : 1s)(ending);
+      evicts({victim}, 150ms, victim == 0 ? 2s : 1s)(ending);
       EXPECT_LE(ending.to_takeover, 1s);
       EXPECT_LE(ending.datagrams, 100);
     };
