@@ -75,6 +75,10 @@ With [relays](relays.md), the same story replays a machine after 0.41 s, and the
 beside 12 busy processes on one core. That was the ring, on a host of 32 cores with a load of about 100. We did not run the rival so. On the full link the role of coordinator
 moved 7 times, without an eviction. In the one case that we examined, the queue in front of the coordinator had cut it off from the ledger.
 
+**A second series, with relays, evicted one machine in its 20 runs under packet loss.** The probes were not at fault. A connection between two workers had gone unacknowledged
+for its 3 s, in which TCP makes only four tries, and was reported as a partition. Such a connection is now given 7.5 s, or seven tries, for as long as new connections to the
+same port succeed. A black hole for large packets is noticed that much later.
+
 ## What it does not do
 - Two neighbors in the ring that die together have only one sure observer each, and a job of two machines has only one observer. Both take the failure timeout.
 - A machine on another host that dies before it has answered its first probe takes the failure timeout too, since that path may only be slow to open.

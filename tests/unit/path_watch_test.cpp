@@ -46,6 +46,25 @@ TEST(PathWatch, APacketAfterALongSilenceIsGivenLonger) {
   EXPECT_EQ(polls_after(30s), 36);
 }
 
+TEST(PathWatch, AStreamThatLosesPacketsIsGivenLongerWhileNewConnectionsGetThrough) {
+  const auto polls_if_listener_goes_at = [](int last_poll) {
+    CongestionGauge gauge;
+    Fd listener = listen_on("127.0.0.1", {});
+    PathWatch watch(bound_endpoint(listener.get()), gauge);
+    for (int poll = 1;; ++poll) {
+      if (poll == last_poll) listener = Fd();
+      tcp_info info{};
+      info.tcpi_state = TCP_ESTABLISHED;
+      info.tcpi_unacked = 1;
+      info.tcpi_last_ack_recv = 250 * poll;
+      if (watch.classify(-1, info, 1h + 250ms * poll, 3s) == PathWatch::Path::unreachable)
+        return poll;
+    }
+  };
+  EXPECT_EQ(polls_if_listener_goes_at(100), 30);
+  EXPECT_EQ(polls_if_listener_goes_at(5), 12);
+}
+
 TEST(PathWatch, ASlowHandshakeIsNoCongestion) {
   CongestionGauge gauge;
   PathWatch watch(tcp_endpoint("127.0.0.1", 1), gauge);

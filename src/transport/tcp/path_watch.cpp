@@ -54,7 +54,10 @@ PathWatch::Path PathWatch::classify(int socket, const tcp_info& info, Time now, 
     timeout = gauge_.worst().scaled_for_congestion(timeout);
     const bool was_idle = ack_age >= now - unanswered_since_ + Timeouts::path_goes_cold;
     if (was_idle && is_open) timeout = std::max(timeout, cold_timeout_);
-    if (unanswered_ >= timeout) return Path::unreachable;
+    // If the peer has been within reach all along, a few packets in a row may merely have been
+    // lost. TCP backs off so fast that it needs this much longer for three more tries.
+    const bool is_in_reach = stalled_ > 0s && unanswered_ - stalled_ <= 4 * poll_interval;
+    if (unanswered_ >= (is_in_reach ? timeout * 5 / 2 : timeout)) return Path::unreachable;
     probe(timeout);
     return Path::busy;
   }
