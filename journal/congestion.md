@@ -81,7 +81,7 @@ counts from the first probe that is answered.
 - **We thought that answered probes were enough to prove congestion.** A reviewer dropped one machine's large packets, as a wrong
   MTU does, and separately made a firewall forget that machine's streams. Probes got through in both cases, and faults that had
   cost 4 to 7 s now cost 83 to 168 s. That is why there must also be a backlog of moving traffic somewhere: a black hole stops the
-  job's traffic, and congestion does not. Those cases take 6 s again.
+  job's traffic, and congestion does not. Those cases took 6 s again. (They [now wait 4.5 s longer](failure-detection.md#what-it-gives), for the sake of lossy links.)
 
 ## Longer timeouts let TCP back off too far
 In the audit of 3a004fc, on capped links, a job made no progress for 88 s, of which 29 s came after a partition of 15 s had

@@ -77,7 +77,10 @@ moved 7 times, without an eviction. In the one case that we examined, the queue 
 
 **A second series, with relays, evicted one machine in its 20 runs under packet loss.** The probes were not at fault. A connection between two workers had gone unacknowledged
 for its 3 s, in which TCP makes only four tries, and was reported as a partition. Such a connection is now given 7.5 s, or seven tries, for as long as new connections to the
-same port succeed. A black hole for large packets is noticed that much later.
+same port succeed. A black hole for large packets is noticed that much later. After that change, 60 runs under packet loss evicted nobody. At the earlier rate of one in 40, chance alone
+would give that about one time in five, so the reasoning about the tries is the stronger evidence. The other three conditions evicted nobody in the second series either.
+
+`bench/run.py short-death` times what a death adds to a short census. We have no figure for it from an idle host yet.
 
 ## What it does not do
 - Two neighbors in the ring that die together have only one sure observer each, and a job of two machines has only one observer. Both take the failure timeout.
