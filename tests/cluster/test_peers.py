@@ -3,7 +3,7 @@
 import socket
 
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, drill_answer, wait_until, words
 from test_datasets import JOB, delivered, needs_strace, write_days
 
 FALLBACK = "none of --peers answers"
@@ -76,3 +76,14 @@ def test_a_job_is_resumed_through_its_peer(jobs, start):
     nodes = [jobs.resume(node) for node in nodes]
     assert delivered(nodes)["sum"] == total
     assert not any(FALLBACK in node.stderr for node in nodes)
+
+
+@pytest.mark.parametrize("fault", ["--kill m11@15", "--freeze m11@15", "--freeze m0@15"])
+def test_a_job_with_relays_outlives_one_and_its_only_peer(start, fault):
+    """Among 34 machines the groups are of six, so m11 is a relay. The peer m0 is the first coordinator."""
+    drill = "--blocks 2,6,6 --rounds 30 --state-bytes 1024"
+    nodes = [start(number, [BLOCKWORK, "drill", drill, "--commit 10", fault], machines=34) for number in range(34)]
+    del nodes[int(fault.split(" m")[1].split("@")[0])]
+    outcomes = [node.outcome() for node in nodes]
+    assert {outcome.get("answer") for outcome in outcomes} == {None, drill_answer(drill)}
+    assert all(outcome["recoveries"] >= 1 for outcome in outcomes if outcome.get("answer"))

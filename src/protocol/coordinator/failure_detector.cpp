@@ -27,14 +27,18 @@ void FailureDetector::on_view(const View& view, Generation generation) {
   }
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const NodeInfo& node = view.members[i].node;
-    peers_.try_emplace(node.name, PeerState{.node = node, .heard_at = context_.now})
-        .first->second.machine = MachineId(i);
+    PeerState& peer =
+        peers_.try_emplace(node.name, PeerState{.node = node, .heard_at = context_.now})
+            .first->second;
+    peer.machine = MachineId(i);
+    index_[node.name] = &peer;
   }
   observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;
 }
 
 void FailureDetector::on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay) {
   PeerState& peer = peers_[heartbeat.node.name];
+  if (!peer.heartbeat) index_[heartbeat.node.name] = &peer;
   if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
     if (heartbeat.serial <= peer.heartbeat->serial) return;
   } else if (present(peer) && peer.node.address != heartbeat.node.address) {

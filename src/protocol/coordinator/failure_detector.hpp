@@ -8,6 +8,8 @@
 // as well, and is silent if that connection breaks or stays unanswered for far longer. This finds
 // the member that is cut off from the coordinator alone, or has died along with all its observers.
 
+#include <unordered_map>
+
 #include "protocol/context.hpp"
 #include "protocol/coordinator/link_monitor.hpp"
 
@@ -68,7 +70,7 @@ class FailureDetector {
   void review(const View& view);
 
   const Peers& peers() const { return peers_; }
-  const PeerState& of(const Member& member) const { return peers_.at(member.node.name); }
+  const PeerState& of(const Member& member) const { return *index_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
   Congestion worst_congestion() const;
 
@@ -99,6 +101,8 @@ class FailureDetector {
 
   NodeContext& context_;
   Peers peers_;
+  // A decision looks up every member several times, and `peers_` is slow for that.
+  std::unordered_map<std::string, const PeerState*> index_;
   Time began_at_;
   Time last_arrival_;
   Epoch epoch_;

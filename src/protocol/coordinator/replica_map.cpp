@@ -4,12 +4,12 @@ namespace bw {
 
 ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
                        const View& view, const Record& record, Time now)
-    : up_to_date_(view.members.size()) {
+    : present_(view.members.size()), up_to_date_(view.members.size()) {
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const PeerState& peer = detector.of(view.member(machine));
     if (!detector.present(peer)) continue;
     const Heartbeat& heartbeat = *peer.heartbeat;
-    present_.emplace(machine, &peer);
+    present_[machine.value] = &peer;
     for (const Hash manifest : heartbeat.holds) holders_[manifest].push_back(machine);
     up_to_date_[machine.value] = heartbeat.progress.generation == record.generation;
     if (!view.member(machine).alive || !heartbeat.takes_replicas) continue;
@@ -31,10 +31,7 @@ std::vector<MachineId> ReplicaMap::lasting_holders(Hash manifest) const {
   return lasting;
 }
 
-const PeerState* ReplicaMap::peer(MachineId machine) const {
-  const auto found = present_.find(machine);
-  return found == present_.end() ? nullptr : found->second;
-}
+const PeerState* ReplicaMap::peer(MachineId machine) const { return present_.at(machine.value); }
 
 std::shared_ptr<const Commit> ReplicaMap::with_holders(
     const std::shared_ptr<const Commit>& commit) const {

@@ -32,8 +32,8 @@ class ReplicaMap {
 
  private:
   std::map<Hash, std::vector<MachineId>> holders_;
-  std::map<MachineId, const PeerState*> present_;
-  std::vector<bool> up_to_date_;  // by machine: whether it knows the present generation
+  std::vector<const PeerState*> present_;  // by machine; null if it is not
+  std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation
   std::vector<MachineId> targets_;
   std::vector<MachineId> preferred_;
   std::vector<MachineId> flapping_;

@@ -23,7 +23,7 @@ void ReplySender::send(const ClusterSnapshot& cluster, const Contents& contents)
     // A new coordinator must not dial every member before their relays have spoken for them.
     const bool is_awaited = !peer.heartbeat && peer.probed_at == Time() && !cluster.record.outcome;
     if (is_awaited && cluster.settings.has_relays()) continue;
-    Sent& sent = sent_[name];
+    Sent& sent = sent_[&peer];
     // A new process knows nothing of what the last one was told.
     if (std::exchange(sent.processes, peer.processes) != peer.processes) sent.reply = {};
     send_to(cluster, contents, peer, is_member, sent);
@@ -81,7 +81,7 @@ void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& p
 
   if (known >= cluster.versions.view || cluster.view.members.size() <= max_members_of_small_view)
     return send_update(cluster, peer, sent);
-  if (!std::exchange(sent.awaits_view, true)) awaiting_view_.push_back(peer.node.name);
+  if (!std::exchange(sent.awaits_view, true)) awaiting_view_.push_back(&peer);
 }
 
 // Those that come first are mostly near the root of the relay tree, and pass the view on. So most
@@ -89,8 +89,8 @@ void ReplySender::send_record(const ClusterSnapshot& cluster, const PeerState& p
 void ReplySender::send_views(const ClusterSnapshot& cluster) {
   views_sent_until_ = std::max(views_sent_until_, cluster.now);
   while (!awaiting_view_.empty() && views_sent_until_ < cluster.now + Timeouts::status_interval) {
-    const PeerState& peer = cluster.detector.peers().at(awaiting_view_.front());
-    Sent& sent = sent_.at(awaiting_view_.front());
+    const PeerState& peer = *awaiting_view_.front();
+    Sent& sent = sent_.at(&peer);
     awaiting_view_.pop_front();
     sent.awaits_view = false;
     if (version_known_to(peer) >= cluster.record.version) continue;

@@ -42,10 +42,10 @@ class ReplySender {
   void send_update(const ClusterSnapshot& cluster, const PeerState& peer, Sent& sent);
 
   NodeContext& context_;
-  std::map<std::string, Sent> sent_;             // by the node's name
+  std::unordered_map<const PeerState*, Sent> sent_;
   std::uint64_t serial_ = 0;                     // of the last reply
   std::map<Address, HeartbeatReplies> batches_;  // by relay, during send()
-  std::deque<std::string> awaiting_view_;
+  std::deque<const PeerState*> awaiting_view_;
   Time views_sent_until_{};  // see Timeouts::view_time_per_member
 };
 
