@@ -1,9 +1,12 @@
 """The jobs, sized so that each machine has 256 blocks and, in the census, 1 GiB of input.
 
 `ocean-N`, `plain-N` and `rows-N` have N snapshots. Those that read files have a fixed size.
-inputs.sh makes the files, in the folder `inputs` of --scratch.
+inputs.sh makes the files, in the folder `inputs` of --scratch. `stored-T,Z,Y,X` reads from the servers of store.py,
+and `twin-T,Z,Y,X` makes up the same ocean, and so gives the same catalog.
 """
 import re
+
+STORE_PORT = 7070
 
 
 def ocean(snapshots):
@@ -21,7 +24,16 @@ def rows(snapshots):
     return f"census --synthetic {snapshots},1,2400,3600 --seed 91 -o catalog.csv"
 
 
-def command(load, machines):
+def stored_urls(shape, servers):
+    """One file for each snapshot, dealt out to the servers on which store.py runs."""
+    return [f"http://{servers[day % len(servers)]}:{STORE_PORT}/bucket/day{day:04}.nc"
+            for day in range(int(shape.split(",")[0]))]
+
+
+def command(load, machines, servers=()):
+    if stored := re.fullmatch(r"(stored|twin)-([\d,]+)", load):
+        files = stored_urls(stored[2], servers) if stored[1] == "stored" else ["--synthetic", stored[2]]
+        return ["census", *files, "-o", "catalog.csv"]
     snapshots = max(machines // 4, 1)
     census = f"census --synthetic {snapshots},16,4096,8192 --smooth 8 -o catalog.csv"
     drill = f"drill --blocks {snapshots},32,32"

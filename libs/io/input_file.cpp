@@ -1,133 +1,36 @@
 #include "io/input_file.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <pthread.h>
-#include <sys/file.h>
-#include <sys/resource.h>
-#include <sys/stat.h>
-#include <sys/uio.h>
-#include <sys/vfs.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
-#include <blockwork/sharing.hpp>
-#include <climits>
-#include <csignal>
-#include <cstring>
-#include <mutex>
 
-#include "base/deadline.hpp"
-#include "io/lru_map.hpp"
+#include "io/local_file.hpp"
+#include "io/remote/remote_file.hpp"
 
 namespace bw::io {
 namespace {
 
-[[noreturn]] void cannot_read(const std::string& path, int error) {
-  refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
-}
+// Other machines wait only so long for a sign of progress, and a store limits the speed of each
+// request.
+constexpr std::size_t step_bytes = 4 << 20;
 
-void wait_for(const std::string& path, std::function<void()> call) {
-  if (call_with_deadline(std::move(call))) return;
-  throw JobFailed(fmt::format("{}: its storage does not answer: {}; try again when it does", path,
-                              describe_timeout()));
-}
-
-FileStamp stamp_in(const struct stat& status) {
-  return {status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
-}
-
-// Negative if there is no such file.
-int open_descriptor(const std::string& path) {
-  ++detail::input_counters().opens;
-  // Without O_NONBLOCK, opening a named pipe would wait for ever.
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (descriptor < 0 && errno != ENOENT && errno != ENOTDIR) cannot_read(path, errno);
-  return descriptor;
-}
-
-// What is left of the buffers once this many bytes have been put in them.
-std::span<iovec> after(std::span<iovec> buffers, std::size_t bytes) {
-  for (; !buffers.empty() && bytes >= buffers[0].iov_len; buffers = buffers.subspan(1)) {
-    bytes -= buffers[0].iov_len;
-  }
-  if (bytes > 0)
-    buffers[0] = {static_cast<std::byte*>(buffers[0].iov_base) + bytes, buffers[0].iov_len - bytes};
-  return buffers;
-}
-
-// The numbers by which statfs names them.
-constexpr std::array<std::uint32_t, 9> shared_file_systems{
-    0x6969 /* NFS */,        0x0bd00bd0 /* Lustre */, 0x47504653 /* GPFS */,
-    0x19830326 /* BeeGFS */, 0x00c36400 /* Ceph */,   0xaad7aaea /* PanFS */,
-    0xff534d42 /* CIFS */,   0xfe534d42 /* SMB2 */,   0x65735546 /* FUSE */};
-
-// Most descriptors are left to the job's connections.
-std::size_t max_open_files() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<rlim_t>(limit.rlim_cur / 4, 1, 4096);
-}
-
-// The files that this process keeps open. A forked child starts with none, since it may go on to
-// close the descriptors that it inherited.
-struct OpenFiles {
-  // Threads that want the same file wait for one of them to open it.
-  struct Entry {
-    std::mutex mutex;
-    std::shared_ptr<const InputFile> file;
-    // The openings that the file is known to serve. Earlier ones saw another under its name.
-    std::uint64_t first_opening = 0;
-    std::uint64_t last_opening = 0;
-  };
-
-  std::mutex mutex;
-  LruMap<std::string, std::shared_ptr<Entry>> entries;
-  std::map<dev_t, bool> shared_devices;
-
-  // A local disk reports its own failures, so a process that has met no other kind is spared the
-  // cost of a deadline.
-  bool may_wait_for_ever() {
-    const std::lock_guard lock(mutex);
-    return shared_devices.empty() ||
-           std::ranges::any_of(shared_devices, [](const auto& device) { return device.second; });
-  }
-
-  static OpenFiles& of_process() {
-    static OpenFiles& files = *[] {
-      pthread_atfork([] { of_process().mutex.lock(); }, [] { of_process().mutex.unlock(); },
-                     [] {
-                       of_process().entries.trim(0);
-                       of_process().mutex.unlock();
-                     });
-      return new OpenFiles;  // never destroyed, as other threads may still read at exit
-    }();
-    return files;
-  }
-
-  std::shared_ptr<Entry> entry(const std::string& path) {
-    const std::lock_guard lock(mutex);
-    if (const auto* known = entries.find(path)) return *known;
-    entries.trim(max_open_files() - 1);
-    return entries.insert(path, std::make_shared<Entry>());
-  }
-
-  // It asks the system once for each file system.
-  bool is_shared(dev_t device, int descriptor) {
-    std::unique_lock lock(mutex);
-    if (const auto known = shared_devices.find(device); known != shared_devices.end()) {
-      return known->second;
+void add_steps(const InputFile::Range& range, std::vector<InputFile::Range>& steps) {
+  steps.push_back({range.file, range.offset});
+  std::size_t room = step_bytes;
+  for (std::span<std::byte> rest : range.outs) {
+    while (!rest.empty()) {
+      if (room == 0) {
+        steps.push_back({range.file, steps.back().offset + std::int64_t{step_bytes}});
+        room = step_bytes;
+      }
+      const std::size_t bytes = std::min(rest.size(), room);
+      steps.back().outs.push_back(rest.first(bytes));
+      rest = rest.subspan(bytes);
+      room -= bytes;
     }
-    lock.unlock();
-    struct statfs about {};
-    const bool found = fstatfs(descriptor, &about) == 0 &&
-                       std::ranges::count(shared_file_systems, std::uint32_t(about.f_type)) > 0;
-    lock.lock();
-    return shared_devices[device] = found;
   }
-};
+}
 
 }  // namespace
 
@@ -144,50 +47,26 @@ void refuse_as_changed(const std::string& path) {
 }
 
 std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
-  const auto file = std::make_shared<std::shared_ptr<const InputFile>>();
-  const auto open = [file, path] {
-    const int descriptor = open_descriptor(path);
-    if (descriptor >= 0) *file = std::make_shared<InputFile>(path, descriptor);
-  };
-  OpenFiles::of_process().may_wait_for_ever() ? wait_for(path, open) : open();
-  return *file;
+  if (objects::is_url(path)) return RemoteFile::open_if_present(path);
+  return LocalFile::open_if_present(path);
 }
 
 std::shared_ptr<const InputFile> InputFile::open(const std::string& path) {
   std::shared_ptr<const InputFile> file = open_if_present(path);
-  if (!file) cannot_read(path, ENOENT);
+  if (!file) refuse(path, "cannot be read: No such file or directory");
   return file;
 }
 
-std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path, FileStamp stamp,
+std::shared_ptr<const InputFile> InputFile::open_cached(const std::string& path,
+                                                        const FileVersion& version,
                                                         std::uint64_t opening) {
-  const auto entry = OpenFiles::of_process().entry(path);
-  const std::lock_guard lock(entry->mutex);
-  if (!entry->file || entry->file->stamp() != stamp || opening > entry->last_opening) {
-    const std::shared_ptr<const InputFile> old = std::exchange(entry->file, open(path));
-    if (old && old->inode_ != entry->file->inode_) entry->first_opening = opening;
-    entry->last_opening = std::max(entry->last_opening, opening);
-  }
-  if (entry->file->stamp() != stamp || opening < entry->first_opening) refuse_as_changed(path);
-  return entry->file;
+  if (objects::is_url(path)) return std::make_shared<RemoteFile>(path, version);
+  return LocalFile::open_cached(path, version.stamp, opening);
 }
 
 std::shared_ptr<const InputFile> InputFile::open_and_cache(const std::string& path) {
-  const auto entry = OpenFiles::of_process().entry(path);
-  const std::lock_guard lock(entry->mutex);
-  entry->first_opening = entry->last_opening = 0;
-  return entry->file = open_if_present(path);
-}
-
-InputFile::InputFile(std::string path, int descriptor) : path_(std::move(path)), fd_(descriptor) {
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0) cannot_read(path_, errno);
-  stamp_ = stamp_in(status);
-  is_directory_ = S_ISDIR(status.st_mode);
-  inode_ = status.st_ino;
-  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor);
-  static const bool is_spread = has_several_hosts();
-  may_be_a_copy_ = is_spread && !is_shared_;
+  if (objects::is_url(path)) return RemoteFile::open_if_present(path);
+  return LocalFile::open_and_cache(path);
 }
 
 void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
@@ -198,104 +77,43 @@ void InputFile::check_range(std::int64_t offset, std::int64_t bytes) const {
 }
 
 void InputFile::read(std::int64_t offset, std::span<std::byte> out) const {
-  read(offset, std::span(&out, 1));
-}
-
-void InputFile::read(std::int64_t offset, std::span<const std::span<std::byte>> outs) const {
-  std::vector<iovec> buffers;
-  std::int64_t bytes = 0;
-  for (const std::span<std::byte> out : outs) {
-    if (!out.empty()) buffers.push_back({out.data(), out.size()});
-    bytes += std::ssize(out);
-  }
-  check_range(offset, bytes);
-  for (std::span rest(buffers); !rest.empty();) {
-    const std::int64_t count =
-        read_some(offset, rest.first(std::min<std::size_t>(rest.size(), IOV_MAX)));
-    if (count == 0) refuse_as_changed(path_);
-    ++detail::input_counters().reads;
-    detail::input_counters().bytes_read += count;
-    offset += count;
-    rest = after(rest, count);
-  }
-  if (may_be_a_copy_) check_unchanged();
-}
-
-// A read that misses its deadline may still write to its buffer, so it gets one of its own.
-std::int64_t InputFile::read_some(std::int64_t offset, std::span<const iovec> buffers) const {
-  const auto read_into = [offset](const InputFile& file, std::span<const iovec> into) {
-    while (true) {
-      const ssize_t count = preadv(file.descriptor(), into.data(), int(into.size()), offset);
-      if (count >= 0) return count;
-      if (errno != EINTR) cannot_read(file.path_, errno);
-    }
-  };
-  if (!is_shared_) return read_into(*this, buffers);
-  struct Request {
-    std::array<std::byte, 4 << 20> bytes;
-    std::size_t count;
-  };
-  thread_local std::shared_ptr<Request> spare;
-  std::shared_ptr<Request> request = std::exchange(spare, nullptr);
-  if (!request) request.reset(new Request);  // whose pages stay untouched
-  request->count = 0;
-  for (const iovec& buffer : buffers) request->count += buffer.iov_len;
-  wait_for(path_, [request, read_into, file = shared_from_this()] {
-    const iovec all{request->bytes.data(), std::min(request->count, request->bytes.size())};
-    request->count = read_into(*file, {&all, 1});
-  });
-  std::span rest(request->bytes.data(), request->count);
-  for (const iovec& buffer : buffers) {
-    const std::size_t bytes = std::min(buffer.iov_len, rest.size());
-    std::memcpy(buffer.iov_base, rest.data(), bytes);
-    rest = rest.subspan(bytes);
-  }
-  spare = std::move(request);
-  return static_cast<std::int64_t>(spare->count);
+  check_range(offset, std::ssize(out));
+  read_cells(offset, {&out, 1});
 }
 
 std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
   check_range(offset, bytes);
   std::string text(bytes, '\0');
-  read(offset, std::as_writable_bytes(std::span(text)));
+  read_metadata(offset, std::as_writable_bytes(std::span(text)));
   return text;
 }
 
-bool InputFile::is_cached(std::int64_t offset) const {
-  char byte = 0;
-  const iovec buffer{&byte, 1};
-  return preadv2(descriptor(), &buffer, 1, offset, RWF_NOWAIT) == 1;
-}
-
-bool InputFile::has_changed() const {
-  struct stat status {};
-  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp_;
-}
-
-FileStamp InputFile::present_stamp() const {
-  const auto status = std::make_shared<struct stat>();
-  const auto look = [status, file = shared_from_this()] {
-    if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path_, errno);
+void InputFile::read_all(std::span<const Range> ranges, const OnStep& on_step) {
+  std::vector<Range> steps;
+  std::vector<std::size_t> range_of_step;
+  std::vector<std::size_t> steps_left;
+  for (const Range& range : ranges) {
+    add_steps(range, steps);
+    steps_left.push_back(steps.size() - range_of_step.size());
+    range_of_step.resize(steps.size(), steps_left.size() - 1);
+  }
+  std::vector<std::exception_ptr> errors(ranges.size());
+  const auto end_step = [&](std::size_t step, const std::exception_ptr& error) {
+    const std::size_t range = range_of_step[step];
+    if (!errors[range]) errors[range] = error;
+    const bool is_last = --steps_left[range] == 0;
+    on_step(range, is_last, is_last ? errors[range] : nullptr);
   };
-  is_shared_ ? wait_for(path_, look) : look();
-  return stamp_in(*status);
-}
-
-void InputFile::check_unchanged() const {
-  if (present_stamp() != stamp_) refuse_as_changed(path_);
-}
-
-// HDF5 locks a file that it writes. Any other writer on this host shows by the refusal of a lease,
-// which only the file's owner may ask for.
-void InputFile::check_not_being_written() const {
-  const bool is_locked = flock(descriptor(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  flock(descriptor(), LOCK_UN);
-  fcntl(descriptor(), F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
-  const bool has_writer =
-      !is_shared_ && fcntl(descriptor(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
-  fcntl(descriptor(), F_SETLEASE, F_UNLCK);
-  if (is_locked || has_writer) {
-    refuse(path_, "cannot be read while a program has it open for writing; close it there first");
+  if (!steps.empty() && objects::is_url(steps[0].file->path()))
+    return RemoteFile::read_steps(steps, end_step);
+  for (std::size_t i = 0; i < steps.size(); ++i) {
+    std::exception_ptr error;
+    try {
+      if (!errors[range_of_step[i]]) steps[i].file->read_cells(steps[i].offset, steps[i].outs);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    end_step(i, error);
   }
 }
 

@@ -33,16 +33,14 @@ Resources resources_of_cluster(storage::Registers& registers, const NodeOptions&
                                const Resources& own) {
   check_ledger(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
-    const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
-                                                      : storage::etcd_ledger(node.ledger);
-    const std::optional<Ledger::Entry> entry = ledger->read(0);
+    const std::optional<Ledger::Entry> entry = storage::blocking_ledger(node.ledger)->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
   for (bool has_said = false;;) {
     if (const auto agreed = agree_on_resources(registers, node.name, own, has_begun))
       return *agreed;
     if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");
-    std::this_thread::sleep_for(Timeouts::shared_work_max_poll + draw_ledger_backoff(node));
+    std::this_thread::sleep_for(Timeouts::ledger_retry / 2 + draw_ledger_backoff(node));
   }
 }
 

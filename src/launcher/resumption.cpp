@@ -47,7 +47,7 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
 // one, and delete their replicas of the commit as garbage.
 void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
-  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  const std::optional<Record> seen = last_known(job.dir).record;
   const std::uint64_t version = reading.record ? reading.record->version : 0;
   if (!seen || seen->fingerprint != job.file.fingerprint) return;
   if (!seen->commit || is_done(*seen) || version >= seen->version) return;
@@ -65,10 +65,11 @@ bool was_resumed_since(const std::optional<Record>& seen, const Record& record) 
                    std::ranges::none_of(seen->view->members, is_it));
 }
 
-void clear_outcome(Record& record) {
+// Launchers remove the staged pieces of a run that is over, so no block may keep what it has made.
+void clear_outcome(Record& record, bool drops_commit) {
   record.outcome.reset();
   record.health = {};
-  record.delivered_by.clear();
+  record.start_over = record.start_over || drops_commit || !record.commit;
 }
 
 void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
@@ -76,7 +77,7 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
     if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
       return false;
     }
-    clear_outcome(record);
+    clear_outcome(record, /*drops_commit=*/false);
     return true;
   });
 }
@@ -92,8 +93,7 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
     if (record.fingerprint != job.file.fingerprint) return false;
     has_moved = is_running || (job.file.node && was_resumed_since(seen, record));
     if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
-    clear_outcome(record);
-    record.start_over = record.commit != nullptr;
+    clear_outcome(record, /*drops_commit=*/true);
     return true;
   });
   return !has_moved;
@@ -114,6 +114,8 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {
+    std::error_code ignored;
+    fs::remove(job.dir.shown_record(), ignored);  // it may be of a ledger that has been lost
     if (start_over(job, ledger)) return ledger.latest();
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");
