@@ -18,8 +18,11 @@ None was under a simulator, and the first could not say who was *about* to write
 both write the next register, so one compare-and-swap decides between them. With a separate register for "done", a holder that had been replaced could still have finished.
 Signs of life go in a small value beside the claim, so an earlier holder cannot keep a later claim alive.
 
-Three durations replace eight: a lease lapses after 2 s of silence or 10 s without progress, and waiting launchers poll at one rate. Each takeover doubles the first two. A takeover now makes the
-earlier writer fail, so two writers whose last `fsync` took 15 s would otherwise replace each other for ever.
+Three durations replace eight: a lease lapses after 2 s of silence or 10 s without progress, and waiting launchers poll at one rate. The first two double each time that a launcher returns to a role.
+A takeover now makes the earlier writer fail, so two writers whose last `fsync` took 15 s would otherwise replace each other for ever.
+
+**Our first rule doubled them with every takeover, and that was wrong.** Each resume that fails for a full disk leaves claims behind, so after five of them a holder waited for half an hour.
+One of three million simulated seeds ran out of time that way. Only shared work still counts every takeover, since its chain lasts for one launch and all machines wait for it.
 
 | role | its registers | what differs |
 | --- | --- | --- |

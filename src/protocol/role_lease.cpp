@@ -49,10 +49,15 @@ std::size_t RoleLease::takeovers() const {
   return std::max<std::size_t>(claims, 1) - 1;
 }
 
-// Otherwise machines that are merely slow could take a role from each other for ever.
+// A holder gets twice as long each time that it returns to the role, or slow machines could take it
+// from each other for ever. Claims that dead launchers have left must not lengthen the wait. A
+// brief role has none of those, but any number of machines that wait for it.
 Duration RoleLease::doubled(Duration wait) const {
   constexpr std::size_t max_doublings = 10;
-  return wait * (1 << std::min(takeovers(), max_doublings));
+  if (entries_.empty() || is_done()) return wait;
+  const std::size_t returns =
+      std::ranges::count(entries_, entries_.back().process, &Entry::process) - 1;
+  return wait * (1 << std::min(role_.is_brief ? takeovers() : returns, max_doublings));
 }
 
 LeaseRenewal RoleLease::renewal() const {

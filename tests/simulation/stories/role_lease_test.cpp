@@ -51,11 +51,32 @@ TEST_F(Lease, AClaimThatWasNotAnsweredIsRecognizedWhenItIsRepeated) {
   EXPECT_EQ(ash.try_take(now), Answer::yes);
 }
 
-TEST_F(Lease, EachTakeoverDoublesTheWaitForASilentHolder) {
+TEST_F(Lease, AHolderThatReturnsIsWaitedForTwiceAsLong) {
   ash.try_take(now);
   EXPECT_EQ(time_to_lapse(birch), 2s);
   birch.try_take(now);
-  EXPECT_EQ(time_to_lapse(ash), 4s);
+  EXPECT_EQ(time_to_lapse(ash), 2s);
+  ash.try_take(now);
+  EXPECT_EQ(time_to_lapse(birch), 4s);
+}
+
+// As when a job is resumed again and again while its output's disk is full.
+TEST_F(Lease, TheClaimsOfDeadLaunchersDoNotLengthenTheWait) {
+  for (std::uint64_t process = 10; process < 20; ++process) {
+    RoleLease resumed(registers, {"role"}, "ash", process);
+    resumed.refresh(now);
+    ASSERT_EQ(resumed.try_take(now), Answer::yes);
+  }
+  EXPECT_EQ(time_to_lapse(birch), 2s);
+}
+
+TEST_F(Lease, EachTakeoverOfABriefRoleDoublesTheWait) {
+  for (const int process : {1, 2, 3}) {
+    RoleLease lease(registers, {.name = "part", .is_brief = true}, std::to_string(process),
+                    process);
+    EXPECT_EQ(time_to_lapse(lease), process < 3 ? 2s : 4s);
+    lease.try_take(now);
+  }
 }
 
 TEST_F(Lease, LastsWhileItsHolderMakesProgressAndTenSecondsLonger) {
@@ -73,7 +94,7 @@ TEST_F(Lease, IsNotKeptAliveByAnEarlierHolder) {
   birch.refresh(now);
   birch.try_take(now);
   RoleLease cedar(registers, {"role"}, "cedar", 3);
-  EXPECT_EQ(time_to_lapse(cedar, [&] { renewal.tick(registers, now, now.count()); }), 4s);
+  EXPECT_EQ(time_to_lapse(cedar, [&] { renewal.tick(registers, now, now.count()); }), 2s);
 }
 
 TEST_F(Lease, DoesNotLapseWhileTheLedgerIsSilent) {
