@@ -22,7 +22,8 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  // The blob is not durable before the next sync. One that is already there is not written again.
+  // The blob is not durable before the next sync. One that is already there is verified as by
+  // `lacking`, and written again only if it is damaged.
   virtual void put(Hash hash, Bytes blob, std::function<void(bool ok)> done) = 0;
 
   // Gives nothing if the blob is absent or no longer matches its hash, after which it counts as

@@ -38,7 +38,9 @@ void BlobFetcher::set_committed_sources(std::vector<Address> sources) {
   if (transfer != transfers_.end()) transfer->second.set_sources(committed_sources_);
 }
 
+// Waiting for half of the window makes few large requests, and lets the store join its writes.
 void BlobFetcher::start() {
+  if (bytes_in_flight_ > window_bytes / 2) return;
   std::vector<Wanted> batch;
   std::vector<Hash> hashes;
   for (; !queue_.empty() && bytes_in_flight_ < window_bytes; queue_.erase(queue_.begin())) {

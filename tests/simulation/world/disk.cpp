@@ -23,7 +23,7 @@ void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
   BW_REQUIRE(hash == hash_of(blob));
   world_.blobs_written.emplace(hash, blob);
   enqueue([=, this] {
-    const bool ok = full == 0 || blobs_.contains(hash);
+    const bool ok = find_good(hash) != nullptr || full == 0;
     if (!ok) last_refusal_ = world_.now();
     if (ok) use(blobs_.try_emplace(hash, Blob{blob}).first->second);
     answer([=] { done(ok); });
