@@ -1,6 +1,7 @@
 # The two ledgers
 
 2027-01-04. [The last section](#cached-lookups-and-missing-locks-2027-01-05) was added on 2027-01-05.
+A third kind has [its own page](object-ledger.md).
 
 ## The problem
 The ledger holds a job's *record*: its members, its placement and its last commit. All safety rests on changing the record by compare-and-swap, which is

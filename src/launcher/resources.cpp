@@ -33,9 +33,7 @@ Resources resources_of_cluster(storage::Registers& registers, const NodeOptions&
                                const Resources& own) {
   check_ledger(node.ledger);
   const auto has_begun = [&]() -> std::optional<bool> {
-    const auto ledger = node.ledger.endpoints.empty() ? storage::directory_ledger(node.ledger.dir)
-                                                      : storage::etcd_ledger(node.ledger);
-    const std::optional<Ledger::Entry> entry = ledger->read(0);
+    const std::optional<Ledger::Entry> entry = storage::blocking_ledger(node.ledger)->read(0);
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
   for (bool has_said = false;;) {

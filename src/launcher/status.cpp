@@ -84,20 +84,6 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   return quarantines;
 }
 
-// Returns the newer of the launcher's copy of the record and the last one that status itself read.
-// The launcher's may be behind, and a commit that status has shown once must not seem to be taken
-// back.
-LedgerReading last_known(const JobDir& dir) {
-  LedgerReading known;
-  for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
-    std::optional<Record> record = read_record_copy(copy);
-    if (record && (!known.record || record->version > known.record->version)) {
-      known.record = std::move(record);
-    }
-  }
-  return known;
-}
-
 void remember_shown(const JobDir& dir, const Record& record) {
   try {
     replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
@@ -114,6 +100,20 @@ std::uint64_t unsaved_rounds(const Status& status) {
 bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
 
 }  // namespace
+
+// Returns the newer of the launcher's copy of the record and the last one that status itself read.
+// The launcher's may be behind, and a commit that status has shown once must not seem to be taken
+// back.
+LedgerReading last_known(const JobDir& dir) {
+  LedgerReading known;
+  for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
+    std::optional<Record> record = read_record_copy(copy);
+    if (record && (!known.record || record->version > known.record->version)) {
+      known.record = std::move(record);
+    }
+  }
+  return known;
+}
 
 std::optional<Record> read_record_copy(const fs::path& copy) {
   try {

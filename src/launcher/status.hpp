@@ -43,6 +43,9 @@ struct Status {
 
 std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
 
+// The newest record that the launcher has seen, or that `blockwork status` has shown.
+LedgerReading last_known(const JobDir& dir);
+
 // Whether a coordinator on some other machine is at work. It waits until the deadline for the
 // coordinator status to change.
 bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline);

@@ -15,5 +15,6 @@ using bw::Registers;
 std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group = "");
 std::unique_ptr<Registers> directory_registers(const Path& dir);  // in a trusted directory
 std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place);
+std::unique_ptr<Registers> object_registers(const LedgerPlace& place);
 
 }  // namespace bw::storage
