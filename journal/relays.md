@@ -32,6 +32,13 @@ A job of up to 32 machines has no relays, and decides at each heartbeat as befor
 
 These are of one seed. The simulator charges nothing for decisions, for starting processes or for a cold path. The star here is this code with `relay_width` set to 256.
 
+The simulator leaves out decisions, so we also measured the coordinator's real node process among local machines ([coordinator_load.py](../bench/scale/coordinator_load.py); one run each, on a busy host).
+That includes decisions and a directory ledger, but only loopback. Among 256 it took **9.7% of a core as a star, and 3.1% with relays**; among 997, 6.4%. The busiest relay took under 1%.
+Adding the simulator's cost of packets gives about 11% and 12% on small machines, which is an estimate. Status writes to etcd are in neither figure, and we did not make them rarer, since the election reads them.
+
+Among 997, nearly all of that time was in decisions, spread over the dozen policies that each look at every machine. A fifth or so was in maps keyed by names, which are now hashed.
+We did not get a figure after that change: with 997 busy workers on 12 cores of a shared host the coordinator stalled for seconds, and was replaced several times.
+
 ## Options that were not built
 - **Folding a group's progress into one.** The policies need each machine's pieces, shards, callbacks and speed, so only a few fields would fold. All the bytes of 1,500 heartbeats
   a second cost under 2% of a core, which is all that folding could save. A relay would also have to remember what it has sent, and to send it again after a loss.

@@ -1,5 +1,6 @@
 """Machines that join a job through their peers, and not through the ledger."""
 
+import re
 import socket
 
 import pytest
@@ -39,7 +40,9 @@ def test_the_others_get_the_resources_the_index_and_the_record_from_a_peer(jobs,
     outcome = delivered([*nodes, start(0, program)])
     assert (outcome["sum"], outcome["workers"]) == (total, 1)
     assert not any(FALLBACK in node.stderr for node in nodes)
-    assert not any("ledger/registers" in (jobs.folder / f"trace{number}").read_text() for number in (1, 2))
+    # Only the holders of the result use a register, to agree on who publishes it.
+    traces = "".join((jobs.folder / f"trace{number}").read_text() for number in (1, 2))
+    assert ".nc" in traces and not re.search("ledger/registers/(?!publish)", traces)
 
 
 def test_without_its_peers_a_job_begins_through_the_ledger(jobs, start):
