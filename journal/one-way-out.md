@@ -33,6 +33,10 @@ Checkpoints stay shards, since they are replaced and not appended to.
 | the same | 16 | 4.49 (5.30) | 5.19 (5.43) |
 | 256 MB in 65,536 blocks | 8 | 2.13 (2.30) | 4.12 (5.37) |
 
+**Many small chunks took twice as long.** The node asked its store about each piece before it put it, and a replica asked again for each one that arrived, so the store could join no writes.
+The store verifies a blob in `put` anyway, and a replica now refills its window only when that is half empty (dcb3195). On a busy host that cut the job's processor time from 8.2 s to 4.7 s.
+Tables with small pieces take the same path. We have not timed this again on an idle host.
+
 ## What the tests showed
 - **The coordinator made 89 calls to the ledger on 1,000 simulated machines, where 78 are allowed.** The new path took only 25 ms from the last block to the outcome.
   The coordinator makes 12 calls a second whatever it does, and the run's length depends on whether a connection happens to break before the failure timeout of 5 s is over.

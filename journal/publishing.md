@@ -34,6 +34,8 @@ We chose among these by reasoning. Only the first and the last were built.
 6. **A script's saved result is a draft until the job is published.** Nobody goes on before that, and no holder repeats a job that has a draft.
 
 Fencing is always safe, so a stalled launcher may even fence its successor. That one then begins another attempt, and is not blamed.
+Claiming is always safe too. So a first holder that was only slow, and still has the file that it wrote during the job, takes the role back once.
+Otherwise 2 s of silence would cost the whole of a write that takes 12 s at the full size.
 
 ## How it is tested
 `tests/simulation/publishing/` runs the real `Publisher`, `RoleLease` and `Attempts` on one to four machines. The file system is shared or not, and can exchange two names or not.
@@ -43,7 +45,7 @@ A seed takes 0.2 ms. The rule for [staged pieces](../src/protocol/staged_piece.h
 Fourteen bugs are planted, and each is caught. Four are the defects above. The check of a staged piece's hash is in `libs/io`, and has tests of its own.
 
 **The first million seeds had one failure.** A resumed holder read that the job was done, and stalled. The other claimed the role to write a deleted file again, and saved its draft.
-The first then saw that draft, and let the script go on while the claim was open. It now reads the ledger once more, and a story repeats the case.
+The first then saw that draft, and let the script go on while the claim was open. It now reads the ledger once more, and a story repeats the case. The next two million had one more, in [the lease](one-lease.md).
 
 ## What it costs, and what is left
 - A publisher makes two durable writes to the ledger, where it made one. The second holder polls it as before, and other machines do not. So those name the first holder in `delivered_by`, even after a takeover.

@@ -12,7 +12,8 @@ Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registe
     : job_(std::move(job)),
       attempts_(attempts),
       host_(host),
-      lease_(registers, {"publisher"}, job_.machine, process) {}
+      lease_(registers, {"publisher"}, job_.machine, process),
+      has_head_start_(job_.is_first_holder && !attempts.own().empty()) {}
 
 Publisher::Status Publisher::step() {
   switch (stage_) {
@@ -50,9 +51,18 @@ Publisher::Status Publisher::look() {
   }
 
   const bool is_free = latest < job_.epoch ? job_.is_first_holder : lease_.is_done();
-  if (!is_free && !lease_.has_lapsed(host_.now())) return Status::waiting;
+  if (!is_free && !lease_.has_lapsed(host_.now()) && !takes_role_back()) return Status::waiting;
   attempts_.begin(job_.epoch);
   return go_to(Stage::claiming);
+}
+
+// A writer that followed the log has little left to do, whereas its successor begins with nothing.
+// So if it was only slow, and has not been fenced, it takes the role back, but only once.
+bool Publisher::takes_role_back() {
+  if (!std::exchange(has_head_start_, false)) return false;
+  if (!attempts_.is_own_fenced()) return true;
+  give_way();
+  return false;
 }
 
 // No other attempt may be begun until this is answered, since the claim may have been made.
@@ -101,7 +111,8 @@ std::vector<bool> Publisher::keep_what_is_published() {
 // so cannot fence this launcher.
 Publisher::Status Publisher::confirm() {
   if (!refresh()) return Status::unanswered;
-  return lease_.is_held() ? go_to(Stage::publishing) : give_way();
+  if (lease_.is_held()) return go_to(Stage::publishing);
+  return has_head_start_ ? go_to(Stage::looking) : give_way();
 }
 
 Publisher::Status Publisher::record() {
@@ -120,6 +131,7 @@ Publisher::Status Publisher::fail() {
 }
 
 Publisher::Status Publisher::give_way() {
+  has_head_start_ = false;
   host_.renew(std::nullopt);
   host_.drop_writers();
   attempts_.drop_own();

@@ -86,6 +86,7 @@ class Publisher {
   bool refresh();
 
   Status look();
+  bool takes_role_back();
   Status claim();
   Status work();
   Status confirm();
@@ -99,6 +100,7 @@ class Publisher {
   Attempts& attempts_;
   PublisherHost& host_;
   RoleLease lease_;
+  bool has_head_start_;
   Stage stage_ = Stage::looking;
   std::optional<bool> repeats_;  // known once the ledger has answered
   bool has_delivered_ = false;

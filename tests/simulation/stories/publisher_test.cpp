@@ -11,11 +11,18 @@ namespace {
 
 using Status = Publisher::Status;
 
+Attempts attempts_of(const std::string& machine, bool has_followed) {
+  Attempts attempts({}, machine, 0);
+  if (has_followed) attempts.begin_early(Epoch(1));
+  return attempts;
+}
+
 // A holder in a script, of a job that has a result and no outputs.
 struct Holder final : PublisherHost {
-  Holder(const std::string& name, bool is_late, Registers& registers, bool& is_saved)
+  Holder(const std::string& name, bool is_late, Registers& registers, bool& is_saved,
+         bool has_followed = false)
       : is_saved(is_saved),
-        attempts({}, name, 0),
+        attempts(attempts_of(name, has_followed)),
         publisher({name, Epoch(2), true, is_late}, digest_of(to_bytes(name, is_late)), attempts,
                   registers, *this) {}
 
@@ -56,6 +63,18 @@ TEST(Publishing, AScriptDoesNotGoOnWhileAnotherHolderIsStillRepeatingItsJob) {
   };
   EXPECT_EQ(birch.run(), Status::waiting);
   EXPECT_EQ(ash.run(), Status::published);
+  EXPECT_EQ(birch.run(), Status::not_needed);
+}
+
+TEST(Publishing, ASlowWriterThatCannotBeFencedKeepsWhatItHasWritten) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash("ash", false, registers, is_saved, /*has_followed=*/true);
+  Holder birch("birch", false, registers, is_saved);
+  const std::string attempt = ash.attempts.own();
+  while (birch.publisher.machine() != "birch") birch.publisher.step();
+  EXPECT_EQ(ash.run(), Status::published);
+  EXPECT_EQ(ash.attempts.own(), attempt);
   EXPECT_EQ(birch.run(), Status::not_needed);
 }
 
