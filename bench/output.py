@@ -56,6 +56,14 @@ class Run:
     floor: float  # to write and sync as many bytes, once
 
 
+def read_column(catalog, name):
+    if catalog.suffix == ".zarr":
+        return read_zarr_array(catalog / name)
+    with netCDF4.Dataset(catalog) as file:
+        file.set_auto_mask(False)
+        return file[name][:]
+
+
 def check(catalog, rows, digests):
     """The first two snapshots have passed the reference, and the whole is the same in every run."""
     head = noise()[1]
@@ -64,7 +72,7 @@ def check(catalog, rows, digests):
             expect(file.read(len(head)) == head, "the catalog begins wrongly")
             digest = hashlib.file_digest(file, "sha1").digest()
     else:
-        ids, tracks = (read_zarr_array(catalog / name) for name in ["id", "track"])
+        ids, tracks = (read_column(catalog, name) for name in ["id", "track"])
         known = numpy.array([line.split(b",")[:2] for line in head.splitlines()[1:]], numpy.int64)
         expect(len(ids) == rows and (numpy.diff(ids) > 0).all(), "the ids are not all there, in order")
         expect((ids[:len(known)] == known[:, 0]).all() and (tracks[:len(known)] == known[:, 1]).all(),
@@ -118,13 +126,13 @@ def run(name, machines, digests):
 
 
 def tail():
-    cases = [("catalog.csv", 1, 2), ("catalog.csv", 8, 2), ("catalog.zarr", 1, 1), ("catalog.zarr", 8, 1)]
+    cases = list(itertools.product(["catalog.csv", "catalog.nc", "catalog.zarr"], [1, 8]))
     digests = {}
-    rounds = [[run(name, machines, digests) for name, machines, _ in cases] for _ in range(REPEATS)]
-    for (name, machines, target), runs in zip(cases, zip(*rounds)):
+    rounds = [[run(name, machines, digests) for name, machines in cases] for _ in range(REPEATS)]
+    for (name, machines), runs in zip(cases, zip(*rounds)):
         analysis, seconds, exits, floor = (Figures([getattr(one, what) for one in runs])
                                            for what in ["analysis", "tail", "exit", "floor"])
         what = f"`{name}` of {ROWS / 1e6:.0f} million rows, {machines} machine{'s' * (machines > 1)}"
         row(f"{what}, from the end of the analysis", f"{seconds}; the disk alone {floor}; the analysis {analysis}",
-            f"{target} s", seconds.worst <= target)
+            "1.2 times the disk alone, or 0.5 s", seconds.worst <= max(1.2 * floor.median, 0.5))
         row("the same, from the catalog to the last machine's exit", exits, "1 s", exits.worst <= 1)

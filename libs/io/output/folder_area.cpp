@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -19,6 +20,12 @@ namespace {
 // The markers are looked for again at this interval, since a machine that starts late adds its
 // marker late.
 constexpr auto marker_check_interval = std::chrono::seconds(1);
+
+// Making and syncing a file costs more than sending this much to the replicas.
+constexpr std::uint64_t min_bytes_to_stage_a_copy = 16 << 10;
+
+// On a disk with less room than this, the copies could be what keeps the output from fitting.
+constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
 
 constexpr std::string_view attempt_prefix = "attempt-";
 
@@ -125,7 +132,11 @@ class FolderArea final : public StagingArea {
     return is_shared_;
   }
 
-  bool is_worth_copying(std::uint64_t /*bytes*/) const override { return false; }
+  bool is_worth_copying(std::uint64_t bytes) const override {
+    struct statvfs disk {};
+    return !is_trial("log") && bytes >= min_bytes_to_stage_a_copy && ::statvfs(root().c_str(), &disk) == 0 &&
+           disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
+  }
 
   void store(std::span<const File> files) override {
     if (files.empty()) return;
