@@ -91,7 +91,7 @@ def test_fields_are_matched_by_name_and_broadcast(folder):
     (lambda d: LibraryCall("test", {"u": d.u}, blocks={"lat": 24}), "lat has 23 cells, which is too few for 24 blocks"),
     (lambda d: LibraryCall("test", {"u": d.u}, options={"machine": 2}), "`machine` is not an argument"),
     (lambda d: LibraryCall("test", {"u": d.u}).output("out.txt", "result"), "ends in .zarr or .nc"),
-    (lambda d: LibraryCall("test", {"u": d.u}).output(d.encoding["source"], "result"), "would replace the file that u"),
+    (lambda d: bw.reduce(d.u, "mean", "time", output=d.encoding["source"]), "would replace the input"),
 ])
 def test_a_mistake_is_refused_in_the_users_terms(folder, mistake, message):
     with pytest.raises(bw.BadInput, match=message):

@@ -10,7 +10,7 @@
 namespace bw::io {
 
 Bytes loose_text(std::string_view text, std::int64_t lines);  // a piece for the router
-RowRouter make_text_router(const std::string& header, const Destination* destination = nullptr);
+RowRouter make_text_router(const std::string& header);
 
 // The table must outlive it.
 std::unique_ptr<OutputWriter> open_text_joiner(TableBase& table, const std::string& attempt,

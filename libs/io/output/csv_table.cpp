@@ -99,11 +99,11 @@ class CsvTable final : public TableBase {
     TableBase::add_column(std::move(column));
     printer_.add_column(columns().back());
     destination_.set_mark(printer_.header());
-    router_ = make_text_router(printer_.header(), &destination_);
+    router_ = make_text_router(printer_.header());
   }
 
   const RowChunker* row_chunker() const override {
-    return destination_.is_in_bucket() || is_trial("ranges") || is_trial("in-place") ? &router_ : nullptr;
+    return destination_.is_in_bucket() ? &router_ : nullptr;
   }
 
   void encode(std::span<const void* const> values, std::size_t count,

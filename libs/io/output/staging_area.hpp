@@ -94,11 +94,6 @@ class StagingArea {
   virtual void store(std::span<const File> files) = 0;
 };
 
-inline bool is_trial(std::string_view name) {
-  const char* chosen = std::getenv("BLOCKWORK_TRIAL");
-  return chosen != nullptr && name == chosen;
-}
-
 std::string random_word();
 std::string short_hash(std::string_view text);
 
