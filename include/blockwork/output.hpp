@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,10 @@ class OutputWriter {
 
   // Called with each piece once, in order. Calls may come from different threads, one at a time.
   virtual void write(const Bytes& piece) = 0;
+
+  // Returns once it has no more need of the staged files of those pieces that Output::contents_of
+  // could take for others.
+  virtual void catch_up() {}
 
   // The job is done and every piece has been written: syncs the file and gives it its name.
   virtual void publish() = 0;
@@ -99,6 +104,9 @@ class Output {
   // Called in a worker with each piece that it emits, and returns what the log is to hold. If every
   // machine can read what is stored beside the output, that is only a note of where the bytes are.
   virtual Bytes stage(Bytes piece, Epoch /*epoch*/, BlockId /*block*/) { return piece; }
+  // A block that runs again stages the same bytes under another name. If this gives one hash for
+  // both pieces, a writer that has had the first can go on without the second.
+  virtual std::optional<Hash> contents_of(const Bytes& /*piece*/) const { return std::nullopt; }
   virtual void remove_pieces_if(const std::function<bool(const StagedPiece&)>& /*is_garbage*/) {}
 
   // A writer works in an attempt: a place of its own beside the output, with a name that begins

@@ -46,6 +46,7 @@ class OutputFiles {
  private:
   void keep_following(const std::stop_token& stop);
   bool seek(Hash head);
+  bool match_written();
   bool write_next_piece();
   void open_writers();
   void remove_garbage(const Record& record);
@@ -55,6 +56,8 @@ class OutputFiles {
   OutputLog log_;
   std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
   std::vector<OutputPiece> written_;                    // to those
+  std::size_t matched_ = 0;        // how many of them are known to be the log's
+  std::map<Hash, Hash> contents_;  // by their hashes: see Output::contents_of
   std::atomic<std::uint64_t> steps_ = 0;
   bool is_over_ = false;
   std::string attempt_;  // empty until it has begun

@@ -62,7 +62,7 @@ def is_committed(status):
     return about.get("state") == "running" and (about["committed_round"] or 0) >= 2
 
 
-@pytest.fixture(params=["out.zarr"])
+@pytest.fixture(params=["out.zarr", "out.nc"])
 def launches(tmp_path, script, request):
     return Launches(tmp_path, script(JOB), request.param)
 

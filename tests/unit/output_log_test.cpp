@@ -68,6 +68,11 @@ struct Recorder final : Output {
   }
   void clean_up(bool /*is_over*/) noexcept override {}
 
+  // A capital stands for a piece that was staged again.
+  std::optional<Hash> contents_of(const Bytes& piece) const override {
+    return Hash{0, static_cast<std::uint64_t>(std::tolower(piece.text().front()))};
+  }
+
   void wait_for_writes(int count) {
     for (int seen = writes; seen < count; seen = writes) writes.wait(seen);
   }
@@ -111,6 +116,14 @@ TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutDifferently) {
   recorder_->wait_for_writes(3);
   ASSERT_TRUE(publish(store("axcd")));
   EXPECT_EQ(recorder_->published, "axcd");
+}
+
+TEST_F(OutputFilesTest, GoesOnIfTheSameBytesWereStagedAgain) {
+  files_.follow(store("abc"));
+  recorder_->wait_for_writes(3);
+  ASSERT_TRUE(publish(store("aBCd")));
+  EXPECT_EQ(recorder_->published, "abcd");
+  EXPECT_EQ(recorder_->writes, 4);
 }
 
 TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {

@@ -196,7 +196,7 @@ TEST_P(Staging, ADamagedOrMissingPieceIsNeverPublished) {
   for (const auto& harm : harms) {
     const Launcher launcher(path);
     const std::vector<Bytes> log = launcher.emit();
-    if (staged_files().empty()) GTEST_SKIP() << "this disk has too little room for copies";
+    ASSERT_FALSE(staged_files().empty()) << "this needs 1 GB of room";
     harm(staged_files().front());
     EXPECT_THAT([&] { launcher.write(log)->publish(); },
                 ThrowsMessage<JobFailed>(HasSubstr("--from-start")));
@@ -216,6 +216,19 @@ TEST_P(Staging, AFilesNameTellsWhichPieceOfTheLogItIs) {
   });
   EXPECT_EQ(2 * staged_files().size(), files);
   launcher.write(log)->publish();
+}
+
+TEST_P(Staging, AWriterThatHasCaughtUpDoesWithoutPiecesThatWereStagedAgain) {
+  const Launcher launcher(path);
+  const std::vector<Bytes> first = launcher.emit(Epoch(1));
+  const auto writer = launcher.write(first);
+  const std::optional<Hash> contents = launcher.output().contents_of(first.front());
+  EXPECT_EQ(contents.has_value(), path.extension() != ".zarr");
+  EXPECT_EQ(launcher.output().contents_of(launcher.emit(Epoch(2)).front()), contents);
+  if (!contents) return;
+  writer->catch_up();
+  launcher.output().remove_pieces_if([](const StagedPiece&) { return true; });
+  writer->publish();
 }
 
 TEST(CsvOutput, ReplacesOneWithItsHeaderOrItsLabelOrAnEmptyFile) {

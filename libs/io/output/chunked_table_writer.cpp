@@ -25,6 +25,8 @@ class ChunkedTableWriter final : public OutputWriter {
     if ((is_here && unread_.size() == 1) || unread_.size() == 4 * pool_.threads()) read_rows();
   }
 
+  void catch_up() override { read_rows(); }
+
   // Only the last chunk may be left unfinished, and it must reach to the last row.
   void publish() override {
     read_rows();

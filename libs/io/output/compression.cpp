@@ -61,6 +61,9 @@ Bytes blosc(std::span<const std::byte> values, std::size_t value_bytes, int shuf
 Bytes compress_text(std::string_view text) {
   thread_local const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  // Among digits, short or distant matches save nothing, and each costs time at both ends.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 10);
   const std::size_t room = ZSTD_compressBound(text.size());
   char* const out = scratch(room);
   const std::size_t size = ZSTD_compress2(context.get(), out, room, text.data(), text.size());

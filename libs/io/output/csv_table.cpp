@@ -52,9 +52,13 @@ class CsvWriter final : public OutputWriter {
     if (batch_bytes_ >= min_write_bytes) write_batch();
   }
 
-  void publish() override {
+  void catch_up() override {
     write_batch();
     pool_.wait_for_all();
+  }
+
+  void publish() override {
+    catch_up();
     file_.sync();
     draft_->publish();
     table_.on_published(rows_);

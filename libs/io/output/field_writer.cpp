@@ -30,6 +30,11 @@ class FieldWriter final : public OutputWriter {
     }
   }
 
+  void catch_up() override {
+    for (auto& [chunk, part] : waiting_) part = {read_part(file_.destination(), part)};
+    pool_.wait_for_all();
+  }
+
   void publish() override {
     for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
       const auto missing = std::ranges::find(is_written_[variable], false);

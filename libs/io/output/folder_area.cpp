@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/task_pool.hpp"
+#include "base/threads.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_draft.hpp"
 
@@ -114,13 +115,16 @@ class FolderArea final : public StagingArea {
   // A single file goes in one step, so it needs no other name first.
   void remove_files_if(const std::function<bool(const std::string&)>& is_garbage) override {
     if (!is_own(root())) return;
+    std::vector<fs::path> garbage;
     for (const std::string& folder : names_in(root())) {
       if (folder.starts_with(attempt_prefix)) continue;
       for (const std::string& name : names_in(root() / folder)) {
         const fs::path file = fs::path(folder) / name;
-        if (is_garbage(file)) ::unlink((root() / file).c_str());
+        if (is_garbage(file)) garbage.push_back(root() / file);
       }
     }
+    constexpr std::size_t threads = 16;  // each mostly waits for the disk, or for a server
+    in_parallel(garbage.size(), threads, [&](std::size_t i) { ::unlink(garbage[i].c_str()); });
   }
 
   // If this is ever wrong, the writer misses a piece and the job fails. No answer is wrong.
@@ -134,7 +138,7 @@ class FolderArea final : public StagingArea {
 
   bool is_worth_copying(std::uint64_t bytes) const override {
     struct statvfs disk {};
-    return !is_trial("log") && bytes >= min_bytes_to_stage_a_copy && ::statvfs(root().c_str(), &disk) == 0 &&
+    return bytes >= min_bytes_to_stage_a_copy && ::statvfs(root().c_str(), &disk) == 0 &&
            disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
   }
 

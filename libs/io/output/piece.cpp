@@ -63,6 +63,12 @@ Piece open_piece(const Bytes& piece) {
   return opened;
 }
 
+std::optional<Hash> contents_of_copy(const Bytes& piece) {
+  const auto logged = from_bytes<LoggedPiece>(piece);
+  if (!logged.receipt || logged.use != Use::copy) return std::nullopt;
+  return hash_of(to_bytes(logged.header, logged.receipt->parts));
+}
+
 Bytes read_part(const Destination& destination, const Part& part) {
   if (part.file.empty()) return part.bytes;
   Bytes bytes = destination.area().load(part.file, part.offset, part.size);

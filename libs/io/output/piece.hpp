@@ -43,6 +43,9 @@ class PieceStager {
   std::uint64_t pieces_ = 0;
 };
 
+// For Output::contents_of. Parts that are adopted stay in use, so they have none.
+std::optional<Hash> contents_of_copy(const Bytes& piece);
+
 // The piece that a staged file belongs to, from the file's name.
 std::optional<StagedPiece> piece_of_file(const std::string& file);
 

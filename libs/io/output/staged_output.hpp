@@ -33,6 +33,10 @@ class StagedOutput : public Interface {
     return stager_.stage(destination_.area(), std::move(piece), epoch, block);
   }
 
+  std::optional<Hash> contents_of(const Bytes& piece) const final {
+    return contents_of_copy(piece);
+  }
+
   void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) final {
     destination_.area().remove_files_if([&](const std::string& file) {
       const std::optional<StagedPiece> piece = piece_of_file(file);
