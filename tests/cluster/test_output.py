@@ -324,25 +324,8 @@ def test_pieces_that_a_recovery_took_back_are_removed_while_the_job_runs(jobs):
     assert load.check(job.outcome(), jobs.folder) and leftovers(jobs.folder) == []
 
 
-@pytest.mark.parametrize("table, field", FORMATS)
-def test_with_a_shared_path_the_bytes_pass_through_no_replica(jobs, table, field):
-    job = run(jobs, Writing(table, field, cells=(3, 900, 900), blocks=(2, 2), rows=300_000), LAYOUT)
-    assert sum(file.stat().st_size for file in job.dir.glob("m*/**/*") if file.is_file()) < 200_000
-
-
-@pytest.mark.parametrize("table", ["table.csv", "table.nc"])
 @pytest.mark.parametrize("flaw", ["", "dice"])
-def test_a_death_after_the_writer_has_copied_the_staged_pieces(jobs, table, flaw):
-    load = Writing(table, cells=(8, 300, 300), blocks=(2, 2), rows=40_000, flaw=flaw)
+def test_a_death_after_the_writer_has_copied_the_staged_pieces(jobs, flaw):
+    load = Writing(cells=(8, 300, 300), blocks=(2, 2), rows=40_000, flaw=flaw)
     job = run(jobs, load, LAYOUT, "--commit 100000 --kill m3@6")
     assert job.outcome()["recoveries"] >= 1 and "trying again" not in job.stderr
-
-
-@pytest.mark.parametrize("table", ["table.csv", "table.nc"])
-def test_a_finished_job_whose_pieces_were_staged_keeps_its_file(jobs, table):
-    load = Writing(table, "-", cells=(2, 6, 8), rows=40_000)
-    job = run(jobs, load, LAYOUT)
-    assert load.check(jobs.resume(job).outcome(), jobs.folder)
-    (jobs.folder / table).unlink()
-    again = jobs.resume(job)
-    assert again.wait() == 1 and "--from-start" in again.stderr and load.is_absent(jobs.folder)

@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 from harness import BLOCKWORK
@@ -81,3 +82,37 @@ def test_the_output_of_an_earlier_run_does_not_stand_in_for_a_missing_piece(laun
     failed = launches.run(launches.resume)
     assert failed.returncode == 1 and "is missing" in failed.stderr
     assert launches.run(from_start).returncode == 0 and launches.is_right()
+
+
+NOISE = """
+import sys, numpy as np, blockwork as bw
+
+job, path = bw.Job({"x": 600_000}, blocks=6), sys.argv[2]
+job.load(lambda block: np.random.default_rng(1).random(600_000)[block.bounds], rereadable=True)
+if sys.argv[1] == "table":
+    job.write_table(bw.Table(path, {"cells": "f8"}), lambda cells: {"cells": cells})
+else:
+    job.write_field(path, cells=lambda cells: cells)
+job.run(machines=3, processes=1, dir="job")
+"""
+
+
+@pytest.mark.parametrize("output", ["table.csv", "table.nc", "table.zarr", "field.nc", "field.zarr"])
+def test_in_a_shared_folder_the_bytes_pass_through_no_replica(tmp_path, script, output):
+    def run(*command):
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+
+    def is_right():
+        path = tmp_path / output
+        written = pd.read_csv(path, float_precision="round_trip") if path.suffix == ".csv" else xr.load_dataset(path)
+        return np.array_equal(written["cells"], np.random.default_rng(1).random(600_000))
+
+    assert run(sys.executable, script(NOISE), output.partition(".")[0], output).returncode == 0 and is_right()
+    assert sum(file.stat().st_size for file in tmp_path.glob("job/m*/**/*") if file.is_file()) < 100_000
+    assert not list(tmp_path.glob(".blockwork-*"))
+
+    # So a finished job can keep its output, but cannot write it again.
+    assert run(BLOCKWORK, "resume", "job").returncode == 0 and is_right()
+    (tmp_path / output).rename(tmp_path / "moved")
+    again = run(BLOCKWORK, "resume", "job")
+    assert again.returncode == 1 and "--from-start" in again.stderr and not (tmp_path / output).exists()
