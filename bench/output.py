@@ -14,6 +14,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from xml.etree import ElementTree
 
 import netCDF4
 import numpy
@@ -22,6 +23,7 @@ from harness import BLOCKWORK, REPEATS, ROOT, SCRATCH, Figures, expect, row, tim
 from scale.disk_floor import disk_floor
 
 sys.path.append(str(ROOT / "tests/cluster"))
+from object_store import ObjectStore  # noqa: E402
 from zarr_reader import read_zarr_array  # noqa: E402
 
 ROWS = int(os.environ.get("BENCH_ROWS", 30_000_000))
@@ -96,7 +98,30 @@ def commands_for(census, machines):
              "--store", FOLDER / f"m{index}", "--", *census] for index in range(machines)]
 
 
-def run(name, machines, digests):
+def upload_floor(store, size):
+    """The seconds in which 16 threads send so many bytes as one object, in parts of the size that a job uses."""
+    url, part = "s3://bucket/floor", os.urandom(8 << 20)
+    numbers = range(1, size // len(part) + 2)
+    start = time.monotonic()
+    upload = ElementTree.fromstring(store.request("POST", url, uploads="")).find("{*}UploadId").text
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda number: store.request("PUT", url, part, partNumber=number, uploadId=upload), numbers))
+    etag = hashlib.md5(part).hexdigest()
+    parts = "".join(f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>" for number in numbers)
+    store.request("POST", url, f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode(), uploadId=upload)
+    return time.monotonic() - start
+
+
+def run_into_bucket(name, machines, digests):
+    """The blocks send their rows as a part of the analysis, so compare the sum of that and the tail."""
+    with ObjectStore(SCRATCH / "s3") as store:
+        os.environ.update(store.environment, AWS_ENDPOINT_URL=store.server)
+        result = run(name, machines, digests, store)
+    shutil.rmtree(SCRATCH / "s3")
+    return result
+
+
+def run(name, machines, digests, store=None):
     files, head = noise()
     snapshots = 2 * -(-ROWS // (head.count(b"\n") - 1))
     shutil.rmtree(FOLDER, ignore_errors=True)
@@ -104,7 +129,7 @@ def run(name, machines, digests):
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
     catalog = FOLDER / name
     census = [BLOCKWORK, "census", *itertools.islice(itertools.cycle(files), snapshots), *CRITERIA, "--json",
-              "-o", catalog]
+              "-o", f"s3://bucket/{name}" if store else catalog]
     commands = commands_for(census, machines)
     start = time.time()
     with ThreadPoolExecutor(machines) as pool:
@@ -113,13 +138,15 @@ def run(name, machines, digests):
     events = {note["event"]: note["time"] for log in FOLDER.glob("m*/logs/*.jsonl")
               for note in map(json.loads, log.read_text().splitlines())}
     (rows,) = [outcome["eddies"] for outcome in outcomes if "eddies" in outcome]
+    if store:
+        store.download(f"s3://bucket/{name}", catalog)
     check(catalog, rows, digests)
     size = sum(path.stat().st_size for path in [catalog, *catalog.rglob("*")] if path.is_file())
     shutil.rmtree(FOLDER)
     FOLDER.mkdir()
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
     result = Run(events["result-made"] - start, events["delivered"] - events["result-made"], end - events["delivered"],
-                 disk_floor(FOLDER / "floor", size))
+                 upload_floor(store, size) if store else disk_floor(FOLDER / "floor", size))
     shutil.rmtree(FOLDER)
     print(f"{name}, {machines} machines, {rows} rows, {size} bytes: {result}", file=sys.stderr)
     return result
@@ -136,3 +163,18 @@ def tail():
         row(f"{what}, from the end of the analysis", f"{seconds}; the disk alone {floor}; the analysis {analysis}",
             "1.2 times the disk alone, or 0.5 s", seconds.worst <= max(1.2 * floor.median, 0.5))
         row("the same, from the catalog to the last machine's exit", exits, "1 s", exits.worst <= 1)
+
+    local = Figures([one[cases.index(("catalog.csv", 8))].analysis for one in rounds])
+    sent = [run_into_bucket("catalog.csv", 8, digests) for _ in range(REPEATS)]
+    seconds = Figures([one.analysis + one.tail - local.median for one in sent])
+    floor = Figures([one.floor for one in sent])
+    row("the CSV of 8 machines into an object store on this host, beyond the analysis",
+        f"{seconds}; a plain upload {floor}", "1.25 times that", seconds.worst <= 1.25 * floor.median)
+
+
+if __name__ == "__main__":  # single runs, such as: output.py catalog.nc:8 s3://catalog.csv:8
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    seen = {}
+    for case in sys.argv[1:]:
+        name, _, machines = case.removeprefix("s3://").rpartition(":")
+        print(case, (run_into_bucket if case.startswith("s3://") else run)(name, int(machines), seen), flush=True)
