@@ -106,6 +106,9 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
 | [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [staged-pieces](staged-pieces.md) | Where storage is shared, blocks store their pieces beside the output, and the log holds only their hashes. One mechanism serves every format. |
+| [output-in-buckets](output-in-buckets.md) | In an object store a single file is a multipart upload, and a Zarr store gets its metadata last. The store itself copies the staged pieces. |
+| [replacing](replacing.md) | One rule says what an output may replace. A job knows its own outputs by a mark that depends on their name, or by a CSV's header. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 
 ## What the analyst sees

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+[Staged pieces](staged-pieces.md) replace what this page says about shared folders.
+
 ## The problem
 The census's catalog used to be a [gathered list](gather.md): two machines fetched it after the analysis, and one then printed it. At the full size
 (39.6 million rows, 5.7 GB of text, 256 machines) the analysis took 8.5 s and the catalog reached the disk after 22 to 34 s. The second holder then

@@ -67,5 +67,5 @@ Two of these were narrowed after the review. A replaced NetCDF file is now refus
 - **The fingerprint** is closed since. It [now covers](../fingerprint.md) the slices and functions of a graph that is left to Dask, and the variables
   that a callback uses, such as a threshold in the function of `map_overlap`. That page says what it still cannot see.
 - **Small losses in outputs.** An integer attribute beyond 2^53 is rounded, a list of words as an attribute becomes one text, and so does a
-  coordinate of bytes or of times with a zone. They are not counted above.
+  coordinate of bytes or of times with a zone. They are not counted above, and have since been fixed (`test_replacing.py`).
 - **Not searched:** the commands other than `resume`, the C++ API, Slurm, and the census's own files, which [an earlier review](census-input.md) covered.
