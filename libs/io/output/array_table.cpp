@@ -92,8 +92,8 @@ class ArrayTable final : public TableBase {
       PackedRows packed{static_cast<std::int64_t>(rows), {}};
       for (const void* column : from_row(values, first)) {
         const std::size_t value_bytes = description_.arrays[packed.columns.size()].type.bytes;
-        packed.columns.push_back(
-            blosc_encode({static_cast<const std::byte*>(column), rows * value_bytes}, value_bytes));
+        packed.columns.push_back(blosc_encode(
+            {static_cast<const std::byte*>(column), rows * value_bytes}, value_bytes, spare()));
       }
       emit(piece_of(std::move(packed)));
     }

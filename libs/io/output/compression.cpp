@@ -2,6 +2,7 @@
 
 #include <blosc.h>
 #include <libdeflate.h>
+#include <lz4.h>
 #include <zstd.h>
 
 #include <blockwork/errors.hpp>
@@ -58,30 +59,43 @@ Bytes blosc(std::span<const std::byte> values, std::size_t value_bytes, int shuf
 
 }  // namespace
 
-Bytes compress_text(std::string_view text) {
+// The first byte tells the codec.
+Bytes compress_text(std::string_view text, Spare spare) {
+  const std::size_t room = ZSTD_compressBound(text.size()) + LZ4_COMPRESSBOUND(0);
+  char* const out = scratch(1 + room);
+  out[0] = static_cast<char>(spare);
+  if (spare == Spare::time) {
+    const int size = LZ4_compress_default(text.data(), out + 1, static_cast<int>(text.size()),
+                                          static_cast<int>(room));
+    if (size <= 0) throw JobFailed("LZ4 cannot compress a piece of the output");
+    return Bytes::copy_of({out, 1 + static_cast<std::size_t>(size)});
+  }
   thread_local const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
   // Among digits, short or distant matches save nothing, and each costs time at both ends.
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 10);
-  const std::size_t room = ZSTD_compressBound(text.size());
-  char* const out = scratch(room);
-  const std::size_t size = ZSTD_compress2(context.get(), out, room, text.data(), text.size());
+  const std::size_t size = ZSTD_compress2(context.get(), out + 1, room, text.data(), text.size());
   if (ZSTD_isError(size) != 0) throw JobFailed(ZSTD_getErrorName(size));
-  return Bytes::copy_of({out, size});
+  return Bytes::copy_of({out, 1 + size});
 }
 
 void decompress_text(const Bytes& compressed, std::span<std::byte> out) {
   thread_local const auto context = owned(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const std::size_t size = ZSTD_decompressDCtx(context.get(), out.data(), out.size(),
-                                               compressed.data(), compressed.size());
+  const std::string_view in = compressed.text().substr(1);
+  const std::size_t size =
+      static_cast<Spare>(compressed.text()[0]) == Spare::time
+          ? LZ4_decompress_safe(in.data(), reinterpret_cast<char*>(out.data()),
+                                static_cast<int>(in.size()), static_cast<int>(out.size()))
+          : ZSTD_decompressDCtx(context.get(), out.data(), out.size(), in.data(), in.size());
   if (size != out.size()) throw Malformed("a piece of the output cannot be decompressed");
 }
 
 // Shuffling leaves one plane for each byte of a value. If each plane is one of zstd's own blocks,
 // those that are noise are passed over quickly, and the others get a code of their own.
-Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes) {
-  return blosc(values, value_bytes, BLOSC_SHUFFLE, "zstd", value_bytes * ZSTD_BLOCKSIZE_MAX);
+Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes, Spare spare) {
+  return blosc(values, value_bytes, BLOSC_SHUFFLE, spare == Spare::time ? "lz4" : "zstd",
+               value_bytes * ZSTD_BLOCKSIZE_MAX);
 }
 
 // Blosc's own blocks are too short to hold a row and the one before it, which it mostly repeats.

@@ -121,7 +121,7 @@ class CsvTable final : public TableBase {
       const Lines lines{static_cast<std::int64_t>(rows), text.size()};
       emit(row_chunker() != nullptr
                ? loose_text(text, lines.count)
-               : make_piece(to_bytes(lines), {compress_text(text)}, Use::copy));
+               : make_piece(to_bytes(lines), {compress_text(text, spare())}, Use::copy));
     }
   }
 

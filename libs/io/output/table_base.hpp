@@ -2,6 +2,7 @@
 
 #include <blockwork/io/table.hpp>
 
+#include "io/output/compression.hpp"
 #include "io/output/staged_output.hpp"
 
 namespace bw::io {
@@ -20,6 +21,12 @@ class TableBase : public StagedOutput<TableFile> {
   void on_published(std::int64_t rows) { row_count_ = rows; }
 
  protected:
+  // In a worker. Rows that go to a RowChunker become messages, which must not depend on the
+  // machine.
+  Spare spare() const {
+    return row_chunker() == nullptr && destination_.area().is_shared() ? Spare::time : Spare::bytes;
+  }
+
   // Where each column's value for this row is.
   std::vector<const void*> from_row(std::span<const void* const> values, std::size_t row) const;
 
