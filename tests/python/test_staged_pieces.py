@@ -87,8 +87,8 @@ def test_the_output_of_an_earlier_run_does_not_stand_in_for_a_missing_piece(laun
 NOISE = """
 import sys, numpy as np, blockwork as bw
 
-job, path = bw.Job({"x": 600_000}, blocks=6), sys.argv[2]
-job.load(lambda block: np.random.default_rng(1).random(600_000)[block.bounds], rereadable=True)
+job, path = bw.Job({"x": 660_000}, blocks=6), sys.argv[2]
+job.load(lambda block: np.random.default_rng(1).random(660_000)[block.bounds], rereadable=True)
 if sys.argv[1] == "table":
     job.write_table(bw.Table(path, {"cells": "f8"}), lambda cells: {"cells": cells})
 else:
@@ -105,7 +105,7 @@ def test_in_a_shared_folder_the_bytes_pass_through_no_replica(tmp_path, script, 
     def is_right():
         path = tmp_path / output
         written = pd.read_csv(path, float_precision="round_trip") if path.suffix == ".csv" else xr.load_dataset(path)
-        return np.array_equal(written["cells"], np.random.default_rng(1).random(600_000))
+        return np.array_equal(written["cells"], np.random.default_rng(1).random(660_000))
 
     assert run(sys.executable, script(NOISE), output.partition(".")[0], output).returncode == 0 and is_right()
     assert sum(file.stat().st_size for file in tmp_path.glob("job/m*/**/*") if file.is_file()) < 100_000

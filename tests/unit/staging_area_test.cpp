@@ -11,6 +11,7 @@
 #include <random>
 
 #include "io/output/provenance.hpp"
+#include "object_store_rig.hpp"
 #include "protocol/staged_piece.hpp"
 #include "runtime/system.hpp"
 #include "storage_rig.hpp"
@@ -229,6 +230,25 @@ TEST_P(Staging, AWriterThatHasCaughtUpDoesWithoutPiecesThatWereStagedAgain) {
   writer->catch_up();
   launcher.output().remove_pieces_if([](const StagedPiece&) { return true; });
   writer->publish();
+}
+
+TEST_P(Staging, AFencedWriterChangesNothingInABucket) {
+  const storage_rig::ObjectStore store;
+  if (!store.is_running()) GTEST_SKIP() << "the S3 server needs Go";
+  const std::string url = std::string("s3://bucket/") + GetParam();
+  Launcher(url).run();
+  const Launcher stalled(url);
+  const Launcher other(url);
+  auto writer = stalled.write(stalled.emit());
+  other.output().fence("attempt-1");
+  other.write({}, "attempt-2")->publish();
+  EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("taken over")));
+  EXPECT_TRUE(other.output().is_published(other.output().summary()));
+  EXPECT_THAT(other.output().attempts(), testing::Not(testing::Contains("attempt-1")));
+  other.clean_up();
+  const objects::Client client;
+  EXPECT_THAT(client.list("s3://bucket/.blockwork").objects, testing::IsEmpty());
+  EXPECT_THAT(client.list_uploads(url), testing::IsEmpty());
 }
 
 TEST(CsvOutput, ReplacesOneWithItsHeaderOrItsLabelOrAnEmptyFile) {

@@ -66,11 +66,14 @@ class BucketArea final : public StagingArea {
     return make_bucket_draft(destination_, root(), root() + attempt + "/");
   }
 
-  // Some servers list a folder that has been emptied, so it is the objects that are listed.
+  // A writer that has been fenced may still add objects to its attempt, but never `alive`.
   std::vector<std::string> attempts() const override {
+    const std::vector<std::string> files = files_under("attempt-");
     std::set<std::string> names;
-    for (const std::string& file : files_under("attempt-")) {
-      names.insert(file.substr(0, file.find('/')));
+    for (const std::string& file : files) {
+      const std::string name = file.substr(0, file.find('/'));
+      const bool is_alive = std::ranges::binary_search(files, name + "/" + alive_name);
+      names.insert(is_alive ? name : name + ".fenced");
     }
     return {names.begin(), names.end()};
   }
@@ -78,11 +81,12 @@ class BucketArea final : public StagingArea {
   // A writer checks that its attempt is alive after it has made all that it publishes from. So
   // whatever it may still use is listed here.
   std::string fence(const std::string& attempt) override {
+    const std::string name = attempt.substr(0, attempt.find(".fenced"));
     asking_the_store(destination_, [&] {
-      client_.remove(alive(attempt));
-      empty_attempt(destination_, root() + attempt + "/");
+      client_.remove(alive(name));
+      empty_attempt(destination_, root() + name + "/");
     });
-    return attempt;
+    return name + ".fenced";
   }
 
   void erase(const std::string& /*fenced*/) noexcept override {}  // fencing has left nothing
