@@ -18,6 +18,7 @@ import eddies
 import grids
 import labelling
 import memory
+import objects
 import output
 import reading
 import slow_machine
@@ -38,6 +39,7 @@ BENCHMARKS = {
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
+    "s3-census": objects.census, "s3-mean": objects.mean,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,

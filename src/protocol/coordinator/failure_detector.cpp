@@ -1,5 +1,7 @@
 #include "protocol/coordinator/failure_detector.hpp"
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 
 FailureDetector::FailureDetector(NodeContext& context, const View& view,
@@ -31,7 +33,7 @@ void FailureDetector::on_view(const View& view, Generation generation) {
   observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;
 }
 
-void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
+void FailureDetector::on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay) {
   PeerState& peer = peers_[heartbeat.node.name];
   if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
     if (heartbeat.serial <= peer.heartbeat->serial) return;
@@ -47,6 +49,7 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat) {
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
     peer.incarnation_began_at = context_.now;
   peer.node = heartbeat.node;
+  peer.relay = relay;
   peer.spoke_at = context_.now;
   peer.heartbeat = std::move(heartbeat);
   if (peer.heartbeat->worker_group) peer.returned_at.reset();
@@ -114,6 +117,17 @@ void FailureDetector::on_broken(const Address& node) {
 }
 
 void FailureDetector::review(const View& view) {
+  // A new coordinator must hear from every member, so it does not wait for a relay that is
+  // suspected.
+  if (context_.settings.has_relays() && context_.now - began_at_ < context_.heartbeat_timeout()) {
+    for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
+      if (!peers_.at(group.back()->name).suspected_since) continue;
+      for (const NodeInfo* node : group) {
+        if (PeerState& peer = peers_.at(node->name); !peer.heartbeat && peer.probed_at == Time())
+          probe(peer);
+      }
+    }
+  }
   for (auto& [name, peer] : peers_) {
     if (peer.node.instance == context_.self.instance) continue;
     const bool is_member = peer.machine && view.member(*peer.machine).alive;
@@ -128,7 +142,12 @@ void FailureDetector::probe_if_in_doubt(PeerState& peer) {
   const bool is_in_doubt = peer.broken_at || unheard > 3 * interval ||
                            (peer.suspected_since && unheard > context_.timeouts().probe_interval());
   if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
+  probe(peer);
+}
+
+void FailureDetector::probe(PeerState& peer) {
   peer.probed_at = context_.now;
+  peer.relay.reset();
   if (!peer.first_probed_at) peer.first_probed_at = context_.now;
   context_.probe_by_tcp(peer.node);
 }
