@@ -35,6 +35,4 @@ Leaving uploads to the final keys pending, as Hadoop's S3A committers do, would 
 HDF5 needs a file, so one machine builds it on its own disk and sends it at the end. A launcher that is killed leaves that file under `$TMPDIR`.
 
 ## Figures
-@@S3@@
-
 Nothing here has run against AWS or Google, or on separate machines.
