@@ -177,8 +177,8 @@ def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table, machine
     shim.slow_syncs(0)
     shim.allow(FOR_EVER)
     assert job.wait() == 1 and f"cannot write {table}" in job.stderr
-    assert load.is_absent(jobs.folder) and leftovers(jobs.folder) == []
-    assert load.check(jobs.resume(job).outcome(), jobs.folder)
+    assert load.is_absent(jobs.folder) and in_staging_areas(jobs.folder, "attempt-*") == []
+    assert load.check(jobs.resume(job).outcome(), jobs.folder) and leftovers(jobs.folder) == []
 
 
 def test_check_finds_rows_that_are_not_deterministic_and_writes_nothing(jobs):
@@ -333,3 +333,10 @@ def test_pieces_that_a_recovery_took_back_are_removed_while_the_job_runs(jobs):
     assert job.status()["state"] != "done"
     shim.allow(FOR_EVER)
     assert load.check(job.outcome(), jobs.folder) and leftovers(jobs.folder) == []
+
+
+@pytest.mark.parametrize("flaw", ["", "dice"])
+def test_a_death_after_the_writer_has_copied_the_staged_pieces(jobs, flaw):
+    load = Writing(cells=(8, 300, 300), blocks=(2, 2), rows=40_000, flaw=flaw)
+    job = run(jobs, load, LAYOUT, "--commit 100000 --kill m3@6")
+    assert job.outcome()["recoveries"] >= 1 and "trying again" not in job.stderr
