@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import children, send_signal, wait_until, words
-from outputs import OUTPUT_JOB, Writing, leftovers, read_output
+from outputs import OUTPUT_JOB, Writing, in_staging_areas, leftovers, read_output, staged_files
 from shim import FOR_EVER, Shim
 
 FORMATS = [("table.csv", "field.nc"), ("table.nc", "field.zarr"), ("table.zarr", "field.zarr")]
@@ -38,7 +38,8 @@ def advance_until(shim, condition, what):
 
 
 def temporaries_in(folder):
-    return [path for path in folder.glob(".blockwork-*.part") if path.is_dir() or path.stat().st_size > 0]
+    drafts = in_staging_areas(folder, "attempt-*/output.part")
+    return [path for path in drafts if path.is_dir() or path.stat().st_size > 0]
 
 
 @pytest.mark.sanitized
@@ -209,7 +210,7 @@ def test_with_a_shared_path_every_machine_writes_its_own_chunks(cluster, jobs):
 
     def workers_that_stage():
         cluster.allow(load.stride)
-        return len({path.parent for path in jobs.folder.glob(".blockwork-*staged/*/0")}) == 6
+        return len({path.parent for path in staged_files(jobs.folder)}) == 6
 
     wait_until(workers_that_stage, "chunks from every worker")
     assert len(givers_of(cluster)) == 1
@@ -221,7 +222,7 @@ def test_the_blocks_finish_the_chunks_of_a_zarr_table(cluster, jobs, is_shared):
     load = Writing(jobs.folder / "table.zarr" if is_shared else "table.zarr", "-", (4, 12, 12), (4, 4), 100_000)
     cluster.build(load).start()
     for machine in cluster:
-        machine.shim.slow_syncs(1, "staged/")
+        machine.shim.slow_syncs(1, "/pieces-*/")
     assert len(givers_of(cluster)) == 1
     assert all((machine.shim.syncs_delayed > 0) == is_shared for machine in cluster)
 
@@ -295,3 +296,29 @@ def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
     assert status["missing_held_by"] == [machine.name for machine in replicas]
     replicas[1].start()
     assert len(givers_of(cluster)) == 1
+
+
+# ---- Pieces that the workers store beside the output
+
+def test_every_staged_file_is_synced_before_the_log_names_it(jobs):
+    load = Writing("table.csv", "field.zarr", cells=(2, 20, 30), blocks=(2, 3))
+    shim = Shim.create(jobs.folder / "dials")
+    shim.allow(FOR_EVER)
+    shim.slow_syncs(1, "/pieces-*/")
+    job = jobs.spawn([*shim.prefix, *load.command, *words(LAYOUT, "--json --dir", jobs.folder / "job")],
+                     jobs.folder / "job")
+    assert load.check(job.outcome(), jobs.folder)
+    chunks = [*jobs.folder.glob("field.zarr/cell/c.*"), *jobs.folder.glob("field.zarr/roll/c.*")]
+    assert shim.syncs_delayed >= len(chunks) > 0
+
+
+def test_pieces_that_a_recovery_took_back_are_removed_while_the_job_runs(jobs):
+    load = Writing(field="field.zarr", cells=(60, 21, 30))
+    job, shim = start_held(jobs, load, LAYOUT, "--commit 100000 --recovery rollback")
+    advance_until(shim, lambda: len(staged_files(jobs.folder)) > 100, "pieces")
+    taken_back = set(staged_files(jobs.folder))
+    send_signal(job.status()["machines"][3]["pids"], signal.SIGKILL)
+    advance_until(shim, lambda: not taken_back & set(staged_files(jobs.folder)), "their removal")
+    assert job.status()["state"] != "done"
+    shim.allow(FOR_EVER)
+    assert load.check(job.outcome(), jobs.folder) and leftovers(jobs.folder) == []
