@@ -16,11 +16,6 @@ std::string lowered(std::string text) {
   return text;
 }
 
-std::vector<std::string> named_coordinates(const FileVariable& field) {
-  std::istringstream names(field.info->text("coordinates"));
-  return {std::istream_iterator<std::string>(names), {}};
-}
-
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
 bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
   const std::vector<std::int64_t>& shape = candidate.info->shape;
@@ -131,6 +126,11 @@ std::optional<FileVariable> FileVariable::coordinate(int axis) const {
   return FileVariable{file, found};
 }
 
+std::vector<std::string> FileVariable::named_coordinates() const {
+  std::istringstream names(info->text("coordinates"));
+  return {std::istream_iterator<std::string>(names), {}};
+}
+
 bool FileVariable::has_time() const {
   return rank() == 4 || (rank() == 3 && file->is_time(info->dimensions[0]));
 }
@@ -174,6 +174,14 @@ Coordinates2D CoordinatePair::points() const {
   return points;
 }
 
+bool CoordinatePair::is_swapped() const {
+  const auto says = [](const FileVariable& axis, const char* letter, const char* word) {
+    const std::string name = lowered(axis.name());
+    return name == letter || name.starts_with(word) || lowered(axis.info->text("axis")) == letter;
+  };
+  return says(x, "y", "lat") && says(y, "x", "lon");
+}
+
 void CoordinatePair::refuse_units() const {
   y.refuse(
       fmt::format("'{}' has units '{}' but '{}' has '{}'; give both in degrees, or both as lengths",
@@ -190,7 +198,7 @@ std::optional<CoordinatePair> own_axes(const FileVariable& field) {
 
 std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset) {
   std::vector<FileVariable> candidates;
-  for (const std::string& name : named_coordinates(field)) {
+  for (const std::string& name : field.named_coordinates()) {
     if (const VariableInfo* own = field.file->find(name)) candidates.push_back({field.file, own});
     std::ranges::copy(variables_named(dataset, name), std::back_inserter(candidates));
   }
@@ -210,7 +218,7 @@ std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const D
 
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
   if (axes.x.metres() || field.rows() == 0) return false;
-  for (const std::string& name : named_coordinates(field)) {
+  for (const std::string& name : field.named_coordinates()) {
     const FileVariable latitude{field.file, field.file->find(name)};
     if (latitude.info == nullptr || latitude.rank() != 2 || !is_map_of(latitude, field) ||
         !latitude.in_degrees_toward('n')) {

@@ -27,6 +27,7 @@ struct FileVariable {
 
   // The 1-D coordinate of one of its axes. A negative axis counts from the end.
   std::optional<FileVariable> coordinate(int axis) const;
+  std::vector<std::string> named_coordinates() const;  // by its `coordinates` attribute
   // Whether its first axis is time.
   bool has_time() const;
   bool has_depth() const { return rank() == (has_time() ? 4 : 3); }
@@ -50,6 +51,7 @@ struct CoordinatePair {
 
   bool is_1d() const { return x.rank() == 1; }
   Coordinates2D points() const;
+  bool is_swapped() const;  // by their own names or `axis`, x is y and y is x
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 

@@ -47,8 +47,9 @@ Series join(std::span<const FileVariable> parts, const JoinOptions& options) {
 }
 
 void check_same_units(const FileVariable& u, const FileVariable& v, bool is_plain) {
-  const bool is_converted = !is_plain && in_centimetres(u) != in_centimetres(v);
-  if (is_converted || u.units().empty() || v.units().empty() || same_units(u.units(), v.units())) {
+  if (!is_plain && in_centimetres(u) != in_centimetres(v)) {  // so that only one is converted
+    if (same_units((in_centimetres(u) ? v : u).units(), "m/s")) return;
+  } else if (u.units().empty() || v.units().empty() || same_units(u.units(), v.units())) {
     return;
   }
   v.refuse(
@@ -57,12 +58,16 @@ void check_same_units(const FileVariable& u, const FileVariable& v, bool is_plai
                   v.name(), v.written_units(), u.name(), u.written_units()));
 }
 
-void check_same_levels(const FileVariable& u, const FileVariable& v) {
-  if (!u.has_depth() || !v.has_depth() || !u.coordinate(-3) || !v.coordinate(-3)) return;
-  const auto is_close = [](double p, double q) { return std::abs(p - q) <= 1e-5 * std::abs(p); };
-  if (std::ranges::equal(read_depth(u).values, read_depth(v).values, is_close)) return;
-  v.refuse(fmt::format("'{}' is on other levels than '{}' in {}; cut both to the same ones",
-                       v.name(), u.name(), u.file->path()));
+// By its axis of depth, or else by a scalar that it names. None if it does not say.
+std::vector<double> levels_of(const FileVariable& field) {
+  if (field.has_depth()) return field.coordinate(-3) ? read_depth(field).values : std::vector<double>();
+  for (const std::string& name : field.named_coordinates()) {
+    const VariableInfo* info = field.file->find(name);
+    if (info == nullptr || !info->shape.empty() || !is_number(info->type) || !is_level(*info)) continue;
+    const Variable level = field.file->variable(name);
+    return {level.sample<double>(level.box()).values()[0]};
+  }
+  return {};
 }
 
 void check_same_counts(const FileVariable& u, const FileVariable& v, const Coords& of_u,
@@ -82,6 +87,15 @@ void add_field(const FileVariable& first, const Series& series, ModelGrid& model
 }
 
 }  // namespace
+
+void check_same_levels(const FileVariable& u, const FileVariable& other) {
+  const std::vector<double> ours = levels_of(u);
+  const std::vector<double> theirs = levels_of(other);
+  const auto is_close = [](double p, double q) { return !(std::abs(p - q) > 1e-5 * std::abs(p)); };
+  if (ours.empty() || theirs.empty() || std::ranges::equal(ours, theirs, is_close)) return;
+  other.refuse(fmt::format("'{}' is on other levels than '{}' in {}; cut both to the same ones",
+                           other.name(), u.name(), u.file->path()));
+}
 
 void refuse_tiles(const FileVariable& field) {
   for (const std::string& axis : field.info->dimensions) {

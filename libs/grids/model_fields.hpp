@@ -11,6 +11,8 @@
 namespace bw::grids {
 
 void refuse_tiles(const FileVariable& field);
+// Throws BadInput if both say on which levels they are, and those differ.
+void check_same_levels(const FileVariable& u, const FileVariable& other);
 // That they are ([time,] [depth,] y, x).
 void check_axes(const FileVariable& field);
 

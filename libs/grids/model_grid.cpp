@@ -60,6 +60,15 @@ std::string summarize(const ModelGrid& model, const Remarks& remarks) {
                      velocities, units);
 }
 
+// On a square grid, the shapes do not tell.
+void check_not_transposed(const FileVariable& u, const FileVariable& other) {
+  const auto ours = u.info->dimensions.end();
+  const auto theirs = other.info->dimensions.end();
+  if (u.rows() != u.columns() || ours[-1] == ours[-2] || ours[-1] != theirs[-2] || ours[-2] != theirs[-1]) return;
+  other.refuse(fmt::format("{} and {} order their axes differently; order them alike (ncpdq -a)",
+                           u.describe(), other.describe()));
+}
+
 void check_shapes(const FileVariable& u, const FileVariable& v) {
   check_axes(u);
   check_axes(v);
@@ -72,6 +81,7 @@ void check_shapes(const FileVariable& u, const FileVariable& v) {
     u.refuse(fmt::format("the shapes of {} and {} fit no stagger; cut both to the same cells",
                          u.describe(), v.describe()));
   }
+  check_not_transposed(u, v);
   if (u.rows() == 0 || v.columns() == 0) u.refuse(fmt::format("{} has no cells", u.describe()));
 }
 
@@ -192,10 +202,21 @@ Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t r
     Variable values = mask.values().with_axes({Variable::new_axis, level_axis, rank - 2, rank - 1});
     const std::int64_t found = values.shape()[depth_axis];
     if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
-    if (found == 1 || found == levels) return values;
+    if (found == 1 || (found == levels && !mask.file->is_time(mask.info->dimensions[level_axis]))) return values;
   }
   mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
                           mask.describe(), levels, rows, columns));
+}
+
+// A mask of the right shape may yet say that it lies elsewhere.
+void check_mask(const FileVariable& mask, const FileVariable& u, const CoordinatePair& cells,
+                const Dataset& dataset, const ModelOptions& options) {
+  check_not_transposed(u, mask);
+  if (!options.x) check_mask_region(cells, mask, dataset);
+  if (u.has_depth() && mask.has_depth() && u.info->dimensions.end()[-3] == mask.info->dimensions.end()[-3] &&
+      mask.info->shape.end()[-3] > 1) {
+    check_same_levels(u, mask);
+  }
 }
 
 // Returns how many there were.
@@ -236,6 +257,9 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
   model.coordinate_names = {cells.pair.x.name(), cells.pair.y.name()};
   if (cells.pair.is_1d()) {
     set_rectilinear_axes(cells.pair, model.axes);
+    if (!options.x && cells.pair.is_swapped()) {
+      u.refuse(fmt::format("{} has x before y; swap them (ncpdq -a)", u.describe()));
+    }
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
       remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
@@ -255,9 +279,11 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
 
   set_fields(dataset, us, vs, cells.pair, options, model);
   if (options.mask) {
-    model.mask = find_mask(required_variables(dataset, *options.mask, "--mask")[0],
+    const FileVariable mask = required_variables(dataset, *options.mask, "--mask")[0];
+    model.mask = find_mask(mask,
                            std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
+    check_mask(mask, u, cells.pair, dataset, options);
     model.rereadable = std::move(model.rereadable) + model.mask->rereadable();
   }
   remarks.repeated_columns = drop_repeated_columns(model);

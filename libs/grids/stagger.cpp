@@ -137,6 +137,19 @@ void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
       cells.x.name(), cells.y.name(), u.name(), u.file->path()));
 }
 
+void check_mask_region(const CoordinatePair& cells, const FileVariable& mask, const Dataset& dataset) {
+  const std::optional<CoordinatePair> own = cells.is_1d() ? own_axes(mask) : own_coordinates(mask, dataset);
+  if (!own || own->x.file == cells.x.file || own->is_1d() != cells.is_1d() ||
+      own->x.metres().has_value() != cells.x.metres().has_value() ||
+      cells_apart(cells.points(), own->points()) <= 1) {
+    return;
+  }
+  mask.refuse(fmt::format(
+      "the mask '{}' is of another region than '{}' and '{}' in {}, or an axis runs the other way; "
+      "put it on the same cells",
+      mask.name(), cells.x.name(), cells.y.name(), cells.x.file->path()));
+}
+
 std::vector<Box> sample_rows(const Coordinates2D& points) {
   if (points.rows * points.columns <= max_sampled_points || points.rows < 2) {
     return {{{0, 0}, {points.rows, points.columns}}};

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <blockwork/io/series.hpp>
 #include <cmath>
 #include <set>
 
@@ -19,6 +20,11 @@ bool is_named_as_coordinate(const FileIndex& file, const std::string& name) {
   return std::ranges::any_of(file.variables, [&](const VariableInfo& other) {
     return (' ' + other.text("coordinates") + ' ').find(' ' + name + ' ') != std::string::npos;
   });
+}
+
+bool is_named_time(const VariableInfo& variable) {
+  return variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
+         lowered(variable.name) == "time" || variable.name == "ocean_time";
 }
 
 Variable without_single_axes(const Variable& variable) {
@@ -45,10 +51,11 @@ bool holds_whole_numbers(const Variable& variable) {
 
 }  // namespace
 
-bool may_be_time(const VariableInfo& variable) {
+bool may_be_time(const FileIndex& file, const VariableInfo& variable) {
   return is_number(variable.type) && variable.shape.size() <= 1 &&
-         (variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
-          lowered(variable.name) == "time" || variable.name == "ocean_time");
+         variable.text("standard_name") != "forecast_reference_time" &&
+         (is_named_time(variable) || (contains(lowered(variable.text("units")), " since ") &&
+                                      is_named_as_coordinate(file, variable.name)));
 }
 
 const VariableInfo* time_coordinate(const DataFile& file, const std::string& dimension) {
@@ -57,12 +64,15 @@ const VariableInfo* time_coordinate(const DataFile& file, const std::string& dim
     own = nullptr;
   }
   if (own != nullptr && !units_of(file, *own).units.empty()) return own;
+  std::vector<const VariableInfo*> unnamed;
   for (const VariableInfo& other : file.variables()) {
-    if (!may_be_time(other) || units_of(file, other).units.empty()) continue;
+    if (!may_be_time(file.index(), other) || units_of(file, other).units.empty()) continue;
     const bool is_single = other.shape.empty() || other.shape[0] == 1;
-    if (dimension.empty() ? is_single : other.dimensions == std::vector{dimension}) return &other;
+    if (dimension.empty() ? !is_single : other.dimensions != std::vector{dimension}) continue;
+    if (is_named_time(other)) return &other;
+    unnamed.push_back(&other);
   }
-  return own;
+  return unnamed.size() == 1 ? unnamed[0] : own;
 }
 
 TimeUnits units_of(const DataFile& file, const VariableInfo& variable) {
@@ -80,13 +90,21 @@ TimeUnits units_of(const DataFile& file, const VariableInfo& variable) {
   return own(variable);
 }
 
+std::optional<Angle> angle_of(const VariableInfo& variable) {
+  const std::string name = lowered(variable.name);
+  const std::string units = lowered(variable.text("units"));
+  if (!units.empty() && !units.starts_with("degree")) return std::nullopt;
+  if (contains(units, "east") || contains(name, "lon")) return Angle::longitude;
+  if (contains(units, "north") || contains(name, "lat")) return Angle::latitude;
+  return std::nullopt;
+}
+
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable) {
   if (!is_number(variable.type) || variable.dimensions == std::vector{variable.name}) return false;
   const std::string name = lowered(variable.name);
   const std::string units = lowered(variable.text("units"));
   if (variable.shape.empty()) {  // a depth or a place, but not a model's count of its steps
-    return (units.starts_with("degree") || variable.attributes.contains("positive") ||
-            variable.text("axis") == "Z" || name.starts_with("depth") || name.starts_with("lev")) &&
+    return (units.starts_with("degree") || is_level(variable)) &&
            is_named_as_coordinate(file, variable.name);
   }
   static const std::set<std::string> of_models{
@@ -97,11 +115,12 @@ bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable
          is_named_as_coordinate(file, variable.name);
 }
 
-std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable) try {
-  constexpr std::int64_t max_whole_bytes = 1 << 20;
-  constexpr std::int64_t max_whole_chunks = 16;
-  // The end of a deflated chunk is a checksum of all of it.
-  constexpr std::int64_t sampled_tail_bytes = 32 << 10;
+std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
+                        std::size_t files) try {
+  constexpr std::int64_t max_bytes_of_all_files = 256 << 20;
+  constexpr std::int64_t request_bytes = 64 << 10;  // a smaller read takes as long
+  const std::int64_t max_bytes =
+      std::max(max_bytes_of_all_files / static_cast<std::int64_t>(files), 16 * request_bytes);
 
   const StoredArray array(file, variable);
   const Bytes header = to_bytes(array.encoding(), array.shape(), array.chunk_shape());
@@ -113,15 +132,19 @@ std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_
     add(memory->cells.text(), 0);
     return digest;
   }
+  if (files == 1) return 0;
+  // The end of a deflated chunk is a checksum of all of it.
+  const std::vector<Codec>& codecs = file->storage[variable].codecs;
+  const bool is_deflated = !codecs.empty() && codecs.back().kind == Codec::Kind::zlib;
   const std::int64_t chunks = array.chunk_counts().product();
-  const bool is_small =
-      chunks <= max_whole_chunks && chunks * array.decoded_bytes() <= max_whole_bytes;
-  const std::int64_t samples = is_small ? chunks : std::min<std::int64_t>(chunks, 3);
+  const bool is_whole =
+      chunks * std::max(is_deflated ? 0 : array.decoded_bytes(), request_bytes) <= max_bytes;
+  const std::int64_t samples = is_whole ? chunks : std::min<std::int64_t>(chunks, 3);
   for (std::int64_t i = 0; i < samples; ++i) {
     const ChunkLocation chunk =
         array.locate((chunks - 1) / std::max<std::int64_t>(samples - 1, 1) * i);
     if (!chunk.file) return 0;
-    const std::int64_t bytes = is_small ? chunk.bytes : std::min(chunk.bytes, sampled_tail_bytes);
+    const std::int64_t bytes = is_whole && !is_deflated ? chunk.bytes : std::min(chunk.bytes, request_bytes / 2);
     add(chunk.file->read(chunk.offset + chunk.bytes - bytes, bytes), chunk.bytes);
   }
   return digest;
@@ -135,6 +158,7 @@ bool same_values(const Variable& a, const Variable& b) {
   if (first.shape() != second.shape()) return false;
   if (first.box().cells() == 0) return true;
   const bool is_map = first.shape().size() > 1;
+  const bool wraps = is_map && angle_of(a.info()) == Angle::longitude;
   const double precision = holds_whole_numbers(a) && holds_whole_numbers(b) ? 0 : 0x1p-22;
   const std::int64_t step =
       is_map ? std::max(first.chunk_shape()[0], second.chunk_shape()[0]) : first.shape()[0];
@@ -152,6 +176,7 @@ bool same_values(const Variable& a, const Variable& b) {
     for (std::size_t i = 0; i < p.size(); ++i) {
       const double magnitude = std::max(largest, std::min(std::abs(p[i]), std::abs(q[i])));
       if (p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * magnitude) continue;
+      if (wraps && std::abs(std::abs(p[i] - q[i]) - 360) <= precision * 360) continue;
       if (is_map ? is_left_out(p, i) || is_left_out(q, i) : std::isnan(p[i]) && std::isnan(q[i])) {
         continue;
       }
@@ -162,3 +187,11 @@ bool same_values(const Variable& a, const Variable& b) {
 }
 
 }  // namespace bw::io
+
+bool bw::is_level(const VariableInfo& variable) {
+  static const std::set<std::string> of_levels{"m", "km", "dbar", "hpa", "pa"};
+  const std::string name = io::lowered(variable.name);
+  return variable.attributes.contains("positive") || variable.text("axis") == "Z" || name == "z" ||
+         name.starts_with("depth") || name.starts_with("lev") ||
+         of_levels.contains(io::lowered(variable.text("units")));
+}

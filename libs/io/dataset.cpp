@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/cache/chunk_reader.hpp"
+#include "io/coordinates.hpp"
 #include "io/inspection.hpp"
 #include "io/rereadable.hpp"
 #include "io/units.hpp"
@@ -141,7 +142,12 @@ Variable Dataset::variable(const std::string& name, const JoinOptions& options) 
     }
     parts.push_back(own ? part : with_time_axis(part, axis, dimension));
   }
-  return Series(parts, axis, options).values();
+  // A coordinate of space has no dates, and the files of u and v both have it.
+  const VariableInfo& info = *files[0].find(name);
+  JoinOptions how = options;
+  how.ignore_dates |= !files[0].time_axis(info) && (info.dimensions == std::vector{name} ||
+                                                    io::is_auxiliary_coordinate(files[0].index(), info));
+  return Series(parts, axis, how).values();
 }
 
 Rereadable Dataset::rereadable() const {

@@ -115,7 +115,7 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
     children.emplace_back([&](const Forked::Send& send) {
       for (std::size_t i = first; i < paths.size(); i += processes) {
         try {
-          send(to_bytes(Outcome(inspect_file(paths[i]))));
+          send(to_bytes(Outcome(inspect_file(paths[i], paths.size()))));
         } catch (const BadInput& error) {
           return send(to_bytes(Outcome(Failure{error.what(), true})));
         } catch (const JobFailed& error) {
@@ -193,20 +193,20 @@ class Parts {
 
 }  // namespace
 
-FileIndex inspect_file(const std::string& path) {
+FileIndex inspect_file(const std::string& path, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
   for (std::size_t i = 0; i < index->variables.size(); ++i) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
     if (const std::optional<Bytes> cells =
-            is_axis || may_be_time(variable) ? read_coordinate(index, i) : std::nullopt) {
+            is_axis || may_be_time(*index, variable) ? read_coordinate(index, i) : std::nullopt) {
       storage.chunks = InMemory{*cells};
       storage.chunk_shape = storage.extent = storage.shape;
       storage.codecs.clear();
     }
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
-    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i);
+    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i, files);
   }
   return std::move(*index);
 }

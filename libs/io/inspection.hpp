@@ -5,8 +5,8 @@
 namespace bw::io {
 
 // Reads the header and the 1-D coordinates of a file of any format, in this process. Throws
-// BadInput.
-FileIndex inspect_file(const std::string& path);
+// BadInput. It is one of so many `files`.
+FileIndex inspect_file(const std::string& path, std::size_t files);
 
 // The same for each of these, in several child processes, and once for all the machines of a job.
 // Throws for the first that is at fault. A later `opening` (see FileIndex) inspects them afresh.

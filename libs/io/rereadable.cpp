@@ -10,6 +10,7 @@ namespace bw::io {
 void InputList::add(const FileIndex& file, std::size_t variable) {
   if (const std::string& directory = file.storage[variable].directory; !directory.empty()) {
     directories_.insert(directory);
+    if (const auto& metadata = file.storage[variable].metadata) files_.insert(*metadata);
   } else {
     files_[file.path] = file.stamp;
   }

@@ -12,6 +12,8 @@ class InputList {
  public:
   void add(const FileIndex& file, std::size_t variable);
   Rereadable rereadable() const;
+  // That of the first local file, or Zarr array's metadata, without asking the file system.
+  FileStamp first_stamp() const { return files_.empty() ? FileStamp() : files_.begin()->second; }
 
  private:
   std::map<std::string, FileStamp> files_;

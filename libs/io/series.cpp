@@ -100,19 +100,22 @@ class Coordinate {
     // only if they are stored otherwise than in every earlier file.
     const bool is_known =
         storage.digest != 0 && !seen_.emplace(storage.digest, units_of(variable).units).second;
-    if (!first_) {
-      first_ = values;
-    } else if (!is_known && !io::same_values(*first_, values)) {
-      refuse(variable, *first_,
+    if (is_known) return;
+    for (const Variable& earlier : earlier_) {
+      if (io::same_values(earlier, values)) continue;
+      refuse(variable, earlier,
              fmt::format("its {} has other values; give files on the same grid, with each axis "
                          "running the same way",
                          what));
     }
+    if (earlier_.size() == 2) earlier_.pop_back();
+    earlier_.push_back(values);
   }
 
  private:
   Meaning meaning_;
-  std::optional<Variable> first_;
+  // The first version, and the latest, which may have tiles that the first left out.
+  std::vector<Variable> earlier_;
   std::set<std::pair<std::uint64_t, std::string>> seen_;  // digests, with their units
 };
 
@@ -124,21 +127,38 @@ class Coordinates {
   void compare(const Variable& part) {
     const DataFile file = file_of(part);
     std::vector<std::string> axes = part.dimensions();
+    std::map<io::Angle, std::vector<std::pair<Coordinate*, const VariableInfo*>>> angles;
+    const auto compare = [&](Coordinate& coordinate, const VariableInfo& info) {
+      coordinate.compare(file, info);
+      if (const auto angle = io::angle_of(info)) angles[*angle].emplace_back(&coordinate, &info);
+    };
     for (int axis = part.shape().size() - 1; axis >= 0; --axis) {
       const VariableInfo* own = file.find(axes[axis]);
       if (axis != time_axis_ && own != nullptr && own->dimensions == std::vector{axes[axis]}) {
-        of_axes_[axis].compare(file, *own);
+        compare(of_axes_[axis], *own);
       }
     }
     axes.erase(axes.begin() + time_axis_);
     const auto is_in_space = [&](const std::string& axis) {
       return std::ranges::count(axes, axis) > 0;
     };
+    // A file of one snapshot has no way to say that its depths move with the surface.
+    const bool is_snapshot = part.layout().segments[0].axes[time_axis_] == Variable::new_axis;
     for (const VariableInfo& info : file.variables()) {
       if (std::ranges::count(options_.coordinates, info.name) > 0 ||
           (storage_of(file, info).is_auxiliary_coordinate &&
-           std::ranges::all_of(info.dimensions, is_in_space) && &info != &part.info())) {
-        others_[info.name].compare(file, info);
+           std::ranges::all_of(info.dimensions, is_in_space) && &info != &part.info() &&
+           !(is_snapshot && info.shape.size() > 2))) {
+        compare(others_[info.name], info);
+      }
+    }
+    // Longitudes that no earlier file has under their name are compared with the first file's.
+    for (const auto& [angle, own] : angles) {
+      std::vector<Coordinate*>& known = angles_[angle];
+      const auto is_known = [&](const auto& each) { return std::ranges::count(known, each.first) > 0; };
+      if (!known.empty() && std::ranges::none_of(own, is_known)) known[0]->compare(file, *own[0].second);
+      for (const auto& each : own) {
+        if (!is_known(each)) known.push_back(each.first);
       }
     }
   }
@@ -148,6 +168,7 @@ class Coordinates {
   const JoinOptions& options_;
   std::map<int, Coordinate> of_axes_;  // by place, since the files may name a dimension otherwise
   std::map<std::string, Coordinate> others_;
+  std::map<io::Angle, std::vector<Coordinate*>> angles_;  // among those
 };
 
 Variable compare_and_join(const std::vector<Variable>& parts, int axis,

@@ -14,6 +14,9 @@ using Powers = std::map<std::string, int>;
 
 // Replaces the words that are spelled out, or have several symbols, by one symbol.
 std::string with_symbols(std::string text) {
+  static const std::regex mega("(^|[^A-Za-z])M(?=(W|J|N|S|Pa|g|m)([^A-Za-z]|$))");
+  text = io::lowered(std::regex_replace(text, mega, "$1mega"));
+  std::erase_if(text, [](char letter) { return letter == '{' || letter == '}'; });
   const auto word = [](const std::string& spellings) {
     return std::regex("(^|[^a-z_])(?:" + spellings + ")(?![a-z_])");
   };
@@ -27,6 +30,8 @@ std::string with_symbols(std::string text) {
       {word("centimet(?:er|re)s?"), "cm"},
       {word("millimet(?:er|re)s?"), "mm"},
       {word("kilomet(?:er|re)s?"), "km"},
+      {word("ms(?=\\^?-)"), "m s"},  // nobody counts by the millisecond
+      {word("cms(?=\\^?-)"), "cm s"},
       {word("sec(?:ond)?s?"), "s"},
       {word("min(?:ute)?s?"), "min"},
       {word("h(?:ou)?rs?"), "h"},
@@ -69,7 +74,7 @@ bool same_units(const std::string& a, const std::string& b) {
   if (a == b) return true;
   if (std::max(a.size(), b.size()) > max_length) return false;
   const auto [first, second] =
-      std::minmax({with_symbols(io::lowered(a)), with_symbols(io::lowered(b))});
+      std::minmax({with_symbols(a), with_symbols(b)});
   if (first == second) return true;
   const std::optional<Powers> one = powers_in(first);
   const std::optional<Powers> other = powers_in(second);

@@ -220,6 +220,16 @@ Variable io::converted(const Variable& variable, Conversion conversion) {
   return make_variable(std::move(layout));
 }
 
+std::vector<std::pair<std::string, FileStamp>> Variable::files() const {
+  std::vector<std::pair<std::string, FileStamp>> files;
+  for (const Segment& segment : layout_->segments) {
+    io::InputList input;
+    input.add(segment.array->file(), segment.array->variable());
+    files.emplace_back(segment.array->file().path, input.first_stamp());
+  }
+  return files;
+}
+
 Rereadable Variable::rereadable() const {
   io::InputList input;
   for (const Segment& segment : layout_->segments) {

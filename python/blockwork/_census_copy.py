@@ -33,6 +33,10 @@ def _is_coordinate(name: Any, variable: Any) -> bool:
         _COORDINATES.fullmatch(str(name)) and re.fullmatch("|degrees?|k?m|(kilo)?met.*", _units(variable))))
 
 
+def _holds_dates(variable: Any) -> bool:
+    return variable.dtype.kind == "M" or " since " in str((variable.encoding | variable.attrs).get("units"))
+
+
 def is_longitude(name: Any, variable: Any) -> bool:
     return _is_coordinate(name, variable) and bool(re.match("degree[s_ ]*e", _units(variable))
                                                    or "lon" in str(name).lower())
@@ -72,6 +76,9 @@ class Description:
         self._files = self._files or {None: {}}
         self._others = {name: self._without_repeats(name, variable) for name, variable in variables.items()
                         if name not in self._fields}
+        self._repeated = {name: variables[name] for name, kept in self._others.items()
+                          if kept is not variables[name] and _is_coordinate(name, kept)}
+        self._others |= self._dates_beside_axis()
         self._place(self._others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
@@ -80,6 +87,25 @@ class Description:
         is_repeated = variable.ndim > 2 and variable.shape[0] > 1 and variable.dims[:1] in leading and (
             _is_coordinate(name, variable) or all(variable[0].equals(variable[i]) for i in range(1, len(variable))))
         return variable[0] if is_repeated else variable
+
+    def _dates_beside_axis(self) -> dict[str, Any]:
+        """The coordinates that give the dates of an axis of time which has none of its own."""
+        variables = self._dataset.variables
+        undated = {axis for field in self._fields for axis in variables[field].dims[:1]
+                   if axis not in variables or not _holds_dates(variables[axis])}
+        return {name: variables[name] for name in self._dataset.coords
+                if variables[name].dims in [(axis,) for axis in undated] and _holds_dates(variables[name])}
+
+    def _refuse_moving_coordinates(self) -> None:
+        """As the census would the files. Models write NaN, 0 or -1 for the tiles that they leave out."""
+        for name, variable in self._repeated.items():
+            first = variable[0].values
+            for step in range(1, len(variable)):
+                later = variable[step].values
+                apart = np.where(np.isin(first, (0, -1)) | np.isin(later, (0, -1)), 0, abs(later - first))
+                if (np.minimum(apart, abs(apart - 360)) > 2.0 ** -22 * np.nanmax(abs(first))).any():
+                    raise BadInput(f"{name} has other values in snapshot {step} than in the first: give snapshots on "
+                                   "the same grid")
 
     def _place(self, others: dict[str, Any], must_tell_stagger: bool) -> None:
         """Puts each variable that is no field beside the fields that it came with, or else in a grid file."""
@@ -112,6 +138,8 @@ class Description:
 
     def write(self, folder: str, with_fields: bool = True) -> list[str]:
         """Returns the paths. Little of a field is in memory at any time."""
+        if with_fields:
+            self._refuse_moving_coordinates()
         paths, changed = [], set()
         for variables in self._files.values():
             paths.append(os.path.join(folder, "Dataset" + (f"-{len(paths) + 1}" if paths else "")))
@@ -127,7 +155,9 @@ class Description:
         import netCDF4
         import xarray
 
-        axes = {name: _as_axis(variable) for name, variable in variables.items() if variable.dims == (name,)}
+        axes = {name: _as_axis(variable) for name, variable in variables.items()
+                if variable.dims == (name,) or (variable.ndim == 1 and _holds_dates(variable))}
+        dates = " ".join(str(name) for name, variable in axes.items() if variable.dims != (name,))
         source = {"source": str(self._dataset.attrs.get("source", ""))}  # which marks a made-up ocean
         xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
         with netCDF4.Dataset(path, "a") as file:
@@ -136,6 +166,8 @@ class Description:
                     continue
                 form = StoredForm(name, variable, is_changed=name in changed)
                 stored = form.create_in(file)
+                if dates and name in self._fields:
+                    stored.coordinates = f"{getattr(stored, 'coordinates', '')} {dates}"
                 if with_fields or name not in self._fields:
                     for index in _slices(variable.shape):
                         stored[index] = form.pack(variable[index].values)

@@ -9,10 +9,12 @@ that hold just this Dataset and are recognised in the same way.
 import contextlib
 import os
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from . import _census_copy, _census_in_place, _model_grids, _versions
+import numpy as np
+
+from . import _census_copy, _census_in_place, _datasets, _model_grids, _versions
 from ._errors import BadInput
 from ._xarray import Files
 
@@ -37,6 +39,10 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         _refuse_lost_coordinates(dataset, u, model)
     paths = _census_in_place.files_of(dataset, named) if files_suffice else None
     if paths is None:
+        if model.components.name == "grid" and not (options.get("components") or options.get("ssh")):
+            _refuse_other_directions(dataset, u, model)
+        _refuse_lost_land(dataset, u)
+        _refuse_lost_land(dataset, v)
         _versions.warn_if_untested()
         return description.write(folder_for_copy())
     if (in_files := _model_grids.recognise(paths, options).summary) != model.summary:
@@ -53,17 +59,72 @@ def _recognise(description: _census_copy.Description, options: Mapping[str, Any]
             raise BadInput(str(error).replace(folder + os.sep, "")) from None
 
 
+def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
+    """The path and the Dataset of the file that a variable came from. If it has forgotten that, as it does in
+    arithmetic, those of all that the rest of the Dataset remembers."""
+    own = dataset.variables[name].encoding.get("source")
+    others = [one.encoding.get("source") for one in (dataset, *dataset.variables.values())]
+    for path in filter(os.path.exists, [own] if own else dict.fromkeys(filter(None, others))):
+        try:
+            file = _census_copy.open_file(path, decode_times=False)
+        except (OSError, ValueError):
+            continue
+        with file:
+            yield path, file
+
+
+def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
+    """A model's u points toward rising columns of its file, and v toward rising rows."""
+    def points(source: Any) -> np.ndarray:
+        x, y = (source.variables[name] for name in names)
+        first = (0,) * (x.ndim - 2)
+        return x[first].values + 1j * y[first].values
+
+    names = model.coordinate_names()
+    ours = points(dataset)
+    row, column = (length // 2 - 1 for length in ours.shape[-2:]) if ours.ndim == 2 else (-1, -1)
+    for path, file in _sources(dataset, names[0]) if min(row, column) >= 0 else ():
+        if not all(name in file.variables and file.variables[name].ndim >= 2 for name in names):
+            continue
+        theirs = points(file)
+        places = [np.argwhere(theirs == ours[row + down, column + across]) for down, across in ((0, 0), (1, 0), (0, 1))]
+        if all(len(place) == 1 for place in places) and not np.array_equal(
+                np.sign([places[1][0] - places[0][0], places[2][0] - places[0][0]]), np.eye(2)):
+            raise BadInput(f"the Dataset was reversed or transposed, so {u.name} may no longer point toward rising "
+                           f"columns as in {path}. Leave the axes in that order; or if you have turned the velocities "
+                           'too, give components="grid"')
+
+
+def _refuse_lost_land(dataset: Any, field: Any) -> None:
+    """xarray gives a value to land that it does not mask, and after arithmetic nothing says which value that is."""
+    for path, file in _sources(dataset, field.name) if "dtype" not in field.encoding else ():
+        if field.name not in file.variables or file.variables[field.name].ndim < 2:
+            continue
+        first = (0,) * (file.variables[field.name].ndim - 2)
+        with contextlib.suppress(BadInput):  # the engine cannot read it
+            is_land = np.isnan(_datasets.open(path, field.name)[first].values)
+            unmasked = file.variables[field.name][first].values[is_land]
+            if (unmasked := unmasked[np.isfinite(unmasked)]).size == 0:
+                continue
+            ours = field.variable[(0,) * (field.ndim - 2)].values
+            if not np.isnan(ours).any() or (ours == unmasked[0]).any():
+                break
+    else:
+        return
+    raise BadInput(f"xarray does not mask the land of {field.name} in {path}, and it cannot be found again after "
+                   "arithmetic. Pass the paths instead, or mask it with .where() first. If the Dataset has no such "
+                   "land, call .drop_encoding()")
+
+
 def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
     """Once a C-grid's files are merged, u and v share one's coordinates. Arithmetic then drops their sources."""
     if model.stagger.name != "none" or u.dims[-2:] != v.dims[-2:]:
         return
     were_apart = u.dims != v.dims or {"depthu", "depthv"} <= set(dataset.variables)  # as NEMO names its levels
-    source = dataset[model.coordinate_names()[0]].encoding.get("source")
     if model.components.name == "grid":
-        were_apart |= len({field.encoding.get("source") for field in (u, v)} - {None}) > 1
-    if model.components.name == "grid" and source:
-        with contextlib.suppress(OSError, ValueError), _census_copy.open_file(source, decode_times=False) as file:
-            were_apart |= (u.name in file) != (v.name in file)
+        were_apart |= any((u.name in file) != (v.name in file)
+                          for name in (model.coordinate_names()[0], u.name, v.name)
+                          for _, file in _sources(dataset, name))
     if were_apart:
         raise BadInput(f"{u.name} and {v.name} seem to have been merged from different files, and now have the same "
                        'coordinates. Pass the paths instead, or give stagger="after", "before" or "none"')

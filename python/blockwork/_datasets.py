@@ -1,10 +1,11 @@
 """NetCDF files and Zarr stores, opened by the library's own reader."""
 
+import contextlib
 import functools
 import glob
 import operator
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, overload
 
 import numpy as np
@@ -68,8 +69,10 @@ class Variable:
     part, and `variable.values` all of it.
     """
 
-    def __init__(self, raw: Any, dims: Sequence[str], dtype: Any = None, selections: tuple = ()) -> None:
+    def __init__(self, raw: Any, dims: Sequence[str], dtype: Any = None, selections: tuple = (),
+                 labels: Mapping[str, Callable[[], Any]] | None = None) -> None:
         self._raw = raw
+        self._labels = labels or {}  # for each dimension that is whole, what reads its coordinate
         self._selections = selections  # those that led to it, for a job's fingerprint
         self.name: str = raw.name()
         self.dims: tuple[str, ...] = tuple(dims)
@@ -111,15 +114,17 @@ class Variable:
 
     def astype(self, dtype: Any) -> "Variable":
         """A view as float32 or float64; or as the stored type of integers, which is not unpacked."""
-        return Variable(self._raw, self.dims, dtype, self._selections)
+        return Variable(self._raw, self.dims, dtype, self._selections, self._labels)
 
     def __getitem__(self, key: Any) -> "Variable":
         selection = selection_of(key, self.shape)
         names = iter(self.dims)
         dims = [("" if item is None else next(names), item) for item in selection]
         raw = selected(self._raw, selection if self.dims else [0, *selection])
+        labels = {name: self._labels[name] for name, item in dims
+                  if name in self._labels and item == range(self.sizes[name])}
         return Variable(raw, [name for name, item in dims if not isinstance(item, int)], self.dtype,
-                        (*self._selections, selection))
+                        (*self._selections, selection), labels)
 
     def isel(self, **indices: int | slice) -> "Variable":
         """Indexes by the names of dimensions, as in `sst.isel(depth=0, time=slice(0, 30))`."""
@@ -165,7 +170,18 @@ class Dataset(Mapping[str, Variable]):
 
     def __getitem__(self, name: str) -> Variable:
         """Joined along time over the files that have it. Raises BadInput if there is none, or they do not fit."""
-        return _whole(self._variable(name))
+        variable = _whole(self._variable(name))
+        variable._labels = {dim: functools.partial(_labels_of, self._raw, name, dim) for dim in variable.dims}
+        return variable
+
+    def _files(self) -> list[tuple[str, int, int]]:
+        """Each one's path, size and time."""
+        def of(file: Any) -> list[tuple[str, int, int]]:
+            with contextlib.suppress(BadInput, IndexError):  # it begins with a variable of text, or has none
+                return file.variable(file.first_name()).files()
+            return [(file.path(), 0, 0)]
+
+        return [one for file in self._raw.files() for one in of(file)]
 
     def get(self, name: str, default: Any = None) -> Any:
         return self[name] if name in self else default
@@ -173,6 +189,16 @@ class Dataset(Mapping[str, Variable]):
     def in_file(self, name: str, file: int = 0) -> Variable:
         """As one of the files has it: for a mask or a coordinate, which every file repeats."""
         return _whole(self._raw.files()[operator.index(file)].variable(name))
+
+
+def _labels_of(dataset: Any, name: str, dim: str) -> np.ndarray | None:
+    """The coordinate of one of a variable's dimensions, if it has one. Dates are text."""
+    file = dataset.first_with(name)
+    with contextlib.suppress(BadInput):
+        axis = _whole(file.variable(dim))
+        if axis.dims == (dim,):
+            return np.array(dataset.joined_times(name, dim)) if file.is_time(dim) else axis.values
+    return None
 
 
 def _whole(raw: Any) -> Variable:

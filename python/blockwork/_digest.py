@@ -26,6 +26,8 @@ import numpy as np
 from . import _identity
 from ._datasets import Dataset, Variable
 from ._errors import BadInput
+from ._model_grids import CurvilinearGrid, ModelGrid
+from ._remote import name_if_remote
 from ._stamps import is_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
@@ -49,6 +51,10 @@ def _instructions(code: CodeType) -> Iterator[dis.Instruction]:
 def names_in_code(code: CodeType) -> set[str]:
     """Of the globals, attributes and modules that it uses."""
     return {step.argval for step in _instructions(code) if step.opcode in dis.hasname}
+
+
+def _texts_in_code(code: CodeType) -> set[str]:
+    return {step.argval for step in _instructions(code) if step.opname == "LOAD_CONST" and type(step.argval) is str}
 
 
 def variables_of(function: Any) -> Iterator[tuple[str, Any, Any]]:
@@ -113,12 +119,20 @@ def _kinds(kind: type) -> frozenset[str]:
     return frozenset(f"{str(base.__module__).partition('.')[0]}.{base.__name__}" for base in kind.__mro__)
 
 
+def _any_array_in(file: Any) -> Any:
+    """Of netCDF4 or h5py, by which the file is watched. None if it has none, or is closed."""
+    if _package(file) == "h5py":
+        return file.visititems(lambda _, one: one if hasattr(one, "shape") else None) if file else None
+    arrays = [*file.variables.values(), *map(_any_array_in, file.groups.values())] if file.isopen() else []
+    return next((one for one in arrays if one is not None), None)
+
+
 class Digest:
     """Hashes values, and collects the arrays in files and stores that it meets on the way.
 
     Attributes:
-        arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files are not
-            hashed, not even by path, since each machine may have a copy.
+        arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files count
+            by name, size and time, and not by folder, since each machine may have a copy.
         others: the objects of which only the type counts.
         left_out: the names of variables to pass over.
     """
@@ -140,6 +154,9 @@ class Digest:
         sys.setrecursionlimit(limit + 100_000)  # a graph is as deep as the loop that built it was long
         try:
             return self._hash(values)
+        except RecursionError:
+            raise BadInput("a variable that a callback uses is nested too deeply for the job's fingerprint: make it "
+                           "inside the callback, or name it in job.leave_out_of_fingerprint") from None
         finally:
             sys.setrecursionlimit(limit)
 
@@ -151,7 +168,7 @@ class Digest:
             return repr(value)
         if kind is str:
             return self._hash(self._layers[value]) if value in self._layers else repr(_RANDOM_NAME.sub("", value))
-        if kind is tuple:  # not remembered, since a key of Dask hashes differently within its own layer
+        if kind is tuple and self._layers:  # not remembered, since a key of Dask hashes differently within its own layer
             return self._joined("tuple", value)
         if id(value) in self._assumed:
             self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
@@ -171,7 +188,7 @@ class Digest:
     def _parts(self, value: Any) -> Iterable[Any]:
         """What decides a value, besides its type."""
         kind = type(value)
-        if kind is list:
+        if kind is list or kind is tuple:
             return value
         if kind is bytes:
             return [int.from_bytes(hashlib.blake2b(value, digest_size=12).digest())]
@@ -198,7 +215,8 @@ class Digest:
             owner = array
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
-            return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0)]
+            return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0),
+                    _identity.origin_of(array)]
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -225,14 +243,19 @@ class Digest:
         is_analysts, names = _is_analysts(function.__globals__.get("__name__", "")), names_in_code(function.__code__)
         variables = {name: value for name, holder, value in variables_of(function)
                      if is_analysts or holder is not function.__globals__}
+        if is_analysts:
+            variables |= {f"import {step.argval}": sys.modules[step.argval] for step in _instructions(function.__code__)
+                          if step.opname == "IMPORT_NAME" and step.argval in sys.modules and _is_analysts(step.argval)}
+            variables |= {f"own.{name}": value for name, value in vars(function).items()}
         for name, value in list(variables.items()):
             if isinstance(value, ModuleType) and _is_analysts(value.__name__):  # as in `settings.threshold`
-                variables |= {f"{name}.{inner}": vars(value)[inner] for inner in names & vars(value).keys()}
+                used = (names | _texts_in_code(function.__code__)) & vars(value).keys()
+                variables |= {f"{name}.{inner}": vars(value)[inner] for inner in used}
         starts = _start_times(variables, names)
-        used = {name: value for name, value in variables.items()
+        kept = {name: value for name, value in variables.items()
                 if name.rpartition(".")[2] not in self.left_out and name not in starts}
         return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
-                sorted(used.items())]
+                sorted(kept.items())]
 
     def _parts_of_dask(self, value: Any) -> Iterable[Any] | None:
         """The name of a layer stands for the layer, so that it counts by what it computes."""
@@ -256,7 +279,14 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            return [names, value.shape, str(value.dtype)]
+            return [names, value.shape, str(value.dtype), _identity.origin_of(value), name_if_remote(value)]
+        if kinds & {"netCDF4.Dataset", "h5py.Group"}:
+            self.others.append(value)
+            return [_any_array_in(value)]
+        if "configparser.RawConfigParser" in kinds:
+            return [{name: dict(value.items(name, raw=True)) for name in value}]
+        if isinstance(value, (CurvilinearGrid, ModelGrid)):
+            return value._made_from
         if "distributed.Future" in kinds:
             raise BadInput("the job uses an array that was persisted on a cluster of Dask, or another Future, which "
                            "its workers cannot reach: use the array from before .persist(), or .compute() it, or "
@@ -265,7 +295,9 @@ class Digest:
             return sorted(value.members())
         if isinstance(value, (Variable, Dataset)):
             self.arrays.append(value)
-            return [value.name, value.shape, str(value.dtype), value._selections] if hasattr(value, "dtype") else []
+            if isinstance(value, Dataset):
+                return _identity.origin(value._files())
+            return [value.name, value.shape, str(value.dtype), value._selections, _identity.origin(value._raw.files())]
         if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
             seed = getattr(value.bit_generator.seed_seq, "entropy", None)
             return [seed] if isinstance(seed, int) and seed < 2**64 else []
@@ -285,12 +317,13 @@ class Digest:
 
     @staticmethod
     def _parts_of_xarray(value: Any) -> Iterable[Any]:
-        """Attributes that are not numbers are left out, since they often say when and where it was made."""
-        numbers = {name: one for name, one in value.attrs.items() if isinstance(one, (int, float, np.number))}
+        """Attributes of text, but for the units, are left out, since they often say when and where it was made."""
+        numbers = {name: one for name, one in value.attrs.items()
+                   if name == "units" or isinstance(one, (int, float, np.number, np.ndarray))}
         if hasattr(type(value), "data_vars"):
             return [dict(value.variables), numbers]
         return [value.dims, cells_of(value), dict(value.coords.variables) if hasattr(type(value), "coords") else None,
-                numbers]
+                getattr(value, "name", None), numbers]
 
     @staticmethod
     def _parts_of_pickle(value: Any) -> Iterable[Any]:

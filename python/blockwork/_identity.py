@@ -134,3 +134,24 @@ def checksum(array: np.ndarray) -> int:
 def checksum_of_values(*values: Any) -> int:
     """Of values whose `repr` is complete, and the same in every interpreter."""
     return zlib.crc32(repr(values).encode())
+
+
+def origin(files: Iterable[tuple[str, int, int]]) -> list[tuple[str, int, int]]:
+    """Which files an array comes from, given each one's path, size and time. A machine may have its copies in a
+    folder of its own."""
+    return [(path.partition("?")[0] if "://" in path else os.path.basename(path.rstrip("/")), *stamp)
+            for path, *stamp in files]
+
+
+def origin_of(array: Any) -> list[tuple[str, int, int]]:
+    """The same for an array that the engine does not read. A directory's own time is not that of its copy."""
+    def stamp(path: str) -> tuple[int, int]:
+        documents = filter(os.path.isfile, [path, f"{path}/zarr.json", f"{path}/.zarray"])
+        return next(((about.st_size, about.st_mtime_ns) for about in map(os.stat, documents)), (0, 0))
+
+    return origin((path, *stamp(path)) for path in _paths_of_leaf(array)) if is_read_only(array) else []
+
+
+def is_read_only(array: Any) -> bool:
+    """Callbacks may write their results to any other."""
+    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)

@@ -31,11 +31,6 @@ def files_to_watch(declared: Sequence[Any], without: Iterable[str] = ()) -> list
                                  without)
 
 
-def _is_read_only(array: Any) -> bool:
-    """Callbacks may write their results to any other."""
-    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)
-
-
 class Input:
     """Reads for the blocks of one grid."""
 
@@ -63,7 +58,7 @@ class Input:
                   for path, variable in self._files.stored_under(source).items()}
         own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
         paths = files_to_watch(declared, without=stored)
-        others = [one for one in others if _is_read_only(one) and not any(one is source for source in declared)]
+        others = [one for one in filter(_identity.is_read_only, others) if not any(one is given for given in declared)]
         watched = set(paths)
         more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]

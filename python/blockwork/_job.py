@@ -69,6 +69,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
+        self._checks_remote = False  # whether the plan ends in the check of remote input
 
     @classmethod
     def like(cls, source: Any, blocks: Mapping[str, int] | None = None,
@@ -422,10 +423,25 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         remote = _remote.RemoteInput(digest.arrays)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:
+            self._check_in_last_step(remote)
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             with _explaining_refusals():
                 return self._launch(run_options, identity, rereadable, remote, live, finish)
+
+    def _check_in_last_step(self, remote: _remote.RemoteInput) -> None:
+        """Outputs are published as soon as the plan has run. The merge waits until every block has read its input."""
+        def is_changed(lent: Any) -> bool:
+            PlanContext(self.grid, lent).get(all_have_read)
+            self._remote.check_unchanged()
+            return False
+
+        if remote.can_change_unseen and not self._checks_remote:  # a job may be run again
+            self._checks_remote = True
+            self._plan.name_steps("check input")
+            all_have_read = Merged(self.grid, self._plan.merge(lambda state, lent: 0, max, _merging.hints(())))
+            self._plan.close_when(self._plan.open_when(is_changed))
+        self._remote = remote
 
     def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput, live: list[Any],
                 finish: Callable[[Result], None] | None) -> Result:

@@ -15,7 +15,7 @@ import numpy as np
 from . import _engine
 from ._datasets import Selection, selected
 from ._digest import digest_of
-from ._identity import checksum, checksum_of_values
+from ._identity import checksum, checksum_of_values, origin
 
 Corner = Sequence[int]
 Decoder = tuple[Callable[[np.ndarray], np.ndarray], ...]  # to be applied in this order
@@ -148,7 +148,8 @@ class View(LazyArray):
         return [self.stored.chunk_boundaries(axis) for axis in axes]
 
     def fingerprint(self) -> int:
-        return checksum_of_values(self.stored.name(), self.history, digest_of(self.decoders))
+        return checksum_of_values(self.stored.name(), origin(self.stored.files()), self.history,
+                                  digest_of(self.decoders))
 
 
 @dataclasses.dataclass(frozen=True, eq=False)

@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _engine
-from ._datasets import Paths, expanded_paths
+from ._datasets import Dataset, Paths, expanded_paths
 from ._errors import BadInput, warn
+from ._identity import checksum
 
 Pair = tuple[NDArray[Any], NDArray[Any]]
 _METRES = {"degrees": None, "m": (1.0, 1.0), "km": (1e3, 1e3)}
@@ -48,7 +49,7 @@ def _orientation(name: str) -> Any:
     return getattr(_engine.Orientation, name)
 
 
-def recognise(paths: Sequence[str], options: Mapping[str, Any]) -> Any:
+def recognise(paths: Sequence[str] | Dataset, options: Mapping[str, Any]) -> Any:
     """The engine's ModelGrid. `options` are the census's, of which only those about the input count."""
     known = _engine.ModelOptions()
     kinds = dict.fromkeys(("u", "v", "x", "y", "mask", "ssh"), str) | dict(
@@ -58,7 +59,7 @@ def recognise(paths: Sequence[str], options: Mapping[str, Any]) -> Any:
             setattr(known, name, kind(options[name]))
     if (known.x is None) != (known.y is None):
         raise BadInput("give both x and y, or neither")
-    return _engine.find_model_grid(_engine.Dataset(paths), known)
+    return _engine.find_model_grid(paths._raw if isinstance(paths, Dataset) else _engine.Dataset(paths), known)
 
 
 def faces_to_cells(u: ArrayLike, v: ArrayLike, stagger: Literal["after", "before"]) -> Pair:
@@ -121,10 +122,11 @@ class CurvilinearGrid:
             raise BadInput(f"x and y must be 2-D and alike in shape, not {x.shape} and {y.shape}")
         if units not in _METRES:
             raise BadInput(f"units must be 'degrees', 'm' or 'km', not {units!r}")
-        self._adopt(_engine.CurvilinearGrid(x, y, _METRES[units], _stagger(stagger), columns or x.shape[1]))
+        self._adopt(_engine.CurvilinearGrid(x, y, _METRES[units], _stagger(stagger), columns or x.shape[1]),
+                    [checksum(x), checksum(y), x.shape, units, stagger, columns])
 
-    def _adopt(self, grid: Any) -> "CurvilinearGrid":
-        self._grid = grid
+    def _adopt(self, grid: Any, made_from: list[Any]) -> "CurvilinearGrid":
+        self._grid, self._made_from = grid, made_from  # the second is for a job's fingerprint
         self.shape: tuple[int, int] = self._grid.rows(), self._grid.columns()
         self.columns = slice(self._grid.first_column(), self._grid.first_column() + self.shape[1])
         self.periodic: bool = self._grid.periodic()
@@ -198,9 +200,10 @@ class ModelGrid:
         if hasattr(paths, "dims"):
             raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
         self.paths: list[str] = expanded_paths(paths)
-        self._model = model = recognise(self.paths, dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
-                                                         mask=mask, zero_is_land=zero_is_land,
-                                                         ignore_dates=ignore_dates))
+        files, options = Dataset(self.paths), dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
+                                                   mask=mask, zero_is_land=zero_is_land, ignore_dates=ignore_dates)
+        self._model = model = recognise(files, options)
+        self._made_from = [files, options]  # for a job's fingerprint
         for warning in model.warnings:
             warn(warning)
         self.summary: str = model.summary
@@ -211,7 +214,8 @@ class ModelGrid:
         self.dates: list[str] = model.dates()
         self.depth: NDArray[np.float64] = np.array(model.depth())
         grid = model.curvilinear()
-        self.curvilinear: CurvilinearGrid | None = grid and CurvilinearGrid.__new__(CurvilinearGrid)._adopt(grid)
+        self.curvilinear: CurvilinearGrid | None = grid and CurvilinearGrid.__new__(CurvilinearGrid)._adopt(
+            grid, self._made_from)
 
     def __repr__(self) -> str:
         return f"<blockwork.ModelGrid: {self.summary}>"

@@ -95,6 +95,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
     call.job._variables.check(func)
     interior = tuple(slice(width, -width or None) for width in depths)
+    check = _depth_check.DepthCheck(func, call.job.grid, depths)
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
@@ -103,10 +104,9 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
             return [reader(lent, shape, widths) for reader in readers]
 
         result = _checked(apply(lent, *read(depths)), with_halo)
-        if 0 not in shape and (run_options.check or _depth_check.is_sampled(call.job.grid, lent.window(), lent.id())):
+        if 0 not in shape and (run_options.check or check.is_due(lent.window(), lent.id(), result)):
             result = result.copy()  # the function may return the same buffer each time
-            bounds = Block(call.job.grid, lent).bounds
-            axis = _depth_check.axis_with_too_little_depth(func, read, result, depths, bounds, inputs.shape)
+            axis = check.axis_with_too_little_depth(read, result, Block(call.job.grid, lent).bounds)
             if axis is not None:
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "

@@ -19,7 +19,7 @@ from typing import Any
 
 from . import _engine
 from ._node import HANDOVER_VARIABLE
-from ._stamps import stamp_of
+from ._stamps import Header, header_of, stamp_of
 
 _START = "import sys; sys.path[:] = sys.argv[2:]; from blockwork._reader_process import serve; serve(int(sys.argv[1]))"
 
@@ -87,8 +87,14 @@ class ReaderProcess:
 _opened = functools.lru_cache(maxsize=128)(pickle.loads)
 
 
-def open_array(array: bytes) -> None:
-    _opened(array)
+def open_array(array: bytes) -> Header | None:
+    """Returns its header as it is now. The pickle of a Zarr array holds the one that the script saw."""
+    opened = _opened(array)
+    if hasattr(opened, "metadata"):
+        import zarr
+
+        opened = zarr.open_array(opened.store, path=opened.path, zarr_format=opened.metadata.zarr_format, mode="r")
+    return header_of(opened)
 
 
 def stamps(places: list[bytes], with_chunks: bool) -> list[str]:

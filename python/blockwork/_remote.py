@@ -16,7 +16,7 @@ from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import is_in_memory, is_remote, unwrapped
+from ._stamps import header_of, is_in_memory, is_other_header, is_remote, unwrapped
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
 
@@ -61,6 +61,10 @@ def _place_of(array: Any) -> tuple[str, Any] | None:
         return url or "a dataset of Pydap", url
     manager = getattr(getattr(array, "datastore", None), "_manager", None) or getattr(array, "manager", None)
     return _place_of_file((getattr(manager, "_args", None) or [None])[0])
+
+
+def name_if_remote(array: Any) -> str | None:
+    return (place := _place_of(array)) and _without_secrets(place[0])
 
 
 def _close_at_exit(array: Any) -> None:
@@ -129,15 +133,23 @@ class RemoteInput(contextlib.AbstractContextManager):
     def __enter__(self) -> "RemoteInput":
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self._reader.stop)
-            for _, pickled, place in {type(entry[0]): entry for entry in self._arrays}.values():
-                with _refusing(place.name):
-                    self._reader.call(place.name, _reader_process.open_array, pickled)
+            for entry in {type(entry[0]): entry for entry in self._arrays}.values():  # to refuse at once
+                self._check_header(*entry)
             for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):
                 place.stamp, place.whole_stamp = stamp, whole
+            for entry in {id(entry[2]): entry for entry in self._arrays}.values():
+                self._check_header(*entry)
             if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
                 warn(f"{unwatched[0]} cannot be watched for changes: make sure that nobody writes to it during the job")
             on_failure.pop_all()
         return self
+
+    def _check_header(self, array: Any, pickled: bytes, place: _Place) -> None:
+        """Workers open the new file, but would unpack it by the attributes of the one that the script opened."""
+        with _refusing(place.name):
+            then, now = header_of(array), self._reader.call(place.name, _reader_process.open_array, pickled)
+        if is_other_header(then, now):
+            raise BadInput(f"{place.name} was replaced after the script had opened it: open it again")
 
     def __exit__(self, *_: Any) -> None:
         self._reader.stop()
@@ -146,6 +158,13 @@ class RemoteInput(contextlib.AbstractContextManager):
     def stamps(self) -> list[tuple[str, str, str]]:
         """For the fingerprint."""
         return sorted((place.name, place.stamp, place.whole_stamp) for place in self._places.values())
+
+    @property
+    def can_change_unseen(self) -> bool:
+        """Whether a change can escape the check after each read, as a chunk of Zarr that is written in place does."""
+        is_read_by_us = {id(place) for *_, place in self._arrays}
+        return any(place.whole_stamp not in ("", place.stamp) or id(place) not in is_read_by_us
+                   for place in self._places.values())
 
     def _stamps(self, with_chunks: bool) -> list[str]:
         places = list(self._places.values())
@@ -158,10 +177,10 @@ class RemoteInput(contextlib.AbstractContextManager):
             raise JobFailed(str(error)) from None
 
     def check_unchanged(self) -> None:
-        """Call before the result is used. This also sees a chunk of Zarr that was written in place."""
+        """Call before an output is published, and before the result is used."""
         for place, now in zip(self._places.values(), self._stamps(True)):
             if place.whole_stamp not in ("", now):
-                raise _changed(place, ", so its result and any output may be a mixture")
+                raise _changed(place)
 
     def start_worker(self) -> None:
         """Changes the class of the worker's copy of each array, so that all routes to its cells are covered."""
@@ -194,5 +213,5 @@ def _refuse_writing(*_: Any, **__: Any) -> None:
     raise BadInput("a callback cannot write to a remote array that the script has opened: use write_field")
 
 
-def _changed(place: _Place, consequence: str = "") -> BadInput:
-    return BadInput(f"{place.name} changed during the job{consequence}: open it again, and start a new job")
+def _changed(place: _Place) -> BadInput:
+    return BadInput(f"{place.name} changed during the job: open it again, and start a new job")

@@ -7,6 +7,7 @@ path. The new numbers would then be unpacked by the old scale, or given the old 
 import contextlib
 import functools
 import os
+import pathlib
 import time
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -14,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from ._lazy import NOT_RECOGNISED, View
+from ._stamps import has_other_shape, header_of, is_other_header
 
 
 def _packing(attributes: Mapping[str, Any]) -> dict[str, Any]:
@@ -47,21 +49,10 @@ def _has_other_packing(stack: list[Any], stored: Any, remembered: Mapping[str, A
     return then != now
 
 
-def _has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:
-    """Snapshots may have been appended."""
-    return tuple(then[1:]) != tuple(now[1:]) or tuple(now[:1]) < tuple(then[:1])
-
-
 def _is_other_zarr_array(opened: Any, path: str) -> bool:
     import zarr
 
-    def meaning(array: Any) -> str:
-        metadata = array.metadata.to_dict() | {"shape": None, "attributes": None}
-        names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
-        return repr((sorted(metadata.items()), [array.attrs.get(name) for name in names]))
-
-    now = zarr.open_array(path, mode="r")
-    return meaning(opened) != meaning(now) or _has_other_shape(opened.shape, now.shape)
+    return is_other_header(header_of(opened), header_of(zarr.open_array(path, mode="r")))
 
 
 @functools.cache
@@ -69,6 +60,18 @@ def _start_of_process() -> float:
     with open("/proc/self/stat", "rb") as file:
         ticks = int(file.read().rpartition(b")")[2].split()[19])
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK") - 1
+
+
+def _is_recent(path: str) -> bool:
+    """Whether the file, or a link on the way to it, has changed since this process began."""
+    links = filter(os.path.islink, [path, *pathlib.Path(path).parents])
+    return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
+
+
+def _is_netcdf(path: str) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        return file.read(4).startswith((b"CDF", b"\x89HDF"))
+    return False
 
 
 def _some_rows(shape: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
@@ -120,10 +123,11 @@ class ReplacementCheck:
         if type(leaf).__name__ == "ZarrArrayWrapper":
             return _is_other_zarr_array(leaf._array, path)
         has_other_type = leaf.dtype.itemsize != np.dtype(stored.type()).itemsize
-        if has_other_type or _has_other_shape(leaf.shape or (1,), stored.shape()):
+        if has_other_type or has_other_shape(leaf.shape or (1,), stored.shape()):
             return True
         with contextlib.suppress(*NOT_RECOGNISED):
-            if _has_other_packing(stack, stored, remembered):
+            # The script may have corrected the attributes that it remembers, so they count only for a new file.
+            if _has_other_packing(stack, stored, remembered if remembered and _is_recent(path) else None):
                 return True
         manager = leaf.datastore._manager
         return manager._key in manager._cache and self._holds_another_file(leaf, path, stored)
@@ -135,7 +139,15 @@ class ReplacementCheck:
             return True
         if not leaf.shape or 0 in leaf.shape:
             return False
-        if f"{os.path.realpath(path)} (deleted)" in self._names:
+        is_recent = _is_recent(path)
+        if f"{os.path.realpath(path)} (deleted)" in self._names or (is_recent and self._may_hold_moved(leaf, path)):
             return _has_other_cells(leaf, stored, _all_planes(leaf.shape))
-        is_recent = max(about.st_ctime, os.lstat(path).st_ctime) >= _start_of_process()
         return is_recent and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
+
+    def _may_hold_moved(self, leaf: Any, path: str) -> bool:
+        """Whether xarray has this path open twice, and the process has a NetCDF file that is under none of xarray's."""
+        opened = [key[1][0] for key in list(leaf.datastore._manager._cache) if isinstance(key[1][0], str)]
+        if opened.count(path) < 2:
+            return False
+        strays = filter(os.path.isfile, self._names - set(map(os.path.realpath, opened)))
+        return any(map(_is_netcdf, strays))

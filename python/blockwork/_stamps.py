@@ -14,9 +14,34 @@ import urllib.request
 from collections.abc import Mapping
 from typing import Any
 
+Header = tuple[tuple[int, ...], str]
+
 _VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
 _MAX_WATCHED_CHUNKS = 20_000  # every machine asks for their stamps
 _REQUESTS_AT_ONCE = 32
+
+
+def header_of(array: Any) -> Header | None:
+    """Its shape, and all that says what its stored numbers mean. None for an array of an unknown kind."""
+    if hasattr(array, "metadata"):
+        layout, attrs = array.metadata.to_dict() | {"shape": None, "attributes": None}, array.attrs
+    elif hasattr(array, "get_array"):  # xarray's, around one of netCDF4 or h5netcdf
+        array = array.get_array()
+        layout = {"dtype": array.dtype, "dims": getattr(array, "dimensions", None)}
+        attrs = {name: array.getncattr(name) for name in array.ncattrs()} if hasattr(array, "ncattrs") else array.attrs
+    else:
+        return None
+    names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
+    return tuple(array.shape), repr((sorted(layout.items()), [attrs.get(name) for name in names]))
+
+
+def has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:
+    """Snapshots may have been appended."""
+    return tuple(then[1:]) != tuple(now[1:]) or tuple(now[:1]) < tuple(then[:1])
+
+
+def is_other_header(then: Header | None, now: Header | None) -> bool:
+    return bool(then and now and (then[1] != now[1] or has_other_shape(then[0], now[0])))
 
 
 def _stamp_from(about: Mapping[str, Any]) -> str:

@@ -83,7 +83,8 @@ class Files:
         for variable in (variable for source in sources for variable in _variables_of(source)):
             for stack in stacks_under(getattr(variable, "_data", None)):
                 if id(stack[-1]) not in self._checked and (path := self._path_if_replaced(variable, stack, check)):
-                    raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
+                    raise BadInput(f"{path} was replaced after xarray had opened it: open it again. (If you have "
+                                   "only changed its scale or fill value in the script, call .drop_encoding())")
                 self._checked[id(stack[-1])] = stack[-1]
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:

@@ -71,6 +71,11 @@ void bind_variable(nb::module_& module) {
       .def("slice", [](const Self& self, const Numbers& lower,
                        const Numbers& upper) { return self.slice(box_of(lower, upper)); })
       .def_static("join", &Self::join)
+      .def("files", [](const Self& self) {
+        nb::list files;
+        for (const auto& [path, stamp] : self.files()) files.append(nb::make_tuple(path, stamp.bytes, stamp.modified_ns));
+        return files;
+      })
       .def("rereadable", &Self::rereadable, without_gil)
       .def("prefetch", [](const Self& self, const Numbers& lower,
                           const Numbers& upper) { self.prefetch(box_of(lower, upper)); })
@@ -91,6 +96,8 @@ void bind_dataset(nb::module_& module) {
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })
       .def("first_name", [](const bw::DataFile& self) { return self.variables().at(0).name; })
+      .def("path", &bw::DataFile::path)
+      .def("is_time", &bw::DataFile::is_time)
       .def("variable", &bw::DataFile::variable);
   nb::class_<bw::Dataset>(module, "Dataset")
       .def(nb::init<const Names&>())
@@ -100,6 +107,13 @@ void bind_dataset(nb::module_& module) {
            [](const bw::Dataset& self, const std::string& name, bool ignore_dates) {
              return self.variable(name, {.ignore_dates = ignore_dates});
            })
+      .def("joined_times",
+           [](const bw::Dataset& self, const std::string& name, const std::string& time) {
+             std::vector<bw::Variable> parts;
+             for (const bw::DataFile& file : self.files_with(name)) parts.push_back(file.variable(time));
+             return bw::Series(parts, 0, {.ignore_dates = true}).dates();
+           })
+      .def("first_with", [](const bw::Dataset& self, const std::string& name) { return self.files_with(name).at(0); })
       .def("shape_in_first_file",
            [](const bw::Dataset& self, const std::string& name) {
              return self.files_with(name).at(0).find(name)->shape;

@@ -81,6 +81,9 @@ class Series {
 // those that hold other variables for the same dates.
 void check_no_file_lacks(std::span<const DataFile> files, const std::string& name);
 
+// Whether a coordinate seems to give a depth, a height or a pressure.
+bool is_level(const VariableInfo& variable);
+
 // Whether two spellings name the same units, as "m/s" and "meter second-1" do.
 bool same_units(const std::string& a, const std::string& b);
 

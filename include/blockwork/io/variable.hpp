@@ -154,6 +154,8 @@ class Variable {
   void prefetch(const Box& box) const;
   void release(const Box& box) const;
 
+  // Its files, in the order in which they are joined, as they were when they were opened.
+  std::vector<std::pair<std::string, FileStamp>> files() const;
   // For Job::load.
   Rereadable rereadable() const;
 
