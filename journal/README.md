@@ -156,4 +156,5 @@ These pages record what reviewers found. They are not decisions.
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
+| [input-search](reviews/input-search.md) | A second search of the input side. The bytes were read rightly, but 23 guesses about their meaning gave wrong answers. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |

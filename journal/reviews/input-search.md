@@ -3,19 +3,19 @@
 2027-01-05
 
 A reviewer who had written none of the code searched 1bf2ad7 through the public interface, just after the defects of the outside trials had been fixed.
-Nothing was fixed until the search was over. **Counted by cause, it found 23 quiet wrong answers, 1 hang, 6 false refusals and 2 crashes.**
+Nothing was fixed until the search was over. **Counted by cause, it found 23 quiet wrong answers, 1 hang, 6 false refusals and 1 crash.**
 
 Of the outside trials' 12 reproducers for input and Python, 11 passed. The other failed only because a catalog did not yet record its settings.
 
 ## What was tried
-| search | compared with | cases | outcome |
+| search | compared with | cases | wrong answers |
 | --- | --- | --- | --- |
 | HDF5 files with random chunk indexes, filters, holes and resizes, of up to 150,000 chunks | h5py | 516 | none wrong; 86 refused, all filtered and in the format of HDF5 2.0, which our HDF5 cannot open |
 | random boxes and steps of 17 models' Datasets | the reference, on files cut with netCDF4 | 103 | none wrong; 27 refused with a remedy |
-| 15 models, reversed, transposed, renamed, computed, concatenated and written again | the eddies of their files | about 400 | 3 causes |
-| series of files and masks that were written by hand | what the files say of themselves | about 110 | 12 causes |
+| 15 models, reversed, transposed, renamed, computed, concatenated and written again | the eddies of their files | 459 | 3 causes |
+| series of files and masks that were written by hand | what the files say of themselves | 109 | 12 causes, one of them shared with the row above |
 | resumes after a setting or a file had changed | a fresh run | 38 | 6 causes |
-| functions for `map_overlap` | the function on the whole field | 57 | 2 causes |
+| functions for `map_overlap` | the function on the whole field | 57 | 1 cause |
 | files that were replaced, or only seemed so; odd variables in callbacks | xarray | 38 | 2 causes |
 
 As in [the first search](wrong-answers.md), the random inputs found no wrong answer, and the bytes were always read rightly. All came from reading a guess and writing its counterexample.
@@ -57,8 +57,36 @@ As in [the first search](wrong-answers.md), the random inputs found no wrong ans
 | refusal 4 | Maps of longitudes that differ by 360, and depths that move with the surface in files of one snapshot, were other coordinates. |
 | refusal 5 | `bw.open(files)["lat"]` "repeated" its dates if `u` and `v` had files of their own. |
 | refusal 6 | A file "was replaced" if the script had opened it raw and corrected its attributes. |
-| crash 1 | The census of NEMO's merged files raised a bare `ValueError` after `squeeze()`. |
-| crash 2 | A chain of 20,000 objects in a callback raised `RecursionError`. |
+| crash | A chain of 20,000 objects in a callback raised `RecursionError`. |
 
 Not counted, since they are meant and say what to do: a file that holds other variables for other dates; `1` against `psu`; an `int32` whose fill value xarray cannot match.
 Nor is what xarray itself joins without a word, such as files in m/s and cm/s: the Dataset then holds those numbers.
+A second crash, which we first counted, was in the search's own comparison.
+
+## What was done
+Of the wrong answers, 19 are fixed, two are fixed in part (6 and 22), and two remain (2 and 13). The hang, the crash and the refusals are fixed, the last of them in part. Each fix has a test.
+
+- **Which file plays which part (1).** The fingerprint had the sizes and times of all files, sorted by path, and the formula without its files. Each array now
+  counts by the name, size and time of its files where it stands. Its folder still does not count, since each machine may have a copy.
+- **The check of `map_overlap` (21, refusal 1).** No fixed share of the values tells rounding from a lack of depth: density varies by 1e-4 of itself, and a high-pass filter
+  in float32 rounds by more than 1e-4 of its result. So where two blocks differ at all, the check changes the last bit of the input, and allows 30 times what that does.
+  Each worker also checks its first block whose result varies. That adds one check to each worker, where three workers had one before.
+- **Datasets (17, 18).** Arithmetic drops a field's source, but its coordinates keep theirs. Three cells of the coordinates are looked up in that file, which shows a reversal
+  or a transposition whatever the steps and names. Whether xarray masks the land is seen by reading one plane with both readers. We refuse, and do not
+  turn the velocities, since the script may have done so.
+- **Large maps**, which were known to be compared by a sample. Reading all of them would be 283 GB for 1,024 uncompressed files with POP's four maps, before the job starts.
+  So they are compared whole up to 256 MiB for each coordinate over all files, and a deflated chunk by the checksum at its end. One file alone is no longer hashed.
+- **Remote input**, also known. The check of all chunks is now the plan's last step, after a merge, so it comes before any output is published and needs nothing new in the
+  protocol. The header that the script saw is compared with the one that a fresh process sees, which opens each remote file once more.
+
+## What remains
+| | why |
+| --- | --- |
+| 2, the order of a dict | A dict that is built from a set has another order in each interpreter, so machines would refuse each other. The guide now says so. |
+| 6, the seed of a `RandomState` | It does not remember whether it was seeded. `default_rng` does, and counts. |
+| 13, coordinates of text | The reader reads no text. |
+| 22, outside a job | `.values` of a store that was written again uses the old attributes, as xarray does. |
+| refusal 6, for a file that is newer than the process | That cannot be told from a replacement. The message now gives the remedy. |
+| a long series of large, uncompressed maps | It is still compared by a sample. The workers could compare the maps of the files that they read. |
+| a remote file with the same header and new cells, since it was opened | The answer is that for the new cells, as xarray's is. |
+| a Dataset that has lost all its sources | After `drop_encoding` or `to_netcdf`, a lost stagger or lost land leaves no trace. |

@@ -51,7 +51,7 @@ struct CoordinatePair {
 
   bool is_1d() const { return x.rank() == 1; }
   Coordinates2D points() const;
-  bool is_swapped() const;  // by their own names or `axis`, x is y and y is x
+  bool is_swapped() const;                 // by their own names or `axis`, x is y and y is x
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 

@@ -60,10 +60,12 @@ void check_same_units(const FileVariable& u, const FileVariable& v, bool is_plai
 
 // By its axis of depth, or else by a scalar that it names. None if it does not say.
 std::vector<double> levels_of(const FileVariable& field) {
-  if (field.has_depth()) return field.coordinate(-3) ? read_depth(field).values : std::vector<double>();
+  if (field.has_depth())
+    return field.coordinate(-3) ? read_depth(field).values : std::vector<double>();
   for (const std::string& name : field.named_coordinates()) {
     const VariableInfo* info = field.file->find(name);
-    if (info == nullptr || !info->shape.empty() || !is_number(info->type) || !is_level(*info)) continue;
+    if (info == nullptr || !info->shape.empty() || !is_number(info->type) || !is_level(*info))
+      continue;
     const Variable level = field.file->variable(name);
     return {level.sample<double>(level.box()).values()[0]};
   }

@@ -64,7 +64,9 @@ std::string summarize(const ModelGrid& model, const Remarks& remarks) {
 void check_not_transposed(const FileVariable& u, const FileVariable& other) {
   const auto ours = u.info->dimensions.end();
   const auto theirs = other.info->dimensions.end();
-  if (u.rows() != u.columns() || ours[-1] == ours[-2] || ours[-1] != theirs[-2] || ours[-2] != theirs[-1]) return;
+  if (u.rows() != u.columns() || ours[-1] == ours[-2] || ours[-1] != theirs[-2] ||
+      ours[-2] != theirs[-1])
+    return;
   other.refuse(fmt::format("{} and {} order their axes differently; order them alike (ncpdq -a)",
                            u.describe(), other.describe()));
 }
@@ -202,7 +204,8 @@ Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t r
     Variable values = mask.values().with_axes({Variable::new_axis, level_axis, rank - 2, rank - 1});
     const std::int64_t found = values.shape()[depth_axis];
     if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
-    if (found == 1 || (found == levels && !mask.file->is_time(mask.info->dimensions[level_axis]))) return values;
+    if (found == 1 || (found == levels && !mask.file->is_time(mask.info->dimensions[level_axis])))
+      return values;
   }
   mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
                           mask.describe(), levels, rows, columns));
@@ -213,7 +216,8 @@ void check_mask(const FileVariable& mask, const FileVariable& u, const Coordinat
                 const Dataset& dataset, const ModelOptions& options) {
   check_not_transposed(u, mask);
   if (!options.x) check_mask_region(cells, mask, dataset);
-  if (u.has_depth() && mask.has_depth() && u.info->dimensions.end()[-3] == mask.info->dimensions.end()[-3] &&
+  if (u.has_depth() && mask.has_depth() &&
+      u.info->dimensions.end()[-3] == mask.info->dimensions.end()[-3] &&
       mask.info->shape.end()[-3] > 1) {
     check_same_levels(u, mask);
   }
@@ -280,8 +284,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
   set_fields(dataset, us, vs, cells.pair, options, model);
   if (options.mask) {
     const FileVariable mask = required_variables(dataset, *options.mask, "--mask")[0];
-    model.mask = find_mask(mask,
-                           std::ssize(model.axes.depth.values), u.rows(), v.columns(),
+    model.mask = find_mask(mask, std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
     check_mask(mask, u, cells.pair, dataset, options);
     model.rereadable = std::move(model.rereadable) + model.mask->rereadable();

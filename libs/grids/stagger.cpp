@@ -137,11 +137,14 @@ void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
       cells.x.name(), cells.y.name(), u.name(), u.file->path()));
 }
 
-void check_mask_region(const CoordinatePair& cells, const FileVariable& mask, const Dataset& dataset) {
-  const std::optional<CoordinatePair> own = cells.is_1d() ? own_axes(mask) : own_coordinates(mask, dataset);
+void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
+                       const Dataset& dataset) {
+  constexpr double max_stagger = 0.6;  // `cells` may be u's faces
+  const std::optional<CoordinatePair> own =
+      cells.is_1d() ? own_axes(mask) : own_coordinates(mask, dataset);
   if (!own || own->x.file == cells.x.file || own->is_1d() != cells.is_1d() ||
       own->x.metres().has_value() != cells.x.metres().has_value() ||
-      cells_apart(cells.points(), own->points()) <= 1) {
+      cells_apart(cells.points(), own->points()) <= max_stagger) {
     return;
   }
   mask.refuse(fmt::format(

@@ -19,7 +19,8 @@ void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
                        const FileVariable& u, const Dataset& dataset);
 
 // The same for a mask of the cells' shape that has coordinates of its own.
-void check_mask_region(const CoordinatePair& cells, const FileVariable& mask, const Dataset& dataset);
+void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
+                       const Dataset& dataset);
 
 // Pairs of adjacent rows, evenly spread. They cover a small grid. Of a large one they are a sample,
 // since every machine looks at them before its workers start.

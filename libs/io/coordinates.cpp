@@ -144,7 +144,8 @@ std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_
     const ChunkLocation chunk =
         array.locate((chunks - 1) / std::max<std::int64_t>(samples - 1, 1) * i);
     if (!chunk.file) return 0;
-    const std::int64_t bytes = is_whole && !is_deflated ? chunk.bytes : std::min(chunk.bytes, request_bytes / 2);
+    const std::int64_t bytes =
+        is_whole && !is_deflated ? chunk.bytes : std::min(chunk.bytes, request_bytes / 2);
     add(chunk.file->read(chunk.offset + chunk.bytes - bytes, bytes), chunk.bytes);
   }
   return digest;

@@ -145,8 +145,9 @@ Variable Dataset::variable(const std::string& name, const JoinOptions& options) 
   // A coordinate of space has no dates, and the files of u and v both have it.
   const VariableInfo& info = *files[0].find(name);
   JoinOptions how = options;
-  how.ignore_dates |= !files[0].time_axis(info) && (info.dimensions == std::vector{name} ||
-                                                    io::is_auxiliary_coordinate(files[0].index(), info));
+  how.ignore_dates |=
+      !files[0].time_axis(info) &&
+      (info.dimensions == std::vector{name} || io::is_auxiliary_coordinate(files[0].index(), info));
   return Series(parts, axis, how).values();
 }
 

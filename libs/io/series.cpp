@@ -155,8 +155,11 @@ class Coordinates {
     // Longitudes that no earlier file has under their name are compared with the first file's.
     for (const auto& [angle, own] : angles) {
       std::vector<Coordinate*>& known = angles_[angle];
-      const auto is_known = [&](const auto& each) { return std::ranges::count(known, each.first) > 0; };
-      if (!known.empty() && std::ranges::none_of(own, is_known)) known[0]->compare(file, *own[0].second);
+      const auto is_known = [&](const auto& each) {
+        return std::ranges::count(known, each.first) > 0;
+      };
+      if (!known.empty() && std::ranges::none_of(own, is_known))
+        known[0]->compare(file, *own[0].second);
       for (const auto& each : own) {
         if (!is_known(each)) known.push_back(each.first);
       }

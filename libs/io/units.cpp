@@ -73,8 +73,7 @@ bool same_units(const std::string& a, const std::string& b) {
   constexpr std::size_t max_length = 100;  // std::regex recurses for each letter
   if (a == b) return true;
   if (std::max(a.size(), b.size()) > max_length) return false;
-  const auto [first, second] =
-      std::minmax({with_symbols(a), with_symbols(b)});
+  const auto [first, second] = std::minmax({with_symbols(a), with_symbols(b)});
   if (first == second) return true;
   const std::optional<Powers> one = powers_in(first);
   const std::optional<Powers> other = powers_in(second);

@@ -168,7 +168,7 @@ class Digest:
             return repr(value)
         if kind is str:
             return self._hash(self._layers[value]) if value in self._layers else repr(_RANDOM_NAME.sub("", value))
-        if kind is tuple and self._layers:  # not remembered, since a key of Dask hashes differently within its own layer
+        if kind is tuple and self._layers:  # not remembered: a key of Dask hashes differently within its own layer
             return self._joined("tuple", value)
         if id(value) in self._assumed:
             self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf

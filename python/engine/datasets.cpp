@@ -71,11 +71,13 @@ void bind_variable(nb::module_& module) {
       .def("slice", [](const Self& self, const Numbers& lower,
                        const Numbers& upper) { return self.slice(box_of(lower, upper)); })
       .def_static("join", &Self::join)
-      .def("files", [](const Self& self) {
-        nb::list files;
-        for (const auto& [path, stamp] : self.files()) files.append(nb::make_tuple(path, stamp.bytes, stamp.modified_ns));
-        return files;
-      })
+      .def("files",
+           [](const Self& self) {
+             nb::list files;
+             for (const auto& [path, stamp] : self.files())
+               files.append(nb::make_tuple(path, stamp.bytes, stamp.modified_ns));
+             return files;
+           })
       .def("rereadable", &Self::rereadable, without_gil)
       .def("prefetch", [](const Self& self, const Numbers& lower,
                           const Numbers& upper) { self.prefetch(box_of(lower, upper)); })
@@ -110,10 +112,12 @@ void bind_dataset(nb::module_& module) {
       .def("joined_times",
            [](const bw::Dataset& self, const std::string& name, const std::string& time) {
              std::vector<bw::Variable> parts;
-             for (const bw::DataFile& file : self.files_with(name)) parts.push_back(file.variable(time));
+             for (const bw::DataFile& file : self.files_with(name))
+               parts.push_back(file.variable(time));
              return bw::Series(parts, 0, {.ignore_dates = true}).dates();
            })
-      .def("first_with", [](const bw::Dataset& self, const std::string& name) { return self.files_with(name).at(0); })
+      .def("first_with", [](const bw::Dataset& self,
+                            const std::string& name) { return self.files_with(name).at(0); })
       .def("shape_in_first_file",
            [](const bw::Dataset& self, const std::string& name) {
              return self.files_with(name).at(0).find(name)->shape;

@@ -1,11 +1,14 @@
 """The fingerprint changes with all that a callback or a lazy field uses, and with nothing else."""
 
+import functools
 import json
 import os
 import subprocess
 import sys
 import time
 
+import h5py
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -17,7 +20,7 @@ import argparse, collections, dataclasses, datetime, functools, json, logging, p
 import dask, dask.array as da, numba, numpy as np, pandas as pd, xarray as xr
 from scipy import interpolate, ndimage, sparse, spatial
 from blockwork._digest import digest_of
-import settings
+import configparser, blockwork as bw, settings
 n = settings.n
 lazy, plain = xr.open_dataarray("sst.nc", chunks=dict(t=2, x=3)), xr.open_dataarray("sst.nc")
 log, lock, random = logging.getLogger(uuid.uuid4().hex), threading.Lock(), np.random.default_rng()
@@ -34,6 +37,16 @@ class Limits:
     top = n
 
 def helper(cells): return cells > n
+
+def with_attribute(): return with_attribute.limit
+with_attribute.limit = n
+
+def importing():
+    import settings
+    return settings.n
+
+config = configparser.ConfigParser(dict(limit=str(n)))
+shared = functools.reduce(lambda pair, _: (pair, pair), range(60), n)
 """
 
 # Each depends on n.
@@ -94,6 +107,15 @@ da.from_delayed(dask.delayed(np.full)(3, n), (3,), int)
 da.from_array(np.arange(4) * n, 2, name=False).cumsum(0)
 (lazy * n).persist()
 functools.reduce(lambda field, _: field + n, range(600), lazy.data)
+with_attribute
+importing
+lambda: getattr(settings, "n")
+config
+shared
+xr.DataArray(0, name=str(n))
+xr.DataArray(0, attrs=dict(units=str(n)))
+xr.DataArray(0, attrs=dict(valid_range=np.array([0, n])))
+bw.CurvilinearGrid(*np.mgrid[:4, :4] * n, units="km")
 """.strip().splitlines()
 
 
@@ -127,3 +149,54 @@ def test_a_variable_can_be_left_out(tmp_path):
         return json.loads((tmp_path / f"{scratch}{limit}" / "job.json").read_text())["fingerprint"]
 
     assert run("a", 1) == run("b", 1) != run("b", 2)
+
+
+def fingerprint_of(folder, job):
+    job.run(dir=folder, processes=1)
+    return json.loads((folder / "job.json").read_text())["fingerprint"]
+
+
+def reading(source):
+    job = bw.Job(cells=1, blocks=1)
+    job.load(lambda: source is None)
+    return job
+
+
+@pytest.fixture
+def runs(tmp_path):
+    """Two files of one name and size, as a control and an experiment have."""
+    paths = [tmp_path / name / "flow.nc" for name in ("control", "experiment")]
+    for day, path in enumerate(paths):
+        path.parent.mkdir()
+        cells = ("time", "y", "x"), np.full((1, 4, 4), day + 1.0)
+        axes = {axis: (axis, np.arange(4.0), {"units": "km"}) for axis in "yx"}
+        xr.Dataset({"u": cells, "v": cells}, axes).to_netcdf(path)
+        os.utime(path, (day, day))
+    return paths
+
+
+@pytest.mark.parametrize("source", [
+    lambda a, b: bw.open([a, b], "u"), lambda a, b: bw.open([a, b]), lambda a, b: bw.ModelGrid([a, b]),
+    lambda a, b: xr.open_dataset(a, chunks={}).u - xr.open_dataset(b, chunks={}).u,
+    lambda a, b: (xr.open_dataset(a, chunks={}).u - xr.open_dataset(b, chunks={}).u).cumsum("x"),
+    lambda a, b: bw.ModelGrid(min(a, b), zero_is_land=a < b)])
+def test_it_counts_which_file_plays_which_part(tmp_path, runs, source):
+    first, again, swapped = (fingerprint_of(tmp_path / str(i), reading(source(*paths)))
+                             for i, paths in enumerate([runs, runs, runs[::-1]]))
+    assert first == again != swapped
+
+
+@pytest.mark.parametrize("opened", [netCDF4.Dataset, h5py.File])
+def test_the_file_of_another_librarys_dataset_counts(tmp_path, runs, opened):
+    def fingerprint(name):
+        with opened(runs[0]) as file:
+            return fingerprint_of(tmp_path / name, reading(file))
+
+    first, again = fingerprint("first"), fingerprint("again")
+    os.utime(runs[0])
+    assert first == again != fingerprint("changed")
+
+
+def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
+    with pytest.raises(bw.BadInput, match="nested too deeply"):
+        reading(functools.reduce(lambda inner, _: [inner], range(50_000), [])).run(dir=tmp_path, processes=1)

@@ -187,3 +187,131 @@ def test_the_census_can_ignore_dates():
     with pytest.raises(bw.BadInput, match="day.nc: .* repeat.*ignore_dates"):
         bw.census(["day.nc"] * 2, processes=1)
     assert set(bw.census(["day.nc"] * 2, ignore_dates=True, processes=1).snapshot) == {0, 1}
+
+
+MAPS = DAYS.drop_vars(["x", "y"]).assign_coords(tlon=(("y", "x"), COLUMNS + ROWS / 10 - 20))
+
+
+@pytest.mark.parametrize("days, change, says", [
+    (MAPS, lambda day: day.assign_coords(nav_lat=-day.tlat.variable).drop_vars("tlat"), "its nav_lat coordinate"),
+    (DAYS.drop_vars("tlat"), lambda day: day.drop_vars("y").assign_coords(tlat=DAYS.tlat.variable), "its tlat"),
+    (DAYS.assign_coords(z=0.0), lambda day: day.assign_coords(z=50.0), "its z coordinate"),
+    (DAYS.assign_coords(p=((), 5, {"units": "dbar"})), lambda day: day.assign_coords(p=day.p.copy(data=50)), "its p"),
+    (DAYS.assign(sst=DAYS.sst.assign_attrs(units="mW")), described("sst", units="MW"), "'MW' against 'mW'"),
+])
+def test_a_contradiction_is_found_under_any_name(days, change, says):
+    with pytest.raises(bw.BadInput, match=says):
+        bw.open(write(change, days), "sst")
+
+
+@pytest.mark.parametrize("change", [
+    described("sst", units="ms-1"), described("sst", units="m s^{-1}"), lambda day: day.rename(tlat="nav_lat"),
+    lambda day: day.assign_coords(tlon=day.tlon.variable + 360)])
+def test_more_ways_to_say_the_same(change):
+    np.testing.assert_array_equal(bw.open(write(change, MAPS), "sst").values, DAYS.sst)
+
+
+def write_each(*datasets):
+    for i, dataset in enumerate(datasets):
+        dataset.to_netcdf(f"{i}.nc")
+    return [f"{i}.nc" for i in range(len(datasets))]
+
+
+def test_later_maps_are_compared_where_the_first_is_blank():
+    days = [MAPS.isel(time=[i]).assign_coords(tlat=MAPS.tlat.variable * factor) for i, factor in enumerate([0, 1, -1])]
+    with pytest.raises(bw.BadInput, match="2.nc does not match .*1.nc"):
+        bw.open(write_each(*days), "sst")
+
+
+@pytest.mark.parametrize("how", [dict(zlib=True, chunksizes=(100, 100)), {}], ids=str)
+def test_one_cell_of_a_large_map_is_enough(how):
+    latitudes = np.random.default_rng(0).uniform(-80, 80, (700, 800))
+    for day in 0, 1:
+        latitudes[150, 150] = 40 + day
+        xr.Dataset({"sst": (("y", "x"), np.zeros(latitudes.shape, "i1"))}, {"nav_lat": (("y", "x"), latitudes)}
+                   ).to_netcdf(f"{day}.nc", encoding={"nav_lat": how})
+    with pytest.raises(bw.BadInput, match="1.nc does not match .*0.nc: its nav_lat"):
+        bw.open("?.nc", "sst")
+
+
+@pytest.mark.parametrize("step", [lambda i: i, lambda i: [i]], ids=["scalar", "beside the axis"])
+def test_dates_are_found_under_any_name(step):
+    with pytest.raises(bw.BadInput, match="the dates of 'sst' fall"):
+        bw.open(write_each(*(DAYS.isel(time=step(i)).rename_vars(time="date") for i in (1, 0))), "sst")
+
+
+def test_the_start_of_a_forecast_and_depths_that_move_contradict_nothing():
+    start = (), DAYS.time.values[0], {"standard_name": "forecast_reference_time"}
+    levels = DAYS.drop_vars("depth").expand_dims(s=2, axis=1).rename(time="valid_time")
+    days = [levels.isel(valid_time=i).assign_coords(time=start, z_rho=(("s", "y", "x"), np.full((2, 4, 4), 5.0 + i)))
+            for i in range(3)]
+    assert bw.open(write_each(*days), "sst").shape == (3, 2, 4, 4)
+
+
+def test_a_coordinate_of_space_has_no_dates_that_could_repeat():
+    files = bw.open(write_each(DAYS, DAYS.rename(sst="sss")))
+    np.testing.assert_array_equal(files["y"][0].values, DAYS.y)
+
+
+FLOW = DAYS.drop_vars("tlat").rename(sst="u").pipe(lambda flow: flow.assign(v=flow.u))
+LEVELS = FLOW.drop_vars("depth").expand_dims(depth=[0.0, 10, 20], axis=1)
+BENT = FLOW.drop_vars(["x", "y"]).assign_coords(geolon=MAPS.tlon.variable, geolat=MAPS.tlat.variable)
+
+
+def sea(flow, **first):
+    return xr.ones_like(flow.u.isel(first or {"time": 0}, drop=True)).to_dataset(name="sea")
+
+
+def in_units(u, v):
+    return [BENT.assign(u=BENT.u.assign_attrs(units=u), v=BENT.v.assign_attrs(units=v))]
+
+
+@pytest.mark.parametrize("files, says", [
+    ([FLOW, sea(FLOW).sortby("y", ascending=False)], "the mask 'sea' is of another region"),
+    ([BENT, sea(BENT).assign_coords(geolat=-BENT.geolat.variable)], "the mask 'sea' is of another region"),
+    ([FLOW.assign(sea=sea(FLOW).sea.T)], "order their axes differently"),
+    ([LEVELS, sea(LEVELS).sortby("depth", ascending=False)], "'sea' is on other levels"),
+    ([LEVELS.merge(sea(LEVELS, depth=0))], r"'sea'\(time: 3.* is not on the"),
+    ([FLOW[["u"]], FLOW[["v"]].assign_coords(depth=FLOW.depth.copy(data=500.0))], "'v' is on other levels"),
+    ([BENT.assign(v=BENT.v.transpose("time", "x", "y"))], "order their axes differently"),
+    ([FLOW.assign_coords({axis: FLOW[axis].assign_attrs(units="km") for axis in "xy"}).transpose("time", "x", "y")],
+     "has x before y"),
+    (in_units("cm/s", "mm/s"), "'v' is in 'mm/s'"), (in_units("cm/s", ""), "'v' is in ''"),
+])
+def test_a_models_variables_that_contradict_each_other_are_refused(files, says):
+    with pytest.raises(bw.BadInput, match=says):
+        bw.ModelGrid(write_each(*files), mask="sea" if "sea" in files[-1] else None)
+
+
+@pytest.mark.parametrize("flow", [FLOW, LEVELS, BENT])
+def test_a_mask_on_the_same_cells_may_have_a_file_of_its_own(flow):
+    assert bw.ModelGrid(write_each(flow, sea(flow)), mask="sea").shape[2:] == (4, 4)
+
+
+@pytest.mark.parametrize("opened", [lambda path: bw.open(path, "sst"), xr.open_dataarray], ids=["bw", "xarray"])
+def test_the_library_matches_opened_variables_by_their_coordinates(opened):
+    sst = DAYS[["sst"]]
+    later = sst.assign_coords(time=sst.time + pd.Timedelta("1h"))
+    paths = write_each(sst, sst, sst.sortby("y", ascending=False), later)
+
+    def regions(field, other):
+        return bw.label(field, above=0, measure={"other": other}, processes=1)
+
+    first = bw.open(paths[0], "sst")
+    for path, dim in zip(paths[2:], ["y", "time"]):
+        with pytest.raises(bw.BadInput, match=f"different coordinates along {dim}"):
+            regions(first, opened(path))
+    assert len(regions(first, opened(paths[1]))) == len(regions(first[1:], opened(paths[1])[:-1])) == 1
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_store_that_was_written_again_since_it_was_opened_is_refused(version):
+    def store(scale):
+        DAYS.astype(float).to_zarr("a.zarr", mode="w", zarr_format=version,
+                                   encoding={"sst": dict(dtype="i2", scale_factor=scale, _FillValue=-999)})
+
+    store(0.5)
+    sst = bw.open("a.zarr", "sst")
+    store(0.25)
+    with pytest.raises(bw.BadInput, match="changed"):
+        bw.quantile(sst, 1, processes=1)

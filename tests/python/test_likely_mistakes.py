@@ -5,7 +5,7 @@ import warnings
 import numpy as np
 import pytest
 import xarray as xr
-from scipy import ndimage
+from scipy import ndimage, signal
 
 import blockwork as bw
 
@@ -138,3 +138,26 @@ def test_paths_may_begin_with_a_tilde(tmp_path, monkeypatch):
     assert (bw.reduce(sst, "max", "time", output="~/max.zarr", dir="~/job", processes=2) == SST.max("time")).all()
     bw.reduce(sst, "max", output="~/max.nc", processes=2)
     assert sorted(path.name for path in home.iterdir()) == ["job", "max.nc", "max.zarr", "sst.nc"]
+
+
+WAVES = SST.copy(data=ndimage.gaussian_filter(SST.values.astype(float) - 10, (0, 3, 3)))
+
+
+@pytest.mark.parametrize("field, func", [
+    (WAVES + 1027, lambda cells: ndimage.uniform_filter(cells, (1, 9, 9))),
+    (WAVES.where(WAVES.lat < 10), lambda cells: cells - np.nanmean(cells))], ids=["density", "mostly land"])
+def test_too_little_depth_is_refused_also_where_it_hardly_shows(field, func):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lat")):
+        bw.map_overlap(func, field, depth={"lat": 2, "lon": 2}, periodic=["lat", "lon"], output="out.nc",
+                       blocks={"lat": 4, "lon": 2}, processes=2)
+
+
+def test_rounding_that_is_large_beside_the_result_is_no_lack_of_depth():
+    def laplacian(cells):
+        return signal.fftconvolve(cells, np.float32([[[0, 1, 0], [1, -4, 1], [0, 1, 0]]]), "same", axes=(1, 2))
+
+    kelvin = (WAVES + 290).astype("f4")
+    result = bw.map_overlap(laplacian, kelvin, depth={"lat": 1, "lon": 1}, periodic=["lat", "lon"], output="out.nc",
+                            blocks={"lat": 4, "lon": 2}, processes=2)
+    expected = [ndimage.laplace(plane, mode="wrap") for plane in kelvin.values.astype(float)]
+    np.testing.assert_allclose(result, expected, atol=2e-3)

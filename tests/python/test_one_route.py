@@ -290,3 +290,44 @@ def test_a_mask_that_open_mfdataset_repeats_is_the_first_files(tmp_path):
     paths = sorted(tmp_path.glob("day*"))
     loaded = xr.open_mfdataset(paths, data_vars="all").load()
     assert_same(census(loaded, mask="sea"), census(paths, mask="sea"), "loaded")
+
+
+@pytest.mark.parametrize("name", ["roms", "pop"])
+def test_a_dataset_whose_velocities_no_longer_follow_its_axes_is_refused(tmp_path, name):
+    data = MODELS[name](tmp_path).open()
+    backward = {axis: slice(None, None, -1) for axis in data.dims if axis[0] in "xy"}
+    changed = [data.isel(backward), data.isel({axis: backward[axis] for axis in backward if axis[0] == "y"}).load()]
+    for form in changed + [data.transpose(..., "x", "y")] * (name == "pop"):
+        with pytest.raises(bw.BadInput, match="reversed or transposed"):
+            census(form)
+    assert len(census(changed[0], components="grid")) > 0
+
+
+@pytest.mark.parametrize("name", ["packed-roms", "default-fill"])
+def test_arithmetic_on_land_that_xarray_has_not_masked_is_refused(tmp_path, name):
+    model = MODELS[name](tmp_path)
+    data = model.open()
+    for form in data * 2, model.open(chunks={}).mean("time"), data.where(data.y > 1):
+        with pytest.raises(bw.BadInput, match="does not mask the land of u"):
+            census(form)
+    masked = data.where(xr.DataArray(~LAND, dims=("y", "x"))) * 2
+    assert list(census(masked)["id"]) == list(census(model.paths)["id"])
+
+
+def test_a_stagger_is_missed_also_if_the_coordinates_were_computed(tmp_path):
+    data = MERGED["nemo-mesh-alone"](tmp_path).open()
+    for form in data * 1, data.assign(uo=data.uo * 1), MERGED["nemo"](tmp_path).open() * 1:
+        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+            census(form)
+
+
+def test_a_dataset_is_refused_for_what_its_files_would_be(tmp_path):
+    data = MODELS["eastward"](tmp_path).open().set_coords(["lon", "lat"])
+    days = [data.isel(time=[0]), data.isel(time=[1])]
+    joined = dict(dim="time", data_vars="all", coords="all")
+    assert_same(census(xr.concat(days, **joined)), census(data), "joined")
+    with pytest.raises(bw.BadInput, match="lat has other values in snapshot 1"):
+        census(xr.concat([days[0], days[1].assign_coords(lat=data.lat.copy(data=-data.lat.values))], **joined))
+    assert_same(census(data.rename_vars(time="date")), census(data), "dated beside the axis")
+    with pytest.raises(bw.BadInput, match="the dates of 'u' fall"):
+        census(data.isel(time=[1, 0]).rename_vars(time="date"))

@@ -16,7 +16,7 @@ from harness import ROOT
 from scipy import ndimage
 
 import blockwork as bw
-from blockwork import _versions
+from blockwork import _replaced, _versions
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -174,3 +174,27 @@ def test_one_that_is_persisted_on_a_cluster_of_dask_is_refused(script):
             bw.reduce(2 * xr.open_dataset("flow.nc", chunks={"time": 1}).u.persist(), "max")
     """)], capture_output=True, text=True, timeout=300)
     assert done.returncode == 2 and "use the array from before .persist()" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_one_cell_is_enough_if_the_old_file_is_still_open_under_another_name(is_link):
+    for folder, data in ("old", flow()), ("new", with_one_other_cell()):
+        os.mkdir(folder)
+        write(data, f"{folder}/flow.nc")
+    put = os.symlink if is_link else os.rename
+    put("old", "run")
+    old = xr.open_dataset("run/flow.nc")
+    os.rename("run", "aside")
+    put("new", "run")
+    with xr.open_dataset("run/flow.nc") as new:
+        assert_refused(old)
+        assert_right(new.u)
+
+
+def test_attributes_that_the_script_corrects_are_no_sign_that_an_old_file_was_replaced(monkeypatch):
+    write(flow(), "flow.nc")
+    monkeypatch.setattr(_replaced, "_start_of_process", lambda: float("inf"))
+    raw = xr.open_dataset("flow.nc", decode_cf=False, chunks={})
+    raw["u"].attrs["scale_factor"] = -1.0
+    assert_right(raw.u)
+    assert_right(xr.decode_cf(raw).u)

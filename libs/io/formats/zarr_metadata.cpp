@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "io/data_type.hpp"
-
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -275,12 +274,13 @@ void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
   read_zarr3_codecs(storage, variable, *codecs);
 }
 
-void add_array(FileIndex& index, VariableInfo variable, const std::string& directory, const char* document, bool swapped,
-               const Json& array, auto read_storage) {
+void add_array(FileIndex& index, VariableInfo variable, const std::string& directory,
+               const char* document, bool swapped, const Json& array, auto read_storage) {
   Storage storage = storage_for(variable, swapped);
   storage.directory = directory;
   if (const std::string path = directory + "/" + document; !objects::is_url(path)) {
-    if (const auto file = InputFile::open_if_present(path)) storage.metadata = {path, file->stamp()};
+    if (const auto file = InputFile::open_if_present(path))
+      storage.metadata = {path, file->stamp()};
   }
   try {
     if (storage.unreadable.empty()) {
@@ -340,8 +340,8 @@ void add_zarr2_array(FileIndex& index, const std::string& name, const std::strin
   if (const Json& fill = member(array, "fill_value"); real_number(fill) && !fill.is_boolean()) {
     variable.attributes["_FillValue"] = to_attribute(fill);
   }
-  add_array(index, std::move(variable), directory, ".zarray", type.starts_with('>') != is_big_endian, array,
-            read_zarr2_storage);
+  add_array(index, std::move(variable), directory, ".zarray",
+            type.starts_with('>') != is_big_endian, array, read_zarr2_storage);
 }
 
 void add_zarr3_array(FileIndex& index, const std::string& name, const std::string& directory,
