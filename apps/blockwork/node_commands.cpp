@@ -31,11 +31,13 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--jobs-dir", texts.sequence_dir,
                  "a new directory that all machines share, for a program that runs several jobs");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
-  app.add_option("--ledger", texts.ledger, "a shared directory, or etcd's URL,...")->required();
+  app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
+      ->required();
   app.add_option(
       "--peers", texts.peers,
       "HOST[:PORT],... of a few machines, through which the others join (all ask the ledger)");
-  app.add_option("--job", texts.job, "its name in etcd (derived from the secret)");
+  app.add_option("--job", texts.job,
+                 "its name in etcd or the object store (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
@@ -87,7 +89,9 @@ bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
                         .ca = whole_path(texts.ca),
                         .certificate = whole_path(texts.certificate),
                         .private_key = whole_path(texts.private_key)};
-  if (bw::is_url(texts.ledger)) {
+  if (bw::objects::is_s3(texts.ledger)) {
+    place.endpoints = {texts.ledger};
+  } else if (bw::is_url(texts.ledger)) {
     place.endpoints = bw::split(texts.ledger, ',');
   } else {
     place.dir = whole_path(texts.ledger);

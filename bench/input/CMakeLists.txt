@@ -7,3 +7,6 @@ target_link_libraries(chunk_bench PRIVATE Blockwork::io fmt::fmt external::hdf5 
 
 add_executable(fast_cells fast_cells.cpp)
 target_link_libraries(fast_cells PRIVATE Blockwork::blockwork Blockwork::io)
+
+add_executable(download_floor download_floor.cpp)
+target_link_libraries(download_floor PRIVATE Blockwork::io fmt::fmt external::curl external::deflate)

@@ -82,8 +82,8 @@ void Attempts::begin(Transfers& transfers, Time now) {
   transfers.start(transfer_);
 }
 
-// Each repeat of a straggler gets twice the time, so that a link which has become slow for all
-// requests does not starve them.
+// Each repeat of a straggler gets twice the time, unless it has made progress, so that a link which
+// has become slow for all requests does not starve them.
 Attempts::Time Attempts::time_limit() const {
   if (request_.is_slow) return Time::max();
   const std::int64_t bytes =
@@ -136,10 +136,22 @@ void Attempts::watch(Transfers& transfers, Time now) {
   if (now >= overdue_at_) overdue_at_ = began_at_ + time_limit();
   const Time max_silence = patience_.timeout * (request_.is_slow ? times_longer_if_slow : 1);
   const Time silent_since = moved_bytes_ == 0 ? failing_since_.value_or(moved_at_) : moved_at_;
-  if (now < overdue_at_ && now - silent_since < max_silence) return;
+  const bool is_silent = now - silent_since >= max_silence;
+  if (!is_silent && !(now >= overdue_at_ && may_repeat(now))) return;
   transfers.cancel(transfer_);
-  transfer_.error = silent_since < began_at_ && now < overdue_at_ ? last_error_ : "it has stalled";
+  transfer_.error = is_silent && silent_since < began_at_ ? last_error_ : "it has stalled";
   ++straggles_;
+}
+
+// Even without leave, it is repeated in the end, since all connections may have been lost at once.
+bool Attempts::may_repeat(Time now) {
+  constexpr int times_longer_without_leave = 6;
+  constexpr Time until_it_asks_again{0.1};
+  const Time first_limit = (overdue_at_ - began_at_) / std::exp2(straggles_);
+  if (now - began_at_ >= times_longer_without_leave * first_limit) return true;
+  if (Shared<Paces>::with([&](Paces& paces) { return paces[kind_].take_repeat(); })) return true;
+  overdue_at_ = now + until_it_asks_again;
+  return false;
 }
 
 bool Attempts::has_last_reply(Time now) {
@@ -182,7 +194,7 @@ void Attempts::fail(const std::string& why, Time now) {
   last_error_ = why;
   if (missing_bytes_ < asked_bytes_) {  // It has made progress all the same.
     failing_since_.reset();
-    failures_ = 0;
+    failures_ = straggles_ = 0;
   }
   if (!failing_since_) failing_since_ = moved_at_;
   if (now - *failing_since_ >= patience_.timeout) {

@@ -27,8 +27,7 @@ from . import _identity
 from ._datasets import Dataset, Variable
 from ._errors import BadInput
 from ._model_grids import CurvilinearGrid, ModelGrid
-from ._remote import name_if_remote
-from ._stamps import is_remote
+from ._stamps import is_remote, name_if_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 # The objects of these packages are values, which their pickles describe.

@@ -423,7 +423,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                            self._variables.callbacks)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         self._declare_provenance(digest.arrays)
-        remote = _remote.RemoteInput(digest.arrays)
+        remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         with remote:
             self._check_in_last_step(remote)

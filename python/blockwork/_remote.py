@@ -4,82 +4,29 @@ Their libraries work through connections, event loops and threads, which a fork 
 leaves every read of such an array to a `ReaderProcess` of its own.
 """
 
-import atexit
 import contextlib
 import dataclasses
-import io
 import pickle
-import re
-import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import header_of, is_in_memory, is_other_header, is_remote, unwrapped
+from ._stamps import header_of, is_other_header, place_of, without_secrets
+from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
 
 _redirected: list[Any] = []  # in a worker, the job's remote arrays
-_to_close: weakref.WeakSet = weakref.WeakSet()
 
 
 @dataclasses.dataclass
 class _Place:
     name: str
     pickled: bytes  # what `stamp_of` takes
+    is_watched_by_engine: bool
     stamp: str = ""  # by one request
     whole_stamp: str = ""
-
-
-def _place_of_zarr(array: Any) -> tuple[str, Any] | None:
-    if not is_remote(store := unwrapped(array.store)):
-        return None
-    return f"{array.path or 'the array'} in {getattr(store, 'path', None) or 'a ' + type(store).__name__}", array
-
-
-def _place_of_file(file: Any) -> tuple[str, Any] | None:
-    if isinstance(file, str):
-        return (file, file) if re.match(r"(\[.*\])?(?!file:)\w+://", file) else None
-    if hasattr(file, "fs") and hasattr(file, "path"):
-        return None if is_in_memory(file.fs) else (file.path, (file.fs, file.path))
-    is_local = not hasattr(file, "read") or isinstance(getattr(file, "raw", file), (io.BytesIO, io.FileIO))
-    return None if is_local else (f"a {type(file).__name__}", None)
-
-
-def _place_of(array: Any) -> tuple[str, Any] | None:
-    """Its name, and what `stamp_of` takes. None for an array that a fork can read."""
-    package = type(array).__module__.partition(".")[0]
-    if package in ("blockwork", "numpy"):
-        return None
-    if package == "zarr":
-        return _place_of_zarr(array)
-    if package == "netCDF4":
-        return _place_of_file(array.group().filepath())
-    if type(array).__name__ == "PydapArrayWrapper":
-        url = getattr(getattr(array.array, "_data", None), "baseurl", None)
-        return url or "a dataset of Pydap", url
-    manager = getattr(getattr(array, "datastore", None), "_manager", None) or getattr(array, "manager", None)
-    return _place_of_file((getattr(manager, "_args", None) or [None])[0])
-
-
-def name_if_remote(array: Any) -> str | None:
-    return (place := _place_of(array)) and _without_secrets(place[0])
-
-
-def _close_at_exit(array: Any) -> None:
-    """A job's callbacks may keep an array until the process ends. HDF5 then crashes if it has to close one of
-    Python's file objects."""
-    if type(array).__name__ == "H5NetCDFArrayWrapper":
-        _to_close.add(array.datastore._manager)
-    elif type(array).__module__.startswith("h5py") and array.file.driver == "fileobj":
-        atexit.register(array.file.close)
-
-
-@atexit.register
-def _close_files() -> None:
-    for manager in list(_to_close):
-        manager.close()
 
 
 def _pickled(value: Any) -> bytes:
@@ -89,11 +36,6 @@ def _pickled(value: Any) -> bytes:
 
         return cloudpickle.dumps(value)
     return pickle.dumps(value)
-
-
-def _without_secrets(name: str) -> str:
-    """A URL's password and its query, which may be a signature, must not reach the ledger or a log."""
-    return re.sub(r"(?<=://)[^/]*@|\?.*", "", name)
 
 
 def _redirected_array(number: int) -> Any:
@@ -110,34 +52,40 @@ def _refusing(name: str) -> Iterator[None]:
 
 
 class RemoteInput(contextlib.AbstractContextManager):
-    """The remote ones among a job's arrays. Raises BadInput if a worker could not open one."""
+    """The remote ones among a job's arrays. Raises BadInput if a worker could not open one.
 
-    def __init__(self, arrays: Iterable[Any]) -> None:
+    The engine reads those whose URLs are in `watched`, and checks them for changes. They are only made safe, in
+    case a callback reads one for itself.
+    """
+
+    def __init__(self, arrays: Iterable[Any], watched: Container[str]) -> None:
         self._reader = _reader_process.ReaderProcess()
         self._places: dict[Any, _Place] = {}
         self._arrays: list[tuple[Any, bytes, _Place]] = []
         for array in arrays:
-            _close_at_exit(array)
-            if found := _place_of(array):
-                self._add(array, *found)
+            close_at_exit(array)
+            if found := place_of(array):
+                self._add(array, *found, is_watched=path_of(array) in watched)
 
-    def _add(self, array: Any, name: str, where: Any) -> None:
+    def _add(self, array: Any, name: str, where: Any, is_watched: bool) -> None:
         key = where if isinstance(where, (str, tuple)) else id(array)
-        with _refusing(name := _without_secrets(name)):
-            if key not in self._places:
-                self._places[key] = _Place(name, _pickled(where))
+        with _refusing(name := without_secrets(name)):
+            place = self._places.get(key) or _Place(name, _pickled(where), is_watched)
+            if not is_watched:
+                self._places[key] = place
             # netCDF4's own variables have no pickle. Its library connects again, and they are checked at the end.
             if not type(array).__module__.startswith("netCDF4"):
-                self._arrays.append((array, _pickled(array), self._places[key]))
+                self._arrays.append((array, _pickled(array), place))
 
     def __enter__(self) -> "RemoteInput":
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self._reader.stop)
-            for entry in {type(entry[0]): entry for entry in self._arrays}.values():  # to refuse at once
+            unwatched_by_engine = [entry for entry in self._arrays if not entry[2].is_watched_by_engine]
+            for entry in {type(entry[0]): entry for entry in unwatched_by_engine}.values():  # to refuse at once
                 self._check_header(*entry)
             for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):
                 place.stamp, place.whole_stamp = stamp, whole
-            for entry in {id(entry[2]): entry for entry in self._arrays}.values():
+            for entry in {id(entry[2]): entry for entry in unwatched_by_engine}.values():
                 self._check_header(*entry)
             if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
                 warn(f"{unwatched[0]} cannot be watched for changes: make sure that nobody writes to it during the job")

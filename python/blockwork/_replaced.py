@@ -49,10 +49,10 @@ def _has_other_packing(stack: list[Any], stored: Any, remembered: Mapping[str, A
     return then != now
 
 
-def _is_other_zarr_array(opened: Any, path: str) -> bool:
+def _is_other_zarr_array(opened: Any) -> bool:
     import zarr
 
-    return is_other_header(header_of(opened), header_of(zarr.open_array(path, mode="r")))
+    return is_other_header(header_of(opened), header_of(zarr.open_array(opened.store, path=opened.path, mode="r")))
 
 
 @functools.cache
@@ -63,7 +63,9 @@ def _start_of_process() -> float:
 
 
 def _is_recent(path: str) -> bool:
-    """Whether the file, or a link on the way to it, has changed since this process began."""
+    """Whether the file, or a link on the way to it, has changed since this process began. A URL may have."""
+    if "://" in path:
+        return True
     links = filter(os.path.islink, [path, *pathlib.Path(path).parents])
     return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
 
@@ -121,7 +123,7 @@ class ReplacementCheck:
         """
         leaf = stack[-1]
         if type(leaf).__name__ == "ZarrArrayWrapper":
-            return _is_other_zarr_array(leaf._array, path)
+            return _is_other_zarr_array(leaf._array)
         has_other_type = leaf.dtype.itemsize != np.dtype(stored.type()).itemsize
         if has_other_type or has_other_shape(leaf.shape or (1,), stored.shape()):
             return True
@@ -129,6 +131,8 @@ class ReplacementCheck:
             # The script may have corrected the attributes that it remembers, so they count only for a new file.
             if _has_other_packing(stack, stored, remembered if remembered and _is_recent(path) else None):
                 return True
+        if "://" in path:
+            return all(leaf.shape or [0]) and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
         manager = leaf.datastore._manager
         return manager._key in manager._cache and self._holds_another_file(leaf, path, stored)
 
