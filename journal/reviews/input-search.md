@@ -76,7 +76,7 @@ Of the wrong answers, 19 are fixed, two are fixed in part (6 and 22), and two re
   turn the velocities, since the script may have done so.
 - **Large maps**, which were known to be compared by a sample. Reading all of them would be 283 GB for 1,024 uncompressed files with POP's four maps, before the job starts.
   So they are compared whole up to 256 MiB for each coordinate over all files, and a deflated chunk by the checksum at its end. One file alone is no longer hashed.
-- **Remote input**, also known. The check of all chunks is now the plan's last step, after a merge, so it comes before any output is published and needs nothing new in the
+- **Remote input** that its own library reads, also known. The check of all chunks is now the plan's last step, after a merge, so it comes before any output is published and needs nothing new in the
   protocol. The header that the script saw is compared with the one that a fresh process sees, which opens each remote file once more.
 
 ## What remains

@@ -237,8 +237,12 @@ def test_each_worker_has_its_own_offset_in_a_file_that_is_also_open_for_writing(
         assert file.tell() == 0
 
 
+# The engine does not know this option, so it leaves the reading to fsspec.
+HEADERS = "headers={'Agent': 'analyst'}"
+
+
 def test_a_chunk_that_is_written_in_place_is_noticed_before_the_output_appears(analyse, tmp_path):
-    job = analyse(SOURCES["fsspec"], f"""
+    job = analyse("import dask.array", ZARR.format(f"url + '/u.zarr', storage_options=dict({HEADERS})"), f"""
         def copy(cells):
             if cells.min() == {STEPS // 2}:
                 open("replace", "w").close()
@@ -250,13 +254,15 @@ def test_a_chunk_that_is_written_in_place_is_noticed_before_the_output_appears(a
     assert not (tmp_path / "out.zarr").exists()
 
 
-@pytest.mark.parametrize("source", ["bytes", "h5netcdf", "zarr"])
+@pytest.mark.parametrize("source", [
+    SOURCES["bytes"], SOURCES["h5netcdf"].replace("cache_type", f"{HEADERS}, cache_type"),
+    f"u = xr.open_zarr(url + '/u.zarr', zarr_format=2, storage_options=dict({HEADERS})).u"],
+    ids=["bytes", "h5netcdf", "zarr"])
 def test_an_array_that_was_packed_anew_since_it_was_opened_is_refused(analyse, tmp_path, source):
     sea = xr.load_dataset(tmp_path / "old/u.nc")
     for version, scale in ("old", 0.5), ("new", 0.25):
         packing = {"u": dict(dtype="i2", scale_factor=scale, _FillValue=-1)}
         sea.to_netcdf(tmp_path / version / "u.nc", engine="netcdf4", encoding=packing)
         sea.to_zarr(tmp_path / version / "u.zarr", mode="w", zarr_format=2, encoding=packing)
-    job = analyse(SOURCES.get(source, "u = xr.open_zarr(url + '/u.zarr', zarr_format=2).u"),
-                  "open('replace', 'w').close()", "bw.top(u, 1, processes=1)")
+    job = analyse(source, "open('replace', 'w').close()", "bw.top(u, 1, processes=1)")
     assert job.returncode == 2 and "was replaced after the script had opened it" in job.stderr, job.stderr
