@@ -1,9 +1,10 @@
 """Machines that join a job through their peers, and not through the ledger."""
 
+import re
 import socket
 
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, drill_answer, wait_until, words
 from test_datasets import JOB, delivered, needs_strace, write_days
 
 FALLBACK = "none of --peers answers"
@@ -39,7 +40,9 @@ def test_the_others_get_the_resources_the_index_and_the_record_from_a_peer(jobs,
     outcome = delivered([*nodes, start(0, program)])
     assert (outcome["sum"], outcome["workers"]) == (total, 1)
     assert not any(FALLBACK in node.stderr for node in nodes)
-    assert not any("ledger/registers" in (jobs.folder / f"trace{number}").read_text() for number in (1, 2))
+    # Only the holders of the result use a register, to agree on who publishes it.
+    traces = "".join((jobs.folder / f"trace{number}").read_text() for number in (1, 2))
+    assert ".nc" in traces and not re.search("ledger/registers/(?!publish)", traces)
 
 
 def test_without_its_peers_a_job_begins_through_the_ledger(jobs, start):
@@ -76,3 +79,14 @@ def test_a_job_is_resumed_through_its_peer(jobs, start):
     nodes = [jobs.resume(node) for node in nodes]
     assert delivered(nodes)["sum"] == total
     assert not any(FALLBACK in node.stderr for node in nodes)
+
+
+@pytest.mark.parametrize("fault", ["--kill m11@15", "--freeze m11@15", "--freeze m0@15"])
+def test_a_job_with_relays_outlives_one_and_its_only_peer(start, fault):
+    """Among 34 machines the groups are of six, so m11 is a relay. The peer m0 is the first coordinator."""
+    drill = "--blocks 2,6,6 --rounds 30 --state-bytes 1024"
+    nodes = [start(number, [BLOCKWORK, "drill", drill, "--commit 10", fault], machines=34) for number in range(34)]
+    del nodes[int(fault.split(" m")[1].split("@")[0])]
+    outcomes = [node.outcome() for node in nodes]
+    assert {outcome.get("answer") for outcome in outcomes} == {None, drill_answer(drill)}
+    assert all(outcome["recoveries"] >= 1 for outcome in outcomes if outcome.get("answer"))
