@@ -16,7 +16,8 @@ A job of more than 32 machines has groups of √n consecutive ids, 32 groups at 
 - **Down.** The coordinator replies by the way that the last heartbeat came, in one message for each relay. A relay remembers nothing about replies. Records take the same tree.
 - **Around.** The coordinator already probed a member whose heartbeats were overdue. That probe now also tells the member to send directly for 9 s. So does a broken connection to its relay.
   A node does not go around for a short lack of replies, since a coordinator that stalled would then be met by a thousand handshakes. The coordinator's three successors always send directly.
-- **At the start**, a machine sends through [the peer that greeted it](joining-through-peers.md), so the coordinator meets only the peers.
+- **At the start**, a machine sends through [the peer that greeted it](joining-through-peers.md), so the coordinator meets only the peers. The first placement is sent back that way too, since
+  only those paths are warm. A machine turns to its relay once the relay's copy has arrived as well.
 - **Decisions.** A large job decides only when there is news, or a status is due: 10 times a second, where it was 40.
 
 A job of up to 32 machines has no relays, and decides at each heartbeat as before.
@@ -51,6 +52,10 @@ The coordinator sends each record to 32 nodes among 1,000, where it was 16, and 
 If a relay runs but cannot be reached by its group, their news waits for 0.6 to 1.8 s.
 
 ## Wrong guesses
+At first a machine turned to its relay as the job began, and the few that drew a successor's rank went straight to the coordinator. In a story whose new paths lose their first 1.9 s,
+no machine had begun after 1.5 s; now all have. Our first cure kept each machine with its peer for 9 s. That was a second tree: it cost the coordinator 11.3% among 256, and the outcome,
+which goes down by the relays, did not reach nodes whose relay itself still sent through a peer.
+
 When the coordinator and a relay died together, recovery first took 3.4 s among 256 and 5.7 s among 1,000, with busy survivors. The new coordinator waited for the group's heartbeats,
 then probed it and sent it the record, and each node, on learning of a new epoch, went back to the dead relay. Now a node remembers who probed it, and the coordinator does not wait for a relay
 that is suspected. The first figure became 1.9 s.

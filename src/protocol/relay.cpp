@@ -24,24 +24,36 @@ void Relay::on_record(const Record& before, const Record& now) {
   const View& view = *now.view;
   const NodeInstanceId self = context_.self.instance;
   const bool same_view = before.view && before.view->epoch == view.epoch;
-  if (before.view && (!same_view || view.started())) parent_.reset();
+  const auto is_peer = [&](const Member& one) { return one.alive && one.node.address == peer_; };
+  if (view.started() &&
+      (peer_ == view.coordinator.address || std::ranges::none_of(view.members, is_peer)))
+    peer_.reset();
+  // A node that joins late does without a second copy of the record.
+  if ((before.view && before.view->started()) || view.coordinator.instance == self) peer_.reset();
+  relay_.reset();
   if (!same_view) direct_until_ = {};
   if (std::exchange(coordinator_, view.coordinator.address) != view.coordinator.address &&
       probed_by_ == coordinator_)
     go_around();
 
-  std::vector<const NodeInfo*> children;
+  std::vector<Address> children(joiners_.begin(), joiners_.end());
+  is_joining_ = !view.started();
+  if (!is_joining_) joiners_.clear();
+  const auto add = [&](const NodeInfo* child) {
+    if (std::ranges::count(children, child->address) == 0) children.push_back(child->address);
+  };
   for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
     if (view.coordinator.instance == self) {
-      if (!now.outcome) children.push_back(group.back());  // ReplySender sends the outcome
+      // ReplySender sends the outcome to all who have no relay.
+      if (!now.outcome || context_.settings.has_relays()) add(group.back());
     } else if (group.back()->instance == self) {
-      children.assign(group.begin(), group.end() - 1);
+      std::for_each(group.begin(), group.end() - 1, add);
     } else if (std::ranges::count(group, self, &NodeInfo::instance) > 0) {
-      parent_ = group.back()->address;
+      relay_ = group.back()->address;
     }
   }
   const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
-  for (const NodeInfo* child : children) context_.host.send(child->address, Lane::control, update);
+  for (const Address& child : children) context_.host.send(child, Lane::control, update);
 }
 
 void Relay::send(Heartbeat own, bool is_direct) {
@@ -49,15 +61,17 @@ void Relay::send(Heartbeat own, bool is_direct) {
     waiting_.insert_or_assign(context_.self.instance, std::move(own));
     return flush();
   }
-  is_direct =
-      is_direct || !parent_ || !context_.settings.has_relays() || context_.now < direct_until_;
-  context_.host.send(is_direct ? coordinator_ : *parent_, Lane::control, std::move(own));
+  const bool is_relayed = relay_ && !is_direct && context_.now >= direct_until_;
+  const Address& parent = peer_ ? *peer_ : is_relayed ? *relay_ : coordinator_;
+  context_.host.send(context_.settings.has_relays() ? parent : coordinator_, Lane::control,
+                     std::move(own));
 }
 
 // News goes on at once. But when a whole group has the same news, most of it waits for the next
 // tick, as the coordinator's next decision does.
 void Relay::on_heartbeat(Heartbeat of_child) {
   if (!context_.settings.has_relays()) return;  // It was meant for an earlier coordinator.
+  on_sender(of_child.node.address);
   const Duration hold = std::min(Timeouts::status_interval, context_.timeouts().heartbeat() / 2);
   due_at_ =
       std::min(due_at_, of_child.has_news ? flushed_at_ + Timeouts::tick / 2 : context_.now + hold);
@@ -65,6 +79,10 @@ void Relay::on_heartbeat(Heartbeat of_child) {
   of_child.has_news = of_child.has_news || waiting.has_news;
   if (of_child.serial > waiting.serial) waiting = std::move(of_child);
   tick();
+}
+
+void Relay::on_sender(const Address& node) {
+  if (is_joining_) joiners_.insert(node);
 }
 
 void Relay::tick() {
@@ -87,8 +105,14 @@ void Relay::on_probe(const Address& from) {
   if (from == coordinator_) go_around();
 }
 
+void Relay::go_around() {
+  peer_.reset();
+  direct_until_ = context_.now + context_.timeouts().first_contact();
+}
+
 void Relay::on_broken(const Address& node) {
-  if (node == parent_) go_around();
+  if (node == peer_) peer_.reset();
+  if (node == relay_) go_around();
 }
 
 Update make_update(Record record, std::uint64_t base, bool same_view, bool same_commit) {

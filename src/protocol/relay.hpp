@@ -6,7 +6,7 @@
 // relay fails goes around it, and no machine is evicted for the lack of heartbeats.
 //
 // The coordinator replies by the way that a node's last heartbeat came. So each node may choose its
-// own way, and one that is not a member yet sends through the peer that greeted it.
+// own way. It begins with the peer that greeted it, until the path to its relay is open.
 
 #include "protocol/context.hpp"
 
@@ -20,17 +20,21 @@ class Relay {
  public:
   explicit Relay(NodeContext& context) : context_(context) {}
 
-  void join_through(Address peer) { parent_ = std::move(peer); }
+  void join_through(Address peer) { peer_ = std::move(peer); }
   // Sends `now` to this node's children in the tree, which are assumed to know `before`.
   void on_record(const Record& before, const Record& now);
 
   // Sends this node's own heartbeat, and with it any that are waiting.
   void send(Heartbeat own, bool is_direct);
   void on_heartbeat(Heartbeat of_child);
+  // The paths by which nodes join are warm, so the first placement is sent that way as well.
+  void on_sender(const Address& node);
+  // A record has come twice, so the path from the relay is open as well as that from the peer.
+  void on_second_copy() { peer_.reset(); }
   void tick();
 
   // Sends to the coordinator itself, until a new path to the relay has had time to open.
-  void go_around() { direct_until_ = context_.now + context_.timeouts().first_contact(); }
+  void go_around();
   void on_probe(const Address& from);
   void on_broken(const Address& node);
 
@@ -39,8 +43,11 @@ class Relay {
 
   NodeContext& context_;
   Address coordinator_;
-  Address probed_by_;              // last, over a connection
-  std::optional<Address> parent_;  // unless that is the coordinator
+  Address probed_by_;  // last, over a connection
+  std::optional<Address> relay_;
+  std::optional<Address> peer_;
+  bool is_joining_ = true;
+  std::set<Address> joiners_;  // those that have sent through this node before the job began
   Time direct_until_{};
   std::map<NodeInstanceId, Heartbeat> waiting_;  // only the latest of each node
   Time due_at_ = Time::max();                    // when those must go

@@ -83,6 +83,31 @@ TEST(Relays, TheCoordinatorsLoadHardlyGrowsWithTheJob) {
   EXPECT_LT(of_1000.began, 1s);
 }
 
+// The paths that machines have used to join are the only warm ones.
+TEST(Relays, TheStartOfAJobWaitsForNoColdPath) {
+  Scenario scenario = small_machines(256, 4s);
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  constexpr Duration cold = 1900ms;
+  std::map<std::pair<std::size_t, std::size_t>, Time> first_used;
+  world.network.partition([&](const Process& from, const Machine& to, const Process*) {
+    const auto [low, high] = std::minmax(from.machine.index, to.index);
+    if (low == high || (low == 0 && high < 32) || low == high % 32) return false;
+    return world.now() < first_used.try_emplace({low, high}, world.now()).first->second + cold;
+  });
+  world.timeline.at(1500ms, nullptr, [&] {
+    const auto has_begun = [](Machine& machine) {
+      return machine.node()->record().view->started();
+    };
+    EXPECT_EQ(std::ranges::count_if(world.machines, has_begun), 256);
+  });
+  const RunResult outcome = run.finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_EQ(world.ledger.record()->counters.recoveries, 0);
+  const auto has_called = [](Machine& machine) { return machine.node()->traffic.ledger_calls > 0; };
+  EXPECT_LE(std::ranges::count_if(world.machines, has_called), 32 + 3);
+}
+
 TEST(Relays, AStarTakesThreeTimesAsMuch) {
   Scenario scenario = small_machines(256, 4s);
   scenario.settings.relay_width = 256;
