@@ -21,6 +21,14 @@ the resources, the results of shared work and the peer's record. Its node starts
 
 Without `--peers`, the resources, the shared work and the first reading of the record now use one connection to etcd, and only the launchers of the first 32 members poll it.
 
+| | without `--peers` | with |
+| --- | --- | --- |
+| requests to a real etcd in a census of under 2 s on 64 nodes of one host, with 4 peers; one run each | 400 | **55** |
+| nodes that ever call the ledger, among 1,000 simulated ones with 32 peers | all | **35 at most** |
+| simulated seconds until the ledger has the first placement among 1,000, with [relays](relays.md) | about 15 | **0.36** |
+
+The simulator charges for handshakes and messages, but not for starting a process or inspecting the input.
+
 ## Options that were not built
 - **A cache of the registers on each peer.** Written registers never change, so that is safe. But each machine writes registers of its own, which would still reach etcd.
 - **Asking on the node's own port.** It saves a port, but the listener would have to accept two sets of keys, and the node's port is not known in advance.

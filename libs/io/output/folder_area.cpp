@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -10,6 +11,7 @@
 #include <set>
 
 #include "base/task_pool.hpp"
+#include "base/threads.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_draft.hpp"
 
@@ -19,6 +21,12 @@ namespace {
 // The markers are looked for again at this interval, since a machine that starts late adds its
 // marker late.
 constexpr auto marker_check_interval = std::chrono::seconds(1);
+
+// Making and syncing a file costs more than sending this much to the replicas.
+constexpr std::uint64_t min_bytes_to_stage_a_copy = 16 << 10;
+
+// On a disk with less room than this, the copies could be what keeps the output from fitting.
+constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
 
 constexpr std::string_view attempt_prefix = "attempt-";
 
@@ -107,13 +115,16 @@ class FolderArea final : public StagingArea {
   // A single file goes in one step, so it needs no other name first.
   void remove_files_if(const std::function<bool(const std::string&)>& is_garbage) override {
     if (!is_own(root())) return;
+    std::vector<fs::path> garbage;
     for (const std::string& folder : names_in(root())) {
       if (folder.starts_with(attempt_prefix)) continue;
       for (const std::string& name : names_in(root() / folder)) {
         const fs::path file = fs::path(folder) / name;
-        if (is_garbage(file)) ::unlink((root() / file).c_str());
+        if (is_garbage(file)) garbage.push_back(root() / file);
       }
     }
+    constexpr std::size_t threads = 16;  // each mostly waits for the disk, or for a server
+    in_parallel(garbage.size(), threads, [&](std::size_t i) { ::unlink(garbage[i].c_str()); });
   }
 
   // If this is ever wrong, the writer misses a piece and the job fails. No answer is wrong.
@@ -125,7 +136,11 @@ class FolderArea final : public StagingArea {
     return is_shared_;
   }
 
-  bool is_worth_copying(std::uint64_t /*bytes*/) const override { return false; }
+  bool is_worth_copying(std::uint64_t bytes) const override {
+    struct statvfs disk {};
+    return bytes >= min_bytes_to_stage_a_copy && ::statvfs(root().c_str(), &disk) == 0 &&
+           disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
+  }
 
   void store(std::span<const File> files) override {
     if (files.empty()) return;
