@@ -35,6 +35,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [joining-through-peers](joining-through-peers.md) | Only a few machines ask the ledger. The others get the resources, the input's index and the record from them. |
+| [relays](relays.md) | In a job of more than 32 machines, heartbeats, replies and records pass through one relay for each group. |
 | [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
@@ -50,6 +51,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
 | [ledger](ledger.md) | The compare-and-swap takes no lock. It is a `link` in a directory, or a transaction in etcd. |
+| [object-ledger](object-ledger.md) | In an object store, each version of the record is an object that is created only if it is absent. |
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 
@@ -59,6 +61,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [rounds](rounds.md) | There is one kind of round for everything. Linked blocks always send in both directions, which bounds memory without credits. |
 | [conditions](conditions.md) | The root block evaluates each condition for the whole job, and broadcasts the answer in a round. |
 | [windows](windows.md) | A long axis is taken in windows, so that memory does not grow with the input and checkpoints are cheap. |
+| [windows-by-cores](windows-by-cores.md) | Windows and batches are sized by cores and not by workers. Fresh memory was the kernel's time, and cutting a snapshot is dear. |
 | [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
 | [all-reduce](all-reduce.md) | A small merge in a loop ends in swap rounds, and a worker stays awake through short rounds. |
@@ -99,6 +102,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
 | [object-client](object-client.md) | We sign requests ourselves and leave connections to libcurl. One loop repeats failures and stragglers, and resumes a range where it stopped. |
 | [one-route](one-route.md) | The census recognises a Dataset's grid from the Dataset alone. Private parts of xarray are gated by version, and a replaced file is refused. |
+| [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
 ## Writing output
@@ -106,6 +110,8 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
 | [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
+| [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 
 ## What the analyst sees

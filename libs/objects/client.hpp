@@ -42,10 +42,11 @@ struct Read {
 };
 
 struct ListOptions {
-  bool is_shallow = false;           // What lies beyond a further slash is given as a folder.
-  std::string after{};               // Only the URLs that are greater than this,
-  std::string last{};                // and no greater than this, unless it is empty.
-  std::size_t max_pages = SIZE_MAX;  // of about 1,000 objects each
+  bool is_shallow = false;  // What lies beyond a further slash is given as a folder.
+  std::string after{};      // Only the URLs that are greater than this,
+  std::string last{};       // and no greater than this, unless it is empty.
+  std::size_t max_pages = SIZE_MAX;
+  int page_objects = 1000;
 };
 
 struct Listing {
@@ -80,6 +81,9 @@ class Client {
   std::optional<Contents> get(const std::string& url) const;
   std::optional<Contents> get_start(const std::string& url, std::int64_t max_bytes) const;
 
+  // Asks about many at once, and gives those that exist, in the same order.
+  std::vector<Object> head_all(std::span<const std::string> urls) const;
+
   // Throws Changed if the object has another ETag, or is gone.
   void read(const Read& read) const;
   // Has many in flight at once, on the caller's thread. It reports each as it ends, with what
@@ -103,7 +107,7 @@ class Client {
   void make_bucket(const std::string& url) const;
 
   // A try whose reply was lost leaves an upload behind, which list_uploads() shows.
-  Upload begin_upload(const std::string& url) const;
+  Upload begin_upload(const std::string& url, const Headers& of_the_object = {}) const;
   Part put_part(const Upload& upload, int number, std::string_view bytes) const;
   Part copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
                  std::int64_t bytes) const;

@@ -18,7 +18,7 @@ std::string send_copy(Request request, const std::string& from, const std::strin
   const S3Name source = S3Name::of(from);
   request.is_slow = true;
   request.headers["x-amz-copy-source"] =
-      source.bucket + "/" + percent_encode(source.key, /*keep_slashes=*/true);
+      source.real_bucket() + "/" + percent_encode(source.key, /*keep_slashes=*/true);
   if (!etag.empty()) request.headers["x-amz-copy-source-if-match"] = etag;
   const Reply reply = send_one(request, patience);
   const bool is_source_gone = xml_text(reply.body, "Code") == "NoSuchKey";
@@ -47,8 +47,8 @@ std::string Client::copy(const std::string& from, const std::string& to,
   return send_copy({"PUT", to}, from, etag, patience_);
 }
 
-Upload Client::begin_upload(const std::string& url) const {
-  return {url, xml_text(send({"POST", url, {{"uploads", ""}}}).body, "UploadId")};
+Upload Client::begin_upload(const std::string& url, const Headers& of_the_object) const {
+  return {url, xml_text(send({"POST", url, {{"uploads", ""}}, of_the_object}).body, "UploadId")};
 }
 
 Part Client::put_part(const Upload& upload, int number, std::string_view bytes) const {

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _census_input, _engine, _identity, _node, _notebook, _options
+from . import _census_input, _engine, _identity, _node, _notebook, _options, _read_back, _urls
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -89,12 +89,15 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         catalog = output or _scratch_catalog(shared_name, options, cleanup)
         words = _options.as_words(dict(options, output=catalog, json=True))
         words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
-        outcome = _run([*map(os.path.abspath, paths), *words], handover if shared_name else None,
+        outcome = _run([*map(_identity.absolute, paths), *words], handover if shared_name else None,
                        prints=command_line.json)
         if "delivered_by" in outcome:
             return None
         if output is None:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
+        if not os.fspath(catalog).rstrip("/").endswith(".zarr"):
+            folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
+            catalog = _read_back.local_copy(os.fspath(catalog), folder)
         table = _read_csv(catalog) if Path(catalog).suffix == ".csv" else _read_variables(catalog)
     if "date" in table:
         with contextlib.suppress(ValueError):  # such as the 30th of February
@@ -130,10 +133,8 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     """A .nc or .zarr catalog, with the columns of a .csv one."""
     import cftime
     import pandas
-    import xarray
 
-    engine = "zarr" if os.path.isdir(path) else None
-    with xarray.open_dataset(path, engine=engine, decode_times=False, mask_and_scale=False) as catalog:
+    with _read_back.open_dataset(os.fspath(path), decode_times=False, mask_and_scale=False) as catalog:
         table = pandas.DataFrame({name: column.values for name, column in catalog.variables.items()})
         flags = catalog["polarity"].attrs
         words = dict(zip(flags["flag_values"], flags["flag_meanings"].replace("undefined", "").split(" ")))
@@ -156,7 +157,7 @@ def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
 
 
 def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
-    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
+    environment = os.environ | _urls.environment_for(words) | {_node.HANDOVER_VARIABLE: handover or ""}
     if handover is None:  # a resume of the calling script is not a resume of this job
         del environment[_node.HANDOVER_VARIABLE]
     if in_notebook := _notebook.is_in_notebook():
