@@ -82,7 +82,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=30)
     parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--census", default="--synthetic 1440,16,1200,1800 --smooth 8 --seed 7")
+    parser.add_argument("--census", default="--synthetic 2880,16,1200,1800 --smooth 8 --seed 7")
     parser.add_argument("cases", nargs="*", default=list(CASES), help=f"by default all: {', '.join(CASES)}")
     options = parser.parse_args()
     SCRATCH.mkdir(parents=True, exist_ok=True)

@@ -75,6 +75,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [placement-any-shape](placement-any-shape.md) | Blocks are interleaved in cycles that fit the rows and planes of their grid. |
 | [moving-blocks](moving-blocks.md) | Blocks move to even out the load only when the imbalance lasts, and as part of a commit. |
 | [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
+| [roles-count-as-work](roles-count-as-work.md) | A machine gets blocks by its measured speed, and none if its roles are heavy. A snapshot stays on one machine, and what is left over is shed thinly. |
 | [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
 
 ## Processes, the network and security

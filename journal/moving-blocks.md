@@ -1,6 +1,6 @@
 # Blocks move rarely, and as part of a commit
 
-2027-01-04. [A later page](slow-machines.md) makes this quicker for slow machines.
+2027-01-04. [A later page](slow-machines.md) makes this quicker for slow machines, and [another](roles-count-as-work.md) replaces it for jobs with windows.
 
 ## The problem
 Three things leave some workers waiting for others: blocks that stay *hot* (much more costly than the rest), a slow machine, and

@@ -9,7 +9,7 @@ namespace bw {
 namespace {
 
 // From the census on machines of one core. See journal/roles-count-as-work.md.
-constexpr double cut_over_small_piece = 3;
+constexpr double cut_over_small_piece = 5;
 constexpr double max_cut_over_group = 0.25;
 
 // The most that a machine can do in a time in which one usual worker does `time` blocks.

@@ -5,28 +5,30 @@
 namespace bw {
 namespace {
 
-// The loads of the roles, in cores. The coordinator's grows with the machines that it answers. A
-// replica takes in the output of all the job's cores, though its few threads can use only so many.
+// The loads of the roles, in cores. The coordinator's grows with the machines that it answers, and
+// was far higher in a job with outputs. A replica takes in the output of all the job's cores.
+// Neither has more than a few threads.
 constexpr double machines_for_a_coordinators_core = 512;
+constexpr double machines_for_a_coordinators_core_with_outputs = 128;
 constexpr double job_cores_for_a_replicas_core = 128;
+constexpr double max_cores_of_a_coordinator = 1;
 constexpr double max_cores_of_a_replica = 2;
 
-// Those are rough figures, and equal shares fit a grid and its merges best. So a light load is
-// ignored. A machine with a heavy one is reserved, since roles are busiest just when others wait
-// for them.
-constexpr double light_load = 0.2;
+// Those are rough figures, and equal shares fit a grid and its merges best. So they only reserve a
+// machine whose roles take this share of it. A lighter load shows in its measured speed.
 constexpr double heavy_load = 0.4;
+constexpr double noise_of_speeds = 1.15;
 constexpr double min_gain_from_unequal_shares = 1.05;
 
-// The share of their speed that a machine's workers keep beside roles that need this many cores.
-double share_beside(double role_cores, const WorkerGroup& group) {
+bool is_heavy(double role_cores, const WorkerGroup& group) {
   const double wanted = std::min<double>(group.cores, static_cast<double>(group.ports.size()));
-  const double load = 1 - (group.cores - role_cores) / wanted;
-  return load < light_load ? 1 : load < heavy_load ? 1 - load : 0;
+  return 1 - (group.cores - role_cores) / wanted >= heavy_load;
 }
 
-double cores_to_coordinate(const View& view) {
-  return static_cast<double>(view.count_alive()) / machines_for_a_coordinators_core;
+double cores_to_coordinate(const View& view, bool has_outputs) {
+  const double machines = has_outputs ? machines_for_a_coordinators_core_with_outputs
+                                      : machines_for_a_coordinators_core;
+  return std::min(static_cast<double>(view.count_alive()) / machines, max_cores_of_a_coordinator);
 }
 
 double cores_to_replicate(const View& view) {
@@ -87,14 +89,16 @@ bool may_interleave(const detail::Plan& plan) {
 Capacity measured_capacity(const View& view, MachineId machine, const Slowness& slowness) {
   const WorkerGroup& group = view.member(machine).worker_group;
   const auto workers = static_cast<std::uint16_t>(group.ports.size());
-  return {machine, workers, slowness.contains(machine) ? 1 / slowness.at(machine) : 1,
+  const double speed = slowness.contains(machine) ? 1 / slowness.at(machine) : 1;
+  const bool is_usual = std::max(speed, 1 / speed) < noise_of_speeds;
+  return {machine, workers, is_usual ? 1 : speed,
           std::max(1.0, static_cast<double>(workers) / group.cores)};
 }
 
 std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
                                  const Health& health, const Burdens& burdens) {
   const std::optional<MachineId> standby = find_standby(view, health);
-  const double to_coordinate = cores_to_coordinate(view);
+  const double to_coordinate = cores_to_coordinate(view, cluster.has_outputs());
   const double to_replicate = cores_to_replicate(view);
   std::vector<Capacity> machines;
   for (const MachineId machine : in_best_standing(cluster, view, health)) {
@@ -103,10 +107,8 @@ std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& vie
         member.node.instance == view.coordinator.instance || machine == standby;
     const bool replicates = std::ranges::count(burdens.output_replicas, machine) > 0;
     const double roles = (coordinates ? to_coordinate : 0) + (replicates ? to_replicate : 0);
-    Capacity& capacity = machines.emplace_back(measured_capacity(view, machine, burdens.slowness));
-    // A speed that was measured beside the roles shows their load already.
-    if (const double share = share_beside(roles, member.worker_group); share < 1)
-      capacity.speed = std::min(capacity.speed, share);
+    machines.push_back(measured_capacity(view, machine, burdens.slowness));
+    if (is_heavy(roles, member.worker_group)) machines.back().speed = 0;
   }
   if (std::ranges::all_of(machines, [](const Capacity& one) { return one.speed == 0; })) {
     for (Capacity& one : machines) one.speed = 1;
@@ -114,13 +116,15 @@ std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& vie
   return machines;
 }
 
-// The election takes the members in the same order.
+// The election takes the members in the same order. A standby is seldom used, so only a job that is
+// large enough for any coordinator to be heavy can afford one.
 std::optional<MachineId> find_standby(const View& view, const Health& health) {
   const auto next = std::ranges::find_if(view.members, [&](const Member& member) {
     return member.alive && member.node.instance != view.coordinator.instance &&
            !health.of(member.node.name).is_flapping();
   });
-  if (next == view.members.end() || share_beside(cores_to_coordinate(view), next->worker_group) > 0)
+  if (next == view.members.end() ||
+      !is_heavy(cores_to_coordinate(view, /*has_outputs=*/false), next->worker_group))
     return std::nullopt;
   return MachineId(next - view.members.begin());
 }

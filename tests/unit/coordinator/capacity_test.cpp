@@ -21,10 +21,11 @@ void grow(TestCluster& c, int machines, std::uint16_t workers, std::uint16_t cor
 }
 
 // The speeds that are not 1, if m2 replicates the output.
-std::string speeds(int machines, std::uint16_t workers, std::uint16_t cores,
-                   Slowness slowness = {}) {
+std::string speeds(int machines, std::uint16_t workers, std::uint16_t cores, Slowness slowness = {},
+                   bool has_outputs = false) {
   TestCluster c;
   grow(c, machines, workers, cores);
+  if (has_outputs) const_cast<detail::Plan&>(c.context.plan).outputs.emplace_back();
   std::string text;
   for (const Capacity& one :
        capacities(c.snapshot(), *c.view, {}, {std::move(slowness), {MachineId(2)}})) {
@@ -34,14 +35,14 @@ std::string speeds(int machines, std::uint16_t workers, std::uint16_t cores,
 }
 
 TEST(Capacity, IsAMachinesSpeedLessTheLoadOfItsRoles) {
-  EXPECT_EQ(speeds(16, 16, 1), "");
-  EXPECT_EQ(speeds(32, 16, 1), "m2=0.75 ");
+  EXPECT_EQ(speeds(48, 16, 1), "");
   EXPECT_EQ(speeds(64, 16, 1), "m2=0.00 ");
-  EXPECT_EQ(speeds(128, 16, 1), "m0=0.75 m2=0.00 ");
+  EXPECT_EQ(speeds(64, 16, 1, {}, /*has_outputs=*/true), "m0=0.00 m2=0.00 ");
   EXPECT_EQ(speeds(256, 16, 1), "m0=0.00 m1=0.00 m2=0.00 ") << "m1 is the standby";
-  EXPECT_EQ(speeds(256, 32, 32), "");
+  EXPECT_EQ(speeds(256, 32, 32, {}, /*has_outputs=*/true), "");
   EXPECT_EQ(speeds(256, 2, 4), "") << "the roles run on the spare cores";
-  EXPECT_EQ(speeds(32, 16, 1, {{MachineId(2), 2}, {MachineId(5), 0.8}}), "m2=0.50 m5=1.25 ");
+  EXPECT_EQ(speeds(32, 16, 1, {{MachineId(2), 2}, {MachineId(4), 1.1}, {MachineId(5), 0.8}}),
+            "m2=0.50 m5=1.25 ");
 }
 
 std::vector<Capacity> one_core_machines(int count, int reserved) {
