@@ -52,6 +52,7 @@ The first version was 3% slower when undisturbed. It gave the replicas three qua
 
 ## What we changed after those runs, and have not timed
 - A role's estimate either reserves its machine or is ignored. A lighter load is left to the measured speed.
+- A speed is measured over up to three checkpoints together. We first averaged the ratios of single ones, and the simulator then found a machine of half speed to be only 1.7 times as slow, since fast machines run ahead before they have saved.
 - A speed within 15% of the usual one counts as usual.
 - The coordinator of a job with outputs is reserved as early as the replicas, and a small piece is taken to cost six times its work.
 

@@ -4,6 +4,8 @@
 // do the same rounds, so the times for which their machines were busy can be compared, whatever the
 // plan. That time shows every cause alike: a slow processor, other programs, and a role's load.
 
+#include <deque>
+
 #include "protocol/coordinator/capacity.hpp"
 
 namespace bw {
@@ -28,7 +30,7 @@ class SpeedMeter {
 
   bool measure(const ClusterSnapshot& cluster);
 
-  std::optional<Mark> last_ = Mark();  // from which the blocks have run undisturbed
+  std::deque<Mark> marks_{Mark()};  // the last few, since which the blocks have run undisturbed
   Mark next_;
   Generation generation_;  // of `next_`
   bool is_complete_ = false;
