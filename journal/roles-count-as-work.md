@@ -56,6 +56,9 @@ The first version was 3% slower when undisturbed. It gave the replicas three qua
 - A speed within 15% of the usual one counts as usual.
 - The coordinator of a job with outputs is reserved as early as the replicas, and a small piece is taken to cost six times its work.
 
+Machines without blocks also broke two things that we had not thought of. Under `blockwork node`, `--kill` and `--freeze` were set off by a machine's own callbacks, so they would never have struck a reserved one; its node now does that.
+And such a death did not count among the `recoveries`; now the loss of any machine in good standing does.
+
 ## What is left
 - **Speeds come too late for a job of four windows.** On the 64 machines the first commit came after the second window, so no block ever moved, and slow machines were given shed blocks while the fastest idled for half of the run.
   All could be made to wait at the end of the first window. We guess that this gains 1 to 2 s of 30, but a move opens new connections, and the job's first ones took 4 s.

@@ -153,7 +153,7 @@ void Machines::warn_of_faults_not_reached(const std::vector<Fault>& faults) cons
   }
 }
 
-// This runs in a worker. That may be one of the victims, so it signals itself last.
+// This runs in a worker or a node. That may be one of the victims, so it signals itself last.
 void Machines::inject(const Fault& fault, std::atomic<bool>& done) const {
   if (done) return;
   const int signal = fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP;

@@ -205,6 +205,9 @@ class NodeHost : public Host {
   // blobs may still be on their way to the store, and the job may yet end with another log.
   virtual void output_grew(Hash /*head*/) {}
 
+  // This machine has no blocks, and those of the others have all reached this round.
+  virtual void others_reached(Round /*round*/) {}
+
   // The ledger holds an outcome. This is called once, and a coordinator has told the other nodes
   // before it calls it.
   virtual void ended(const Record& record) = 0;

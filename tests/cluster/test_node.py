@@ -43,6 +43,14 @@ def test_a_node_can_start_late_and_again(jobs, start_node):
     assert set(answers(nodes).values()) == {None, probe.answer()}
 
 
+def test_a_rehearsed_death_strikes_a_machine_that_has_no_blocks(jobs, start_node):
+    """m2 does not get the one block, and only a machine's own launcher can kill it."""
+    command = [BLOCKWORK, *"drill --blocks 1,1,1 --rounds 100000000 --kill m2@5".split()]
+    nodes = [start_node(name, command) for name in ["m0", "m1", "m2"]]
+    status = nodes[0].wait_for(lambda s: any(m["name"] == "m2" and not m["alive"] for m in s["machines"]))
+    assert status["blocks_moved"] == 0
+
+
 def test_a_node_with_another_plan_is_refused(jobs, start_node):
     first = start_node("ash", Probe(jobs, 20).command())
     first.wait_for(lambda status: status["coordinator"])

@@ -40,7 +40,8 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .checkpoint = contents.checkpoint,
                        .ledger_unreachable = contents.ledger_unreachable,
                        .congestion = context_.congestion_anywhere,
-                       .is_paused = contents.is_paused};
+                       .is_paused = contents.is_paused,
+                       .slowest = contents.slowest};
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;

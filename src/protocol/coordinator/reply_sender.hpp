@@ -18,6 +18,7 @@ class ReplySender {
     const OutputDriver& output;
     bool ledger_unreachable = false;
     bool is_paused = false;
+    Round slowest{};
   };
 
   explicit ReplySender(NodeContext& context) : context_(context) {}

@@ -65,7 +65,8 @@ class NodeProcess final : public NodeHost {
                     note(Event::worker_ended, what);
                     node_.on_worker_lost(crash);
                   }}),
-        node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this) {
+        node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this),
+        fault_triggers_(job.fault_triggers) {
     if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
   }
 
@@ -97,6 +98,12 @@ class NodeProcess final : public NodeHost {
   void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 
   void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }
+
+  void others_reached(Round round) override {
+    for (; !fault_triggers_.empty() && round > fault_triggers_.front().round;
+         fault_triggers_ = fault_triggers_.subspan(1))
+      fault_triggers_.front().trip();
+  }
 
   void ended(const Record&) override { pass_on_record(); }
 
@@ -210,6 +217,7 @@ class NodeProcess final : public NodeHost {
   Workers workers_;
   std::optional<Clock::time_point> leave_at_;
   Node node_;
+  std::span<const FaultTrigger> fault_triggers_;
 };
 
 void prepare_process() {

@@ -14,7 +14,8 @@
 namespace bw {
 
 // Lets --kill and --freeze strike in an exact round. Each worker calls `trip` before its first
-// callback of that round or of a later one.
+// callback of that round or of a later one. The node of a machine without blocks calls it once it
+// hears that the job has passed that round.
 struct FaultTrigger {
   Round round;
   std::function<void()> trip;

@@ -25,7 +25,7 @@ std::string speeds(int machines, std::uint16_t workers, std::uint16_t cores, Slo
                    bool has_outputs = false) {
   TestCluster c;
   grow(c, machines, workers, cores);
-  if (has_outputs) const_cast<detail::Plan&>(c.context.plan).outputs.emplace_back();
+  if (has_outputs) c.add_output();
   std::string text;
   for (const Capacity& one :
        capacities(c.snapshot(), *c.view, {}, {std::move(slowness), {MachineId(2)}})) {

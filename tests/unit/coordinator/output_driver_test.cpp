@@ -21,19 +21,28 @@ OutputDriver updated(TestCluster& c, const Checkpoint& checkpoint = {}) {
 }
 
 TEST(OutputDriver, ChoosesTwoReplicasThatAreFarApartAndNotTheCoordinator) {
-  check_rows<std::string>({{"a healthy job", {}, "m1 m3"},
-                           {"one has died", [](TestCluster& c) { c.kill({1}); }, "m3 m2"},
-                           {"one's store is failing",
-                            [](TestCluster& c) { c.heartbeats[3].store_failing = true; }, "m1 m2"},
-                           {"one is avoided", [](TestCluster& c) { c.cut_off(1); }, "m3 m2"},
-                           {"a machine was a replica under the last coordinator",
-                            [](TestCluster& c) { c.heartbeats[2].output.rank = 0; }, "m2 m1"},
-                           {"others hold the commit's log",
-                            [](TestCluster& c) {
-                              commit_output_on(c, {0, 2});
-                            },
-                            "m2 m0"}},
-                          [](TestCluster& c) { return names_of(updated(c).replicas()); });
+  check_rows<std::string>(
+      {{"a healthy job", {}, "m1 m3"},
+       {"one has died", [](TestCluster& c) { c.kill({1}); }, "m3 m2"},
+       {"one's store is failing", [](TestCluster& c) { c.heartbeats[3].store_failing = true; },
+        "m1 m2"},
+       {"one is avoided", [](TestCluster& c) { c.cut_off(1); }, "m3 m2"},
+       {"one has no blocks",
+        [](TestCluster& c) { c.view->placement.ranges[2].worker.machine = MachineId(3); }, "m2 m1"},
+       {"because it is in quarantine",
+        [](TestCluster& c) {
+          c.view->placement.ranges[1].worker.machine = MachineId(3);
+          c.record.health.add({Incident::Kind::threw, "m1", CallSite()});
+        },
+        "m3 m2"},
+       {"a machine was a replica under the last coordinator",
+        [](TestCluster& c) { c.heartbeats[2].output.rank = 0; }, "m2 m1"},
+       {"others hold the commit's log",
+        [](TestCluster& c) {
+          commit_output_on(c, {0, 2});
+        },
+        "m2 m0"}},
+      [](TestCluster& c) { return names_of(updated(c).replicas()); });
 }
 
 TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
