@@ -14,6 +14,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from xml.etree import ElementTree
 
 import netCDF4
 import numpy
@@ -22,6 +23,7 @@ from harness import BLOCKWORK, REPEATS, ROOT, SCRATCH, Figures, expect, row, tim
 from scale.disk_floor import disk_floor
 
 sys.path.append(str(ROOT / "tests/cluster"))
+from object_store import ObjectStore  # noqa: E402
 from zarr_reader import read_zarr_array  # noqa: E402
 
 ROWS = int(os.environ.get("BENCH_ROWS", 30_000_000))
@@ -56,6 +58,14 @@ class Run:
     floor: float  # to write and sync as many bytes, once
 
 
+def read_column(catalog, name):
+    if catalog.suffix == ".zarr":
+        return read_zarr_array(catalog / name)
+    with netCDF4.Dataset(catalog) as file:
+        file.set_auto_mask(False)
+        return file[name][:]
+
+
 def check(catalog, rows, digests):
     """The first two snapshots have passed the reference, and the whole is the same in every run."""
     head = noise()[1]
@@ -64,7 +74,7 @@ def check(catalog, rows, digests):
             expect(file.read(len(head)) == head, "the catalog begins wrongly")
             digest = hashlib.file_digest(file, "sha1").digest()
     else:
-        ids, tracks = (read_zarr_array(catalog / name) for name in ["id", "track"])
+        ids, tracks = (read_column(catalog, name) for name in ["id", "track"])
         known = numpy.array([line.split(b",")[:2] for line in head.splitlines()[1:]], numpy.int64)
         expect(len(ids) == rows and (numpy.diff(ids) > 0).all(), "the ids are not all there, in order")
         expect((ids[:len(known)] == known[:, 0]).all() and (tracks[:len(known)] == known[:, 1]).all(),
@@ -88,7 +98,30 @@ def commands_for(census, machines):
              "--store", FOLDER / f"m{index}", "--", *census] for index in range(machines)]
 
 
-def run(name, machines, digests):
+def upload_floor(store, size):
+    """The seconds in which 16 threads send so many bytes as one object, in parts of the size that a job uses."""
+    url, part = "s3://bucket/floor", os.urandom(8 << 20)
+    numbers = range(1, size // len(part) + 2)
+    start = time.monotonic()
+    upload = ElementTree.fromstring(store.request("POST", url, uploads="")).find("{*}UploadId").text
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda number: store.request("PUT", url, part, partNumber=number, uploadId=upload), numbers))
+    etag = hashlib.md5(part).hexdigest()
+    parts = "".join(f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>" for number in numbers)
+    store.request("POST", url, f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode(), uploadId=upload)
+    return time.monotonic() - start
+
+
+def run_into_bucket(name, machines, digests):
+    """The blocks send their rows as a part of the analysis, so compare the sum of that and the tail."""
+    with ObjectStore(SCRATCH / "s3") as store:
+        os.environ.update(store.environment, AWS_ENDPOINT_URL=store.server)
+        result = run(name, machines, digests, store)
+    shutil.rmtree(SCRATCH / "s3")
+    return result
+
+
+def run(name, machines, digests, store=None):
     files, head = noise()
     snapshots = 2 * -(-ROWS // (head.count(b"\n") - 1))
     shutil.rmtree(FOLDER, ignore_errors=True)
@@ -96,7 +129,7 @@ def run(name, machines, digests):
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
     catalog = FOLDER / name
     census = [BLOCKWORK, "census", *itertools.islice(itertools.cycle(files), snapshots), *CRITERIA, "--json",
-              "-o", catalog]
+              "-o", f"s3://bucket/{name}" if store else catalog]
     commands = commands_for(census, machines)
     start = time.time()
     with ThreadPoolExecutor(machines) as pool:
@@ -105,26 +138,43 @@ def run(name, machines, digests):
     events = {note["event"]: note["time"] for log in FOLDER.glob("m*/logs/*.jsonl")
               for note in map(json.loads, log.read_text().splitlines())}
     (rows,) = [outcome["eddies"] for outcome in outcomes if "eddies" in outcome]
+    if store:
+        store.download(f"s3://bucket/{name}", catalog)
     check(catalog, rows, digests)
     size = sum(path.stat().st_size for path in [catalog, *catalog.rglob("*")] if path.is_file())
     shutil.rmtree(FOLDER)
     FOLDER.mkdir()
     subprocess.run(["sync", "--file-system", FOLDER], check=True)
     result = Run(events["result-made"] - start, events["delivered"] - events["result-made"], end - events["delivered"],
-                 disk_floor(FOLDER / "floor", size))
+                 upload_floor(store, size) if store else disk_floor(FOLDER / "floor", size))
     shutil.rmtree(FOLDER)
     print(f"{name}, {machines} machines, {rows} rows, {size} bytes: {result}", file=sys.stderr)
     return result
 
 
 def tail():
-    cases = [("catalog.csv", 1, 2), ("catalog.csv", 8, 2), ("catalog.zarr", 1, 1), ("catalog.zarr", 8, 1)]
+    cases = list(itertools.product(["catalog.csv", "catalog.nc", "catalog.zarr"], [1, 8]))
     digests = {}
-    rounds = [[run(name, machines, digests) for name, machines, _ in cases] for _ in range(REPEATS)]
-    for (name, machines, target), runs in zip(cases, zip(*rounds)):
+    rounds = [[run(name, machines, digests) for name, machines in cases] for _ in range(REPEATS)]
+    for (name, machines), runs in zip(cases, zip(*rounds)):
         analysis, seconds, exits, floor = (Figures([getattr(one, what) for one in runs])
                                            for what in ["analysis", "tail", "exit", "floor"])
         what = f"`{name}` of {ROWS / 1e6:.0f} million rows, {machines} machine{'s' * (machines > 1)}"
         row(f"{what}, from the end of the analysis", f"{seconds}; the disk alone {floor}; the analysis {analysis}",
-            f"{target} s", seconds.worst <= target)
+            "1.2 times the disk alone, or 0.5 s", seconds.worst <= max(1.2 * floor.median, 0.5))
         row("the same, from the catalog to the last machine's exit", exits, "1 s", exits.worst <= 1)
+
+    local = Figures([one[cases.index(("catalog.csv", 8))].analysis for one in rounds])
+    sent = [run_into_bucket("catalog.csv", 8, digests) for _ in range(REPEATS)]
+    seconds = Figures([one.analysis + one.tail - local.median for one in sent])
+    floor = Figures([one.floor for one in sent])
+    row("the CSV of 8 machines into an object store on this host, beyond the analysis",
+        f"{seconds}; a plain upload {floor}", "1.25 times that", seconds.worst <= 1.25 * floor.median)
+
+
+if __name__ == "__main__":  # single runs, such as: output.py catalog.nc:8 s3://catalog.csv:8
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    seen = {}
+    for case in sys.argv[1:]:
+        name, _, machines = case.removeprefix("s3://").rpartition(":")
+        print(case, (run_into_bucket if case.startswith("s3://") else run)(name, int(machines), seen), flush=True)

@@ -31,6 +31,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
+| [failure-detection](failure-detection.md) | Machines watch their neighbors in a ring by UDP, and a suspicion becomes urgent once the survivors are idle. |
 | [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
@@ -111,6 +112,9 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
 | [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [staged-pieces](staged-pieces.md) | Where storage is shared, blocks store their pieces beside the output, and the log holds only their hashes. One mechanism serves every format. |
+| [output-in-buckets](output-in-buckets.md) | In an object store a single file is a multipart upload, and a Zarr store gets its metadata last. The store itself copies the staged pieces. |
+| [replacing](replacing.md) | One rule says what an output may replace. A job knows its own outputs by a mark that depends on their name, or by a CSV's header. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
@@ -163,4 +167,5 @@ These pages record what reviewers found. They are not decisions.
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
+| [input-search](reviews/input-search.md) | A second search of the input side. The bytes were read rightly, but 23 guesses about their meaning gave wrong answers. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |

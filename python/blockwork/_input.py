@@ -31,11 +31,6 @@ def files_to_watch(declared: Sequence[Any], without: Iterable[str] = ()) -> list
                                  without)
 
 
-def _is_read_only(array: Any) -> bool:
-    """Callbacks may write their results to any other."""
-    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)
-
-
 class Input:
     """Reads for the blocks of one grid."""
 
@@ -65,7 +60,7 @@ class Input:
         paths = files_to_watch(declared, without=stored)
         if urls := list(filter(_identity.is_url, paths)):
             own, paths = [*own, _engine.Dataset(urls)], [path for path in paths if not _identity.is_url(path)]
-        others = [one for one in others if _is_read_only(one) and not any(one is source for source in declared)]
+        others = [one for one in filter(_identity.is_read_only, others) if not any(one is given for given in declared)]
         watched = set(paths)
         more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]
