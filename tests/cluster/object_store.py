@@ -59,7 +59,8 @@ class ObjectStore:
         if not tls and not port:
             proxy = self._start(sys.executable, PROXY, f"{host}:0", f"{host}:{self._port}", stdout=subprocess.PIPE)
             self.endpoint = f"http://{host}:{int(proxy.stdout.readline())}"
-        self.request("PUT", "s3://bucket")
+        if not (self.folder / "buckets/bucket").exists():
+            self.request("PUT", "s3://bucket")
         self.environment = dict(
             AWS_ENDPOINT_URL=self.endpoint, AWS_ACCESS_KEY_ID=KEY_ID, AWS_SECRET_ACCESS_KEY=SECRET, AWS_REGION=region,
             AWS_CONFIG_FILE=str(self.folder / "config"), AWS_SHARED_CREDENTIALS_FILE=str(self.folder / "credentials"),
