@@ -22,5 +22,5 @@ connection carries only about 50 MB/s, and an object can be replaced at any time
 | the header of a NetCDF-4 file | The libraries get the object as a range of memory, whose pages of 256 KB are fetched when first touched | A driver for HDF5 would have to follow each version's private structures, and NetCDF cannot be given one |
 | an object of fsspec with keys of its own | Its bucket gets an alias, such as `ocean~1`, under which the client knows them | Settings for a prefix would also apply to a later `bw.open` of the same name, and so read another store's data |
 
-A thread that reads ahead claims a run of chunks, as before, and now sends all its requests at once, in steps of 4 MB. A remote chunk counts for a quarter of its size against the limit on
-what is being read, and a small one that needs its own request counts as 1 MB, which bounds the connections.
+A thread that reads ahead claims a run of chunks, as before, and now sends all its requests at once, in equal steps of up to 4 MB. A remote chunk counts for an eighth of its size against the limit on
+what is being read, and a small one that needs its own request counts as 2 MB, which bounds the connections.

@@ -1,10 +1,11 @@
-// The least that reading from a server can cost: plain libcurl downloads each chunk of u and v once,
-// and libdeflate may inflate it, with no unshuffling. Adjacent chunks share a request.
+// The least that reading from a server can cost: plain libcurl downloads each chunk of u and v
+// once, and libdeflate may inflate it, with no unshuffling. Adjacent chunks share a request.
 //
 //   download_floor download|inflate CONNECTIONS URL...
 //
-// The URLs are http:// ones of NetCDF files or Zarr stores. Finding the chunks is not timed. It then
-// prints a line and waits for one, so that machines can begin together, and prints its figures.
+// The URLs are http:// ones of NetCDF files or Zarr stores. Finding the chunks is not timed. It
+// then prints a line and waits for one, so that machines can begin together, and prints its
+// figures.
 
 #include <curl/curl.h>
 #include <fmt/format.h>
@@ -37,8 +38,8 @@ void add_requests(const bw::Variable& variable, std::vector<Request>& requests) 
     const bw::io::ChunkLocation at = array.locate(chunk);
     if (!at.file) continue;
     const Request* last = requests.empty() ? nullptr : &requests.back();
-    if (last == nullptr || last->url != at.file->path() || last->offset + last->bytes != at.offset ||
-        last->bytes + at.bytes > max_joined_bytes) {
+    if (last == nullptr || last->url != at.file->path() ||
+        last->offset + last->bytes != at.offset || last->bytes + at.bytes > max_joined_bytes) {
       requests.push_back({at.file->path(), at.offset, 0, {}, array.decoded_bytes()});
     }
     requests.back().bytes += at.bytes;
@@ -53,7 +54,8 @@ std::size_t append(char* data, std::size_t /*one*/, std::size_t size, std::strin
 
 void download(const Request& request, std::string& body) {
   thread_local CURL* easy = curl_easy_init();
-  const std::string range = fmt::format("{}-{}", request.offset, request.offset + request.bytes - 1);
+  const std::string range =
+      fmt::format("{}-{}", request.offset, request.offset + request.bytes - 1);
   body.clear();
   curl_easy_setopt(easy, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(easy, CURLOPT_RANGE, range.c_str());
@@ -70,7 +72,8 @@ void inflate(const Request& request, const char* stored) {
   thread_local std::string cells;
   cells.resize(request.decoded_bytes);
   for (const std::int64_t bytes : request.chunk_bytes) {
-    BW_REQUIRE(libdeflate_zlib_decompress(inflater, stored, bytes, cells.data(), cells.size(), nullptr) == LIBDEFLATE_SUCCESS);
+    BW_REQUIRE(libdeflate_zlib_decompress(inflater, stored, bytes, cells.data(), cells.size(),
+                                          nullptr) == LIBDEFLATE_SUCCESS);
     stored += bytes;
   }
 }
@@ -97,5 +100,6 @@ int main(int argc, char** argv) {
     bytes += requests[i].bytes;
   });
   const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
-  fmt::print("{{\"seconds\": {:.3f}, \"requests\": {}, \"bytes\": {}}}\n", taken.count(), requests.size(), bytes.load());
+  fmt::print("{{\"seconds\": {:.3f}, \"requests\": {}, \"bytes\": {}}}\n", taken.count(),
+             requests.size(), bytes.load());
 }

@@ -78,7 +78,6 @@ void add_field(const FileVariable& first, const Series& series, ModelGrid& model
   const float scale = in_centimetres(first) ? 0.01F : 1;
   model.fields.push_back(
       {first.name(), series.values(), std::vector(series.times().size(), scale)});
-  model.rereadable = std::move(model.rereadable) + series.values().rereadable();
 }
 
 }  // namespace

@@ -232,7 +232,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
   const CellCoordinates cells = plain_axes
                                     ? CellCoordinates{*plain_axes}
                                     : find_coordinates(dataset, u, v, model.stagger, options);
-  model.rereadable = cells.pair.x.values().rereadable() + cells.pair.y.values().rereadable();
+  std::vector<Variable> used{cells.pair.x.values(), cells.pair.y.values()};
   model.coordinate_names = {cells.pair.x.name(), cells.pair.y.name()};
   if (cells.pair.is_1d()) {
     set_rectilinear_axes(cells.pair, model.axes);
@@ -258,8 +258,10 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     model.mask = find_mask(required_variables(dataset, *options.mask, "--mask")[0],
                            std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
-    model.rereadable = std::move(model.rereadable) + model.mask->rereadable();
+    used.push_back(*model.mask);
   }
+  for (const ModelField& field : model.fields) used.push_back(field.values);
+  model.rereadable = Variable::rereadable_of(used);
   remarks.repeated_columns = drop_repeated_columns(model);
   model.summary = summarize(model, remarks);
   return model;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 
+#include "base/arithmetic.hpp"
 #include "io/local_file.hpp"
 #include "io/remote/remote_file.hpp"
 
@@ -13,15 +14,19 @@ namespace {
 
 // Other machines wait only so long for a sign of progress, and a store limits the speed of each
 // request.
-constexpr std::size_t step_bytes = 4 << 20;
+constexpr std::int64_t max_step_bytes = 4 << 20;
 
 void add_steps(const InputFile::Range& range, std::vector<InputFile::Range>& steps) {
+  std::int64_t total = 0;
+  for (const std::span<std::byte> out : range.outs) total += std::ssize(out);
+  const std::size_t step_bytes =
+      divide_up(total, divide_up(std::max<std::int64_t>(total, 1), max_step_bytes));
   steps.push_back({range.file, range.offset});
   std::size_t room = step_bytes;
   for (std::span<std::byte> rest : range.outs) {
     while (!rest.empty()) {
       if (room == 0) {
-        steps.push_back({range.file, steps.back().offset + std::int64_t{step_bytes}});
+        steps.push_back({range.file, steps.back().offset + std::int64_t(step_bytes)});
         room = step_bytes;
       }
       const std::size_t bytes = std::min(rest.size(), room);

@@ -225,10 +225,14 @@ Variable io::converted(const Variable& variable, Conversion conversion) {
   return make_variable(std::move(layout));
 }
 
-Rereadable Variable::rereadable() const {
+Rereadable Variable::rereadable() const { return rereadable_of({*this}); }
+
+Rereadable Variable::rereadable_of(const std::vector<Variable>& variables) {
   io::InputList input;
-  for (const Segment& segment : layout_->segments) {
-    input.add(segment.array->file(), segment.array->variable());
+  for (const Variable& variable : variables) {
+    for (const Segment& segment : variable.layout().segments) {
+      input.add(segment.array->file(), segment.array->variable());
+    }
   }
   return input.rereadable();
 }

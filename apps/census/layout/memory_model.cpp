@@ -21,7 +21,7 @@ constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
 constexpr double run_bytes_per_cell = 0.8;          // of a window
 // Uncompressed input is read in bands of rows, of which each worker has a few in hand.
 constexpr double band_bytes_per_worker = 4 << 20;
-constexpr double remote_bytes_per_worker = 64 << 20;  // that are read ahead
+constexpr double remote_bytes_per_worker = 128 << 20;  // that are read ahead
 // For each byte of the chunks in it, a cache also holds compressed bytes and gaps.
 constexpr double cache_overhead = 1.3;
 constexpr double decoding_overhead = 1.25;  // a chunk that is being decoded has all of them

@@ -155,8 +155,9 @@ class Variable {
   void prefetch(const Box& box) const;
   void release(const Box& box) const;
 
-  // For Job::load.
+  // For Job::load. In an object store, the second lists them all at once.
   Rereadable rereadable() const;
+  static Rereadable rereadable_of(const std::vector<Variable>& variables);
 
   const io::VariableLayout& layout() const { return *layout_; }  // for the library's own use
 

@@ -21,11 +21,11 @@ using State = ChunkCache::State;
 // A store is fast only if many requests are under way, so its chunks count for less than their
 // size. One that needs a request of its own counts as large, which bounds the connections.
 std::int64_t weight_of(const Chunk& chunk) {
-  constexpr std::int64_t min_bytes_of_a_request = 1 << 20;
+  constexpr std::int64_t min_bytes_of_a_request = 2 << 20;
   if (!chunk.array->is_remote()) return chunk.decoded_bytes();
   return std::max(chunk.decoded_bytes(),
                   chunk.array->is_in_one_file() ? 0 : min_bytes_of_a_request) /
-         4;
+         8;
 }
 
 bool is_cached(const Chunk& chunk) {
