@@ -1,9 +1,12 @@
 #include "base/deadline.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cmath>
+#include <condition_variable>
 #include <future>
+#include <optional>
 #include <thread>
 
 namespace bw {
@@ -13,6 +16,75 @@ namespace {
 using namespace std::chrono_literals;
 
 std::atomic<std::uint64_t>* seen_by_parent = nullptr;
+
+// A thread that makes another's calls, one at a time. It is started by the first.
+class Helper {
+ public:
+  Helper() = default;
+  Helper(const Helper&) = delete;
+  ~Helper() {
+    if (!thread_.joinable()) return;
+    if (process_ == getpid()) {
+      mailbox_->post({});
+      thread_.join();
+    } else {
+      thread_.detach();  // A fork has left it behind.
+    }
+  }
+
+  std::future<void> run(std::function<void()> call) {
+    std::packaged_task<void()> task(std::move(call));
+    std::future<void> result = task.get_future();
+    thread_.joinable() || start() ? mailbox_->post(std::move(task)) : task();
+    return result;
+  }
+
+  // It ends if its call ever does.
+  void abandon() {
+    mailbox_->post({});
+    thread_.detach();
+  }
+
+ private:
+  struct Mailbox {
+    std::mutex mutex;
+    std::condition_variable has_mail;
+    std::optional<std::packaged_task<void()>> task;  // An empty task ends the thread.
+
+    void post(std::packaged_task<void()> next) {
+      std::unique_lock lock(mutex);
+      task = std::move(next);
+      lock.unlock();
+      has_mail.notify_one();
+    }
+    std::packaged_task<void()> take() {
+      std::unique_lock lock(mutex);
+      has_mail.wait(lock, [&] { return task.has_value(); });
+      std::packaged_task<void()> next = std::move(*task);
+      task.reset();
+      return next;
+    }
+  };
+
+  bool start() try {
+    process_ = getpid();
+    mailbox_ = std::make_shared<Mailbox>();
+    thread_ = std::thread([mailbox = mailbox_] {
+      while (true) {
+        std::packaged_task<void()> task = mailbox->take();
+        if (!task.valid()) return;
+        task();
+      }
+    });
+    return true;
+  } catch (const std::system_error&) {  // the limit on processes
+    return false;
+  }
+
+  pid_t process_ = 0;
+  std::shared_ptr<Mailbox> mailbox_;
+  std::thread thread_;
+};
 
 }  // namespace
 
@@ -56,23 +128,17 @@ bool call_with_deadline(std::function<void()> call) {
     call();
     return true;
   }
-  input_timeout();  // which must not throw while the thread runs
-  const auto task = std::make_shared<std::packaged_task<void()>>(std::move(call));
-  std::future<void> result = task->get_future();
-  std::thread thread;
-  try {
-    thread = std::thread([task] { (*task)(); });
-  } catch (const std::system_error&) {  // the limit on processes
-    (*task)();
-    result.get();
-    return true;
-  }
+  input_timeout();  // which must not throw while the call runs
+  // The main thread keeps no helper, since the program may go on to fork.
+  thread_local Helper kept;
+  Helper passing;
+  Helper& helper = gettid() == getpid() ? passing : kept;
+  std::future<void> result = helper.run(std::move(call));
   if (!wait_for_input(
           [&](auto time) { return result.wait_for(time) == std::future_status::ready; })) {
-    thread.detach();
+    helper.abandon();
     return false;
   }
-  thread.join();
   result.get();
   return true;
 }
