@@ -21,9 +21,18 @@ If every call to storage ends, so does every wait for such a call. The chunk cac
 machine that asks another for cells already reads them itself once the other makes no progress. So there are only two places that wait with a deadline, both
 through `wait_for_input`: the parent of a process that reads headers, and the caller of a system call that may never return.
 
-Such a call runs on a thread of its own, which is abandoned if it is late. It may then still write, so it reads into a buffer of its own, and the
+Such a call runs on another thread, which is abandoned if it is late. It may then still write, so it reads into a buffer of its own, and the
 bytes are copied. Reading straight into the cache would let a late read overwrite another chunk, which is a quiet wrong answer. That cost is paid only on file systems that
 are known to be shared. A local disk reports its own failures, and if it does not, it is one machine among healthy peers.
+
+That cost was measured as the processor time of a census of 1 GB, on a local disk that was made to pass for NFS, as the median of five runs. A thread for each call was too dear for small
+chunks, so a thread that reads ahead now keeps its helper. The main thread keeps none, since the program may fork.
+
+| input | local | a thread for each call (2960e4e) | a helper that is kept (6d521b75) |
+| --- | --- | --- | --- |
+| deflated NetCDF | 3.0 to 3.1 s | 3.2 s | 3.2 s |
+| Zarr, with chunks of 8 MB | 1.9 to 2.0 s | 2.2 s | 2.1 s |
+| Zarr, with chunks of 256 KB | 2.3 to 2.4 s | 3.5 s | 2.6 s |
 
 The deadline is 45 s without progress, counted in fifty waits and not by a clock, so that a machine that was paused does not blame its storage.
 A late header gives status 2, since damage is the likelier cause. A late read gives status 1, and the job can be resumed.
