@@ -14,6 +14,7 @@ void InputList::add(const FileIndex& file, std::size_t variable) {
     remote_arrays_[directory] = {&file, &file.storage[variable]};
   } else if (!directory.empty()) {
     directories_.insert(directory);
+    if (const auto& metadata = file.storage[variable].metadata) files_.insert(*metadata);
   } else {
     files_[file.path] = file.version.stamp;
   }

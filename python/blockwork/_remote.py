@@ -6,15 +6,13 @@ leaves every read of such an array to a `ReaderProcess` of its own.
 
 import contextlib
 import dataclasses
-import io
 import pickle
-import re
 from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import is_in_memory, is_remote, unwrapped
+from ._stamps import header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
@@ -31,37 +29,6 @@ class _Place:
     whole_stamp: str = ""
 
 
-def _place_of_zarr(array: Any) -> tuple[str, Any] | None:
-    if not is_remote(store := unwrapped(array.store)):
-        return None
-    return f"{array.path or 'the array'} in {getattr(store, 'path', None) or 'a ' + type(store).__name__}", array
-
-
-def _place_of_file(file: Any) -> tuple[str, Any] | None:
-    if isinstance(file, str):
-        return (file, file) if re.match(r"(\[.*\])?(?!file:)\w+://", file) else None
-    if hasattr(file, "fs") and hasattr(file, "path"):
-        return None if is_in_memory(file.fs) else (file.path, (file.fs, file.path))
-    is_local = not hasattr(file, "read") or isinstance(getattr(file, "raw", file), (io.BytesIO, io.FileIO))
-    return None if is_local else (f"a {type(file).__name__}", None)
-
-
-def _place_of(array: Any) -> tuple[str, Any] | None:
-    """Its name, and what `stamp_of` takes. None for an array that a fork can read."""
-    package = type(array).__module__.partition(".")[0]
-    if package in ("blockwork", "numpy"):
-        return None
-    if package == "zarr":
-        return _place_of_zarr(array)
-    if package == "netCDF4":
-        return _place_of_file(array.group().filepath())
-    if type(array).__name__ == "PydapArrayWrapper":
-        url = getattr(getattr(array.array, "_data", None), "baseurl", None)
-        return url or "a dataset of Pydap", url
-    manager = getattr(getattr(array, "datastore", None), "_manager", None) or getattr(array, "manager", None)
-    return _place_of_file((getattr(manager, "_args", None) or [None])[0])
-
-
 def _pickled(value: Any) -> bytes:
     """Cloudpickle, which comes with Dask, can also send a class that the script defines."""
     with contextlib.suppress(ImportError):
@@ -69,11 +36,6 @@ def _pickled(value: Any) -> bytes:
 
         return cloudpickle.dumps(value)
     return pickle.dumps(value)
-
-
-def _without_secrets(name: str) -> str:
-    """A URL's password and its query, which may be a signature, must not reach the ledger or a log."""
-    return re.sub(r"(?<=://)[^/]*@|\?.*", "", name)
 
 
 def _redirected_array(number: int) -> Any:
@@ -102,12 +64,12 @@ class RemoteInput(contextlib.AbstractContextManager):
         self._arrays: list[tuple[Any, bytes, _Place]] = []
         for array in arrays:
             close_at_exit(array)
-            if found := _place_of(array):
+            if found := place_of(array):
                 self._add(array, *found, is_watched=path_of(array) in watched)
 
     def _add(self, array: Any, name: str, where: Any, is_watched: bool) -> None:
         key = where if isinstance(where, (str, tuple)) else id(array)
-        with _refusing(name := _without_secrets(name)):
+        with _refusing(name := without_secrets(name)):
             place = self._places.get(key) or _Place(name, _pickled(where), is_watched)
             if not is_watched:
                 self._places[key] = place
@@ -118,16 +80,24 @@ class RemoteInput(contextlib.AbstractContextManager):
     def __enter__(self) -> "RemoteInput":
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self._reader.stop)
-            for _, pickled, place in {type(entry[0]): entry for entry in self._arrays
-                                      if not entry[2].is_watched_by_engine}.values():
-                with _refusing(place.name):
-                    self._reader.call(place.name, _reader_process.open_array, pickled)
+            unwatched_by_engine = [entry for entry in self._arrays if not entry[2].is_watched_by_engine]
+            for entry in {type(entry[0]): entry for entry in unwatched_by_engine}.values():  # to refuse at once
+                self._check_header(*entry)
             for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):
                 place.stamp, place.whole_stamp = stamp, whole
+            for entry in {id(entry[2]): entry for entry in unwatched_by_engine}.values():
+                self._check_header(*entry)
             if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
                 warn(f"{unwatched[0]} cannot be watched for changes: make sure that nobody writes to it during the job")
             on_failure.pop_all()
         return self
+
+    def _check_header(self, array: Any, pickled: bytes, place: _Place) -> None:
+        """Workers open the new file, but would unpack it by the attributes of the one that the script opened."""
+        with _refusing(place.name):
+            then, now = header_of(array), self._reader.call(place.name, _reader_process.open_array, pickled)
+        if is_other_header(then, now):
+            raise BadInput(f"{place.name} was replaced after the script had opened it: open it again")
 
     def __exit__(self, *_: Any) -> None:
         self._reader.stop()
@@ -136,6 +106,13 @@ class RemoteInput(contextlib.AbstractContextManager):
     def stamps(self) -> list[tuple[str, str, str]]:
         """For the fingerprint."""
         return sorted((place.name, place.stamp, place.whole_stamp) for place in self._places.values())
+
+    @property
+    def can_change_unseen(self) -> bool:
+        """Whether a change can escape the check after each read, as a chunk of Zarr that is written in place does."""
+        is_read_by_us = {id(place) for *_, place in self._arrays}
+        return any(place.whole_stamp not in ("", place.stamp) or id(place) not in is_read_by_us
+                   for place in self._places.values())
 
     def _stamps(self, with_chunks: bool) -> list[str]:
         places = list(self._places.values())
@@ -148,10 +125,10 @@ class RemoteInput(contextlib.AbstractContextManager):
             raise JobFailed(str(error)) from None
 
     def check_unchanged(self) -> None:
-        """Call before the result is used. This also sees a chunk of Zarr that was written in place."""
+        """Call before an output is published, and before the result is used."""
         for place, now in zip(self._places.values(), self._stamps(True)):
             if place.whole_stamp not in ("", now):
-                raise _changed(place, ", so its result and any output may be a mixture")
+                raise _changed(place)
 
     def start_worker(self) -> None:
         """Changes the class of the worker's copy of each array, so that all routes to its cells are covered."""
@@ -184,5 +161,5 @@ def _refuse_writing(*_: Any, **__: Any) -> None:
     raise BadInput("a callback cannot write to a remote array that the script has opened: use write_field")
 
 
-def _changed(place: _Place, consequence: str = "") -> BadInput:
-    return BadInput(f"{place.name} changed during the job{consequence}: open it again, and start a new job")
+def _changed(place: _Place) -> BadInput:
+    return BadInput(f"{place.name} changed during the job: open it again, and start a new job")

@@ -40,7 +40,7 @@ Resources resources_of_cluster(storage::Registers& registers, const NodeOptions&
     if (const auto agreed = agree_on_resources(registers, node.name, own, has_begun))
       return *agreed;
     if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");
-    std::this_thread::sleep_for(Timeouts::shared_work_max_poll + draw_ledger_backoff(node));
+    std::this_thread::sleep_for(Timeouts::ledger_retry / 2 + draw_ledger_backoff(node));
   }
 }
 

@@ -68,6 +68,11 @@ struct Recorder final : Output {
   }
   void clean_up(bool /*is_over*/) noexcept override {}
 
+  // A capital stands for a piece that was staged again.
+  std::optional<Hash> contents_of(const Bytes& piece) const override {
+    return Hash{0, static_cast<std::uint64_t>(std::tolower(piece.text().front()))};
+  }
+
   void wait_for_writes(int count) {
     for (int seen = writes; seen < count; seen = writes) writes.wait(seen);
   }
@@ -85,7 +90,7 @@ class OutputFilesTest : public testing::Test {
   }
 
   bool publish(Hash head) {
-    if (!files_.complete(head)) return false;
+    if (!files_.complete(head, files_.attempts().begin(Epoch()))) return false;
     files_.publish();
     return true;
   }
@@ -93,7 +98,7 @@ class OutputFilesTest : public testing::Test {
   const storage_rig::Scratch scratch_;
   storage::PackSet packs_{scratch_ / "store", 200};
   std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>();
-  OutputFiles files_{{recorder_}, {scratch_ / "store"}};
+  OutputFiles files_{{recorder_}, {scratch_ / "store"}, "m0"};
 };
 
 TEST_F(OutputFilesTest, WaitsForBlobsAndWritesEachPieceOnce) {
@@ -111,6 +116,14 @@ TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutDifferently) {
   recorder_->wait_for_writes(3);
   ASSERT_TRUE(publish(store("axcd")));
   EXPECT_EQ(recorder_->published, "axcd");
+}
+
+TEST_F(OutputFilesTest, GoesOnIfTheSameBytesWereStagedAgain) {
+  files_.follow(store("abc"));
+  recorder_->wait_for_writes(3);
+  ASSERT_TRUE(publish(store("aBCd")));
+  EXPECT_EQ(recorder_->published, "abcd");
+  EXPECT_EQ(recorder_->writes, 4);
 }
 
 TEST_F(OutputFilesTest, BeginsAgainIfTheLogComesOutShorter) {

@@ -8,6 +8,8 @@
 // as well, and is silent if that connection breaks or stays unanswered for far longer. This finds
 // the member that is cut off from the coordinator alone, or has died along with all its observers.
 
+#include <unordered_map>
+
 #include "protocol/context.hpp"
 #include "protocol/coordinator/link_monitor.hpp"
 
@@ -25,7 +27,8 @@ struct PeerState {
   Time arrived_at{};            // when its first heartbeat came
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
-  std::uint32_t processes = 0;  // how many node processes have been heard under this name
+  std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
+  std::uint32_t processes = 0;     // how many node processes have been heard under this name
 
   // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
   std::map<NodeInstanceId, std::pair<Suspicion::Kind, Time>> suspicions{};
@@ -58,7 +61,7 @@ class FailureDetector {
   FailureDetector(NodeContext& context, const View& view, const PreviousCoordinator& previous);
 
   void on_view(const View& view, Generation generation);
-  void on_heartbeat(Heartbeat heartbeat);
+  void on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay = {});
   bool on_suspicion(const Suspicion& suspicion);  // Returns whether it has made the suspect silent.
   void on_answer(NodeInstanceId from);
   void on_broken(const Address& node);
@@ -67,7 +70,7 @@ class FailureDetector {
   void review(const View& view);
 
   const Peers& peers() const { return peers_; }
-  const PeerState& of(const Member& member) const { return peers_.at(member.node.name); }
+  const PeerState& of(const Member& member) const { return *index_.at(member.node.name); }
   Time last_arrival() const { return last_arrival_; }
   Congestion worst_congestion() const;
 
@@ -92,11 +95,14 @@ class FailureDetector {
  private:
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);
+  void probe(PeerState& peer);
   bool has_timed_out(const PeerState& peer, bool is_member) const;
   Duration time_left(const PeerState& peer) const;  // until a suspicion makes it silent
 
   NodeContext& context_;
   Peers peers_;
+  // A decision looks up every member several times, and `peers_` is slow for that.
+  std::unordered_map<std::string, const PeerState*> index_;
   Time began_at_;
   Time last_arrival_;
   Epoch epoch_;

@@ -157,6 +157,16 @@ class ObjectRegisters final : public Registers {
     return if_answered([&] { return create(client_, folder_ + name, version, value); });
   }
 
+  void overwrite(const std::string& name, const Bytes& value) override {
+    const Bytes checked = wrap_checked(version, value);
+    if_answered([&] { return client_.put(folder_ + name + ".latest", checked.text()); });
+  }
+
+  std::optional<Bytes> glance(const std::string& name) override {
+    const std::optional<Bytes> found = read(name + ".latest");
+    return found && !found->empty() ? found : std::nullopt;
+  }
+
  private:
   static constexpr std::uint64_t version = 1;
   const std::string folder_;
