@@ -157,8 +157,9 @@ class Variable {
 
   // Its files, in the order in which they are joined, as they were when they were opened.
   std::vector<std::pair<std::string, FileStamp>> files() const;
-  // For Job::load.
+  // For Job::load. In an object store, the second lists them all at once.
   Rereadable rereadable() const;
+  static Rereadable rereadable_of(const std::vector<Variable>& variables);
 
   const io::VariableLayout& layout() const { return *layout_; }  // for the library's own use
 
