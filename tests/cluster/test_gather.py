@@ -74,9 +74,9 @@ def test_a_death_among_five_while_some_fetch_the_chunks(cluster, load, victim):
     finish_without(cluster, cluster.machines[victim])
 
 
-def test_a_dead_machine_counts_as_a_holder_only_if_it_has_the_catalog(jobs, cluster):
+def test_a_dead_machine_counts_as_a_holder_only_if_it_has_the_result(cluster, load):
     """The job may end before the death is noticed."""
-    hold_up_the_gathering(cluster, Census(jobs.folder), 5, ["m1", "m2", "m3", "m4"])
+    hold_up_the_gathering(cluster, load, 5, ["m1", "m2", "m3", "m4"])
     dead = cluster.machines["m0"]
     plug_in = dead.lose_power()
     givers = free_the_disks_and_finish(cluster, dead)

@@ -177,7 +177,8 @@ def test_an_output_that_does_not_fit_is_written_by_a_resume(jobs, table, machine
     shim.slow_syncs(0)
     shim.allow(FOR_EVER)
     assert job.wait() == 1 and f"cannot write {table}" in job.stderr
-    assert load.is_absent(jobs.folder) and in_staging_areas(jobs.folder, "attempt-*") == []
+    assert load.is_absent(jobs.folder)
+    assert in_staging_areas(jobs.folder, "*") == in_staging_areas(jobs.folder, "pieces-*")
     assert load.check(jobs.resume(job).outcome(), jobs.folder) and leftovers(jobs.folder) == []
 
 

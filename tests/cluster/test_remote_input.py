@@ -263,7 +263,8 @@ def test_keys_come_from_the_machines_role_and_are_renewed(jobs, s3, local, web, 
         "/latest/api/token": lambda request: (200, {}, "pass"),
         roles: lambda request: (200, {}, "analyst"),
         roles + "analyst": lambda request: keys(request.headers["x-aws-ec2-metadata-token"] == "pass"),
-        "/sts": lambda request: keys(request.rfile.read(int(request.headers["content-length"])).endswith(b"=pass")),
+        "/sts": lambda request: keys(
+            request.rfile.read(int(request.headers["content-length"])).endswith(b"Token=pass")),
     }
     (jobs.folder / "token").write_text("pass\n")
     variables = {

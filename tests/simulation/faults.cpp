@@ -97,9 +97,14 @@ void Faults::strike(Machine* actor) {
   const auto kind = std::ranges::find(all_fault_kinds(), fault.kind, &FaultKind::name);
   BW_REQUIRE(kind != all_fault_kinds().end());
   Machine& victim = choose_victim(fault, actor);
-  struck_.push_back(fault.kind);
-  victims_.insert(victim.index);
-  last_struck_ = last_change_ = world_.now();
+  // Blocked datagrams excuse nothing, so the checkers are not told of them.
+  const bool is_harmless = fault.kind == "datagram-filter";
+  if (!is_harmless) {
+    struck_.push_back(fault.kind);
+    victims_.insert(victim.index);
+    last_struck_ = world_.now();
+  }
+  last_change_ = world_.now();
   world_.event("fault:" + fault.kind, &victim);
 
   Action undo = kind->inflict(world_, victim);
@@ -111,7 +116,7 @@ void Faults::strike(Machine* actor) {
       last_change_ = world_.now();
       undo();
     });
-  } else {
+  } else if (!is_harmless) {
     repairs_.push_back(std::move(undo));
     hindered_ = hindered_ || !is_death(fault.kind);
   }

@@ -134,7 +134,7 @@ Timeouts draw_timeouts(Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
+Scenario draw_scenario(std::uint64_t seed) {
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.workers_by_machine.size());
@@ -149,7 +149,7 @@ Scenario draw_scenario(std::uint64_t seed, bool may_gather) {
     scenario.late[machine] = random.between(0s, random.one_in(4) ? 14s : 2s);
   }
   scenario.faults = draw_faults(random, scenario.job_time);
-  scenario.job.gathers = may_gather && random.one_in(2);
+  scenario.job.gathers = random.one_in(2);
   scenario.job.writes_output = seed >= first_seed_with_output;
   if (scenario.job.writes_output && random.one_in(3)) aim_at_the_output(random, scenario.faults);
   if (scenario.job.gathers) aim_at_the_gathering(random, scenario.faults);

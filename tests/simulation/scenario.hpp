@@ -30,7 +30,7 @@ inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 // From this seed on, a run is one of publishing/world.hpp instead.
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
 
-Scenario draw_scenario(std::uint64_t seed, bool may_gather = true);
+Scenario draw_scenario(std::uint64_t seed);
 
 std::string describe(const Scenario& scenario);
 

@@ -338,6 +338,19 @@ TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
   }
 }
 
+TEST(Story, AJobWithoutASpareOutlivesAHolderThatDiesAsItFetches) {
+  Scenario scenario = job_that_gathers(6, 24);
+  scenario.declare = job_with_one_chunk;
+  for (std::size_t machine = 2; machine < 6; ++machine) {
+    scenario.faults = {
+        {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = machine}};
+    EventCounts reached = run_seeds(scenario, 10);
+    EXPECT_EQ(reached["fault:fail-silent"], 10);
+    EXPECT_EQ(reached["rollback"], 0) << "m" << machine;
+    EXPECT_LE(reached["replay"], 10) << "m" << machine;
+  }
+}
+
 TEST(Story, ChunksThatWereFetchedOutlastAReplay) {
   struct : Observer {
     void on_discard(const Machine& machine, Hash blob) override {

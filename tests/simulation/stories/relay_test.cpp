@@ -120,6 +120,20 @@ TEST(Relays, TheDeathOfARelayOrOfTheCoordinatorEvictsNobodyElse) {
   }
 }
 
+// In a chain of exchanges the victim's observers may still have work, and then they wait for the
+// failure timeout.
+TEST(Relays, NorDoesItWhileTheSurvivorsAreBusy) {
+  for (const std::set<std::size_t>& victims :
+       {std::set<std::size_t>{relay - 3}, {relay}, {0}, {0, relay}}) {
+    const Measured measured = measure(small_machines(256, 4s), [&](World& world) {
+      for (const std::size_t victim : victims) world.machines[victim].lose_power();
+    });
+    EXPECT_EQ(measured.alive, 256 - victims.size());
+    EXPECT_EQ(measured.recoveries, 1);
+    EXPECT_LT(measured.to_recovery, victims.size() == 1 ? Timeouts::default_failure : 2s);
+  }
+}
+
 TEST(Relays, AGroupThatCannotReachItsRelayGoesAroundIt) {
   const Duration undisturbed = measure(small_machines(256, 4s)).took;
   for (const bool is_upward : {true, false}) {

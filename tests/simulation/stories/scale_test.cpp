@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "protocol/relay.hpp"
 #include "run.hpp"
 
@@ -111,8 +113,9 @@ void expect_to_scale(std::uint32_t machines) {
   EXPECT_LE(full.node.peers, 128);
   EXPECT_LE(full.node.ledger_calls, 2 * small.node.ledger_calls);
 
-  // A relay's group is four times as large.
-  const std::uint64_t records_passed_on = 4 * Settings().relay_width * full.record_bytes;
+  // A relay's group is four times as large. It has as many members as there are groups.
+  const auto group_size = static_cast<std::uint64_t>(std::ceil(std::sqrt(machines)));
+  const std::uint64_t records_passed_on = 4 * group_size * full.record_bytes;
   EXPECT_LE(full.relay.messages, 4 * std::max(small.relay.messages, small.node.messages));
   EXPECT_LE(full.relay.bytes, small.node.bytes + records_passed_on);
   EXPECT_LE(full.relay.peers, 128);
