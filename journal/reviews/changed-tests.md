@@ -332,3 +332,57 @@ were found by reading, and are still open.
   such a write is told that it has no rank, and forgets its own. The output may then be fetched again, which costs time.
 - The replay log leaves a buffer's header of 16 bytes out when it rounds a body's size up. So a body that exactly fills a size class is counted
   up to a ninth too low. Among bodies of a power of two, that affects only those of 2 to 16 KiB.
+
+## The round of fewer mechanisms, from 8436f47 (2027-01-05)
+
+A reviewer who wrote none of the changes read the whole difference under `tests/` from 8436f47 to a58bb66f, and compared the names
+of all tests at both commits. The reviewer also read the commits that changed a test which was itself new in this round.
+**Four tests had been lost by accident, and seven checks had grown lax.** All are restored, and the system passes them.
+
+| test | was the old test wrong? | what had grown lax, and what was done |
+| --- | --- | --- |
+| `StagingArea.*`, the four tests of the memory in which a worker hands states to its node | No. The class is still in use. | The tests of an output's staging area were given the same file name, and replaced them. Nobody had noticed. They are back unchanged, in `staged_states_test.cpp`. |
+| Every fiftieth seed of the simulator has a machine that blocks datagrams. | No. | The checkers took that for a fault like any other. So in those seeds they excused any eviction and any rollback, which is just what blocked datagrams must not cause. They are no longer told of it, and the operator no longer repairs it. |
+| `Scale.On256Machines` and `On1000Machines` | They stated the old design, in which a record went to 16 children and no node but the coordinator carried heartbeats. | Both allowed for 32 children, though among 256 machines there are 16. They now allow for the real number, so a relay among 256 has the bound on bytes that every node had. See below for what remains looser. |
+| `Relays.TheDeathOfARelayOrOfTheCoordinatorEvictsNobodyElse` | Its bound of 1 s was wrong for its first job, a chain of exchanges, because observers that have work wait for the failure timeout. | It was given another job after it had failed, and the first job was then not tested at all. That job is back as a second story, with the same deaths and counts. One death must be replayed within the failure timeout (it takes 1.09 to 1.16 s), and two within the same 2 s as before (1.89 s). |
+| `TheSpareMakesUpForAHolderThatDiesAsItFetches` has 16 machines, and not 6. | It stated the old design, which had a spare from 5 machines on. | Nothing tested that death without a spare. A second story keeps the 6 machines, and allows one replay and no rollback. |
+| `test_gather.py` waits until a death is noticed, also for a gathered list. | It stated the old design. A list now takes the catalog's path, so a dead machine may rightly count as a holder. | The test that makes up for that wait, by bringing the dead machine back and asking it for the result, ran only the census. It now runs the list too. |
+| `test_an_output_that_does_not_fit_is_written_by_a_resume` | It stated the old design. Staged pieces must now stay for the resume. | It forbade only attempts after the failure. It now forbids everything but the pieces. |
+| `test_keys_come_from_the_machines_role_and_are_renewed` | No. | To shorten a line, the fake service had stopped checking the name of the token's field. It checks it again. |
+
+**What remains looser, by design.** Among 1,000 machines a relay passes each record to 32 others, so its bound on bytes is 24.3 MB
+where every node's was 12.2 MB. It sends and receives 19.1 MB, and an ordinary node 0.7 MB. A relay may also have four times the
+messages that it has in a job a sixteenth as large, and not twice; it has 2.9 times. The coordinator's 33.9 MB would fail the old bound
+of 32 times the small job's bytes, which is now 25.3 MB. In return its bound on messages is a quarter of what it was, an ordinary
+node may have 8 records and not 64, and `Relays.TheCoordinatorsLoadHardlyGrowsWithTheJob` holds a relay to 5% of a core.
+
+The other changes are as strict as what they replaced.
+
+| test | why it changed | verdict |
+| --- | --- | --- |
+| The checkers of liveness, recoveries, pauses and outcomes | They did not change. | Their limits are the same at the default timeouts. For 1,000 machines they are tighter, since such a job no longer has a failure timeout of 5 s. |
+| The checkers of merges and replicas | The result is now a part of the output's log. | They demand the same blobs on the same number of machines. Only a piece's row is compared with the model, but the rest is its name, which a new checker follows. |
+| The stories of seeds 524514, 247875, 135200 and 618537 | Those seeds no longer reach their situations. | Each is now a scenario with the same expectation. For three, a planted bug undoes the fix and the story catches it. The fourth asserts that the write lands over 4 s late, where it asserted 1 s. |
+| A tenth of the seeds lose some or all datagrams. | Probes are new. | It is harder, exempts nothing, and changes no other draw. |
+| A paused worker in the simulator | A timer of the simulator's gave it up. | It is stricter. The real `WorkerWatch` must notice it, and the campaign must reach that. |
+| The simulated disk replaces a damaged blob that is written again. | The real store now does. | No checker changed, and a unit test holds the real store to it. |
+| `FailureTimeout.DecidesWhenASilentMachineOrCoordinatorIsGivenUp` | It stated the old design, in which idle survivors also sat out the timeout. | It has the same bounds and seeds with datagrams blocked, and `Detection.*` bound both sides of the other cases. |
+| `Detection.Among1000SmallMachines` joins through peers, and `AJobOf1000SmallMachinesEvictsNobody` starts all machines at once. | Joins are no longer spread over time. | The first times a death and not a start, and its bound for the coordinator went from 4 s to 2 s. The second is harder, and has no peers. |
+| The failure detector's table and its rig | Missing heartbeats alone no longer make a machine silent. | The old rows keep their times. A new row covers a machine that nobody suspects. |
+| `WorkerWatchdog`, `CallbackTimer`, and the tests of avoidance, quarantine and stragglers | Their classes were merged. | Every case is still there, with the same times. Those that named a constant now give its old value. |
+| `HealthMonitor.CountsALossAgainstItsMachineUnlessMostWereLost` | It stated the old design, in which a silence was a loss. | It expects the same counts. New tests say that three silences are excused and the fourth is not, and that a machine which keeps falling silent costs four rollbacks at most. |
+| The result collector and the output driver | The result goes through the log. | The rows are the same, and the one assertion that was deleted is a test of its own. |
+| `Lease.EachTakeoverDoublesTheWaitForASilentHolder` | Its rule made a resumed job wait for the claims of dead launchers. | Three tests with exact waits replace it. |
+| Three planted bugs follow code that moved, and two are written anew for the log. | The code had changed. | The same checkers catch them. |
+| Partitions and slow first packets also lose UDP. | They stand for a cut of the whole network. | The tests of a lone machine and of two halves also run with only TCP cut, which is the harder case for probes. |
+| `test_peers.py` allows the registers whose names begin with `publish`. | The result's holders now use them. | It forbids all others, and now checks that the trace saw the input. |
+| Names of temporaries in `test_output.py` and `test_xarray.py` | The staging area has a new layout. | The counts and limits are the same. |
+| Censuses of files with repeated dates, and `soak/model_grids.py` | Such files are now refused. | Seeds, draws and comparisons are the same. The soak no longer has a height in both of NEMO's files, a case that is now a refusal. |
+| Too little depth, mixed units, unmasked land, `_Unsigned`, and `drop_encoding` | They stated the old design. | Three warnings became refusals, one refusal became the right value, and catalogs are compared to the bit. |
+| `test_remote.py` gives its sources a header that our reader does not know. | They would no longer have gone through fsspec. | They test what they did. Our own reader has its tests of an object that changes. |
+| `Objects.AStalledRangeIsResumedWhereItStopped`, and the census of a bucket through faults and a death | Yes. Each failed its own guard, because it met no stall or no recovery. | They now meet the fault, with the same seeds and bounds. |
+| `test_in_a_shared_folder_the_bytes_pass_through_no_replica` has 660,000 cells, and not 600,000. | Its name promises more than the design, which sends pieces under 16 KiB through the replicas. | With 600,000 cells the replicas of `table.nc` hold 182 kB of 4.8 MB, against a bound of 100 kB. The bound is the same, but it holds only for sizes that leave no small pieces. No fault is involved. |
+
+**What was run.** The restored and tightened tests were each run and passed, as did the 2,120 seeds with blocked datagrams
+among the first 36,000 and the first 10,000 of each other campaign. The rest was read and not run. For the planted bugs we rely on
+the project's own run of them.
