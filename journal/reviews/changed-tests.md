@@ -373,7 +373,7 @@ The other changes are as strict as what they replaced.
 | `HealthMonitor.CountsALossAgainstItsMachineUnlessMostWereLost` | It stated the old design, in which a silence was a loss. | It expects the same counts. New tests say that three silences are excused and the fourth is not, and that a machine which keeps falling silent costs four rollbacks at most. |
 | The result collector and the output driver | The result goes through the log. | The rows are the same, and the one assertion that was deleted is a test of its own. |
 | `Lease.EachTakeoverDoublesTheWaitForASilentHolder` | Its rule made a resumed job wait for the claims of dead launchers. | Three tests with exact waits replace it. |
-| Three planted bugs follow code that moved, and two are written anew for the log. | The code had changed. | The same checkers catch them. |
+| Two planted bugs follow code that moved, and two are written anew for the log. | The code had changed. | The same checkers catch them. |
 | Partitions and slow first packets also lose UDP. | They stand for a cut of the whole network. | The tests of a lone machine and of two halves also run with only TCP cut, which is the harder case for probes. |
 | `test_peers.py` allows the registers whose names begin with `publish`. | The result's holders now use them. | It forbids all others, and now checks that the trace saw the input. |
 | Names of temporaries in `test_output.py` and `test_xarray.py` | The staging area has a new layout. | The counts and limits are the same. |

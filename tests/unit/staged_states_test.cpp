@@ -1,11 +1,11 @@
-#include "runtime/machine/staging_area.hpp"
-
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <random>
+
+#include "runtime/machine/staging_area.hpp"
 
 namespace bw {
 namespace {
