@@ -326,29 +326,25 @@ DeclaredJob job_with_one_chunk(const JobShape& shape, Mischief& /*mischief*/) {
   return {detail::plan_of(job)};
 }
 
-TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
-  Scenario scenario = job_that_gathers(16, 64);
+void expect_replays_if_a_holder_dies(std::size_t machines, int most_in_each_run) {
+  Scenario scenario = job_that_gathers(machines, 4 * machines);
   scenario.declare = job_with_one_chunk;
-  for (std::size_t machine = 2; machine < 16; ++machine) {
+  for (std::size_t machine = 2; machine < machines; ++machine) {
     scenario.faults = {
         {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = machine}};
     EventCounts reached = run_seeds(scenario, 10);
     EXPECT_EQ(reached["fault:fail-silent"], 10);
-    EXPECT_EQ(reached["replay"], 0) << "m" << machine;
+    EXPECT_LE(reached["replay"], 10 * most_in_each_run) << "m" << machine;
+    EXPECT_EQ(reached["rollback"], 0) << "m" << machine;
   }
 }
 
-TEST(Story, AJobWithoutASpareOutlivesAHolderThatDiesAsItFetches) {
-  Scenario scenario = job_that_gathers(6, 24);
-  scenario.declare = job_with_one_chunk;
-  for (std::size_t machine = 2; machine < 6; ++machine) {
-    scenario.faults = {
-        {.kind = "fail-silent", .wait = 1h, .trigger = "result-made", .machine = machine}};
-    EventCounts reached = run_seeds(scenario, 10);
-    EXPECT_EQ(reached["fault:fail-silent"], 10);
-    EXPECT_EQ(reached["rollback"], 0) << "m" << machine;
-    EXPECT_LE(reached["replay"], 10) << "m" << machine;
-  }
+TEST(Story, TheSpareMakesUpForAHolderThatDiesAsItFetches) {
+  expect_replays_if_a_holder_dies(16, 0);
+}
+
+TEST(Story, WithoutASpareAHolderThatDiesAsItFetchesCostsOneReplay) {
+  expect_replays_if_a_holder_dies(6, 1);
 }
 
 TEST(Story, ChunksThatWereFetchedOutlastAReplay) {
