@@ -35,4 +35,7 @@ Leaving uploads to the final keys pending, as Hadoop's S3A committers do, would 
 HDF5 needs a file, so one machine builds it on its own disk and sends it at the end. A launcher that is killed leaves that file under `$TMPDIR`.
 
 ## Figures
+There is only one rough run, of 4 million rows from 8 machines on a busy host (`bench/output.py`). The CSV was complete 1.9 s later than the analysis of a run into a folder had ended, and a plain upload of as many bytes took 1.1 s.
+So the target of 1.25 times a plain upload is probably missed, as one would expect while the server copies every part once more.
+
 Nothing here has run against AWS or Google, or on separate machines.

@@ -19,6 +19,26 @@ We studied Hadoop's manifest committer, in which each task writes under a name o
 Two kinds of piece still travel in the log. One under 16 KB does, since a file costs two syncs, which took 2 ms each here. So does any piece of a CSV or a NetCDF file when the disk has less than 1 GB free,
 since those files are copies of their pieces, and the pieces must not be what keeps a small disk from holding them.
 
+## Four ways to bring a CSV to a shared folder
+`bench/output.py` makes 30 million rows on 8 machines of two cores, which share one idle host and its disk. The first three rows are switches in 9956f3e. The others are 473fa46, which
+also has the placement that counts roles as work, so a part of its gain may come from that. [The raw figures](../bench/output_timings.csv) are kept.
+
+| seconds: median (worst) of three | analysis | from the last row to the catalog | both | the disk alone | to the last exit |
+| --- | --- | --- | --- | --- | --- |
+| CSV through the replicas, as before | 4.08 (4.61) | 2.40 (2.47) | 6.48 (7.08) | 1.01 | 0.09 |
+| blocks stage plain ranges of 8 MB, and the writer follows with `copy_file_range` | 5.41 (5.82) | 1.50 (1.60) | 6.91 (7.42) | 1.16 | 0.77 |
+| blocks write those ranges at their offsets in one file, and the writer only checks them | 5.69 (5.73) | 0.26 (0.31) | 5.97 (6.00) | 1.07 | 0.10 |
+| **blocks stage their compressed pieces, and the writer follows** | 3.71 (4.11) | 1.46 (1.58) | 5.17 (5.69) | 1.08 | 0.37 |
+| **NetCDF, in the same way** | 3.10 (3.17) | 1.85 (2.21) | 5.01 (5.31) | 0.98 | 0.32 |
+| **Zarr** | 4.26 (4.48) | 0.32 (0.33) | 4.59 (4.80) | 0.21 | 0.11 |
+
+The target was 1.2 times the disk alone, or 0.5 s. Zarr meets it. **The CSV misses it at 1.3 to 1.4 times the disk, and NetCDF at 1.8 to 2.0,** because one writer with two cores
+decompresses and copies every byte. Removing the pieces adds 0.3 s before the last exit.
+
+Writing in place meets the target, but only by moving the work before the last row, and it was no quicker from launch to catalog. It needs a scan and a redistribution, which every job
+would pay, since the plan is made before anyone knows whether the folder is shared. And an evicted worker could write into the published file, so after any death the writer
+would have to copy after all. The file system here has no reflinks, so those were not tried.
+
 ## What it costs
 - A CSV needs room for its pieces as well as for itself until the job ends, and a NetCDF field needs twice its size.
 - A finished job can no longer write a deleted output again from a store, if its pieces were staged.
