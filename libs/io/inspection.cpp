@@ -166,7 +166,7 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
       std::set_terminate([] { send_failure(*to_parent); });
       try {
         for (std::size_t i = first; i < paths.size(); i += processes) {
-          send(to_bytes(Outcome(inspect_file(paths[i]))));
+          send(to_bytes(Outcome(inspect_file(paths[i], paths.size()))));
         }
       } catch (...) {
         send_failure(send);
@@ -242,7 +242,7 @@ Bytes decompress(const Bytes& packed) {
   return bytes;
 }
 
-FileIndex inspect_file(const std::string& path) {
+FileIndex inspect_file(const std::string& path, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
   const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
@@ -250,13 +250,13 @@ FileIndex inspect_file(const std::string& path) {
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
     if (const std::optional<Bytes> cells =
-            is_axis || may_be_time(variable) ? read_coordinate(index, i) : std::nullopt) {
+            is_axis || may_be_time(*index, variable) ? read_coordinate(index, i) : std::nullopt) {
       storage.chunks = InMemory{*cells};
       storage.chunk_shape = storage.extent = storage.shape;
       storage.codecs.clear();
     }
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
-    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i);
+    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i, files);
   });
   return std::move(*index);
 }

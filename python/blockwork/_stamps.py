@@ -7,16 +7,43 @@ empty if the store says nothing that would change.
 import asyncio
 import email.utils
 import hashlib
+import io
 import itertools
 import math
+import re
 import urllib.error
 import urllib.request
 from collections.abc import Mapping
 from typing import Any
 
+Header = tuple[tuple[int, ...], str]
+
 _VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
 _MAX_WATCHED_CHUNKS = 20_000  # every machine asks for their stamps
 _REQUESTS_AT_ONCE = 32
+
+
+def header_of(array: Any) -> Header | None:
+    """Its shape, and all that says what its stored numbers mean. None for an array of an unknown kind."""
+    if hasattr(array, "metadata"):
+        layout, attrs = array.metadata.to_dict() | {"shape": None, "attributes": None}, array.attrs
+    elif hasattr(array, "get_array"):  # xarray's, around one of netCDF4 or h5netcdf
+        array = array.get_array()
+        layout = {"dtype": array.dtype, "dims": getattr(array, "dimensions", None)}
+        attrs = {name: array.getncattr(name) for name in array.ncattrs()} if hasattr(array, "ncattrs") else array.attrs
+    else:
+        return None
+    names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
+    return tuple(array.shape), repr((sorted(layout.items()), [attrs.get(name) for name in names]))
+
+
+def has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:
+    """Snapshots may have been appended."""
+    return tuple(then[1:]) != tuple(now[1:]) or tuple(now[:1]) < tuple(then[:1])
+
+
+def is_other_header(then: Header | None, now: Header | None) -> bool:
+    return bool(then and now and (then[1] != now[1] or has_other_shape(then[0], now[0])))
 
 
 def _stamp_from(about: Mapping[str, Any]) -> str:
@@ -66,6 +93,46 @@ def is_remote(store: Any) -> bool:
     store = unwrapped(store)
     return type(store).__name__ not in ("LocalStore", "MemoryStore", "ZipStore") and not (
         hasattr(store, "fs") and is_in_memory(store.fs))
+
+
+def _place_of_zarr(array: Any) -> tuple[str, Any] | None:
+    if not is_remote(store := unwrapped(array.store)):
+        return None
+    return f"{array.path or 'the array'} in {getattr(store, 'path', None) or 'a ' + type(store).__name__}", array
+
+
+def _place_of_file(file: Any) -> tuple[str, Any] | None:
+    if isinstance(file, str):
+        return (file, file) if re.match(r"(\[.*\])?(?!file:)\w+://", file) else None
+    if hasattr(file, "fs") and hasattr(file, "path"):
+        return None if is_in_memory(file.fs) else (file.path, (file.fs, file.path))
+    is_local = not hasattr(file, "read") or isinstance(getattr(file, "raw", file), (io.BytesIO, io.FileIO))
+    return None if is_local else (f"a {type(file).__name__}", None)
+
+
+def place_of(array: Any) -> tuple[str, Any] | None:
+    """Its name, and what `stamp_of` takes. None for an array that a fork can read."""
+    package = type(array).__module__.partition(".")[0]
+    if package in ("blockwork", "numpy"):
+        return None
+    if package == "zarr":
+        return _place_of_zarr(array)
+    if package == "netCDF4":
+        return _place_of_file(array.group().filepath())
+    if type(array).__name__ == "PydapArrayWrapper":
+        url = getattr(getattr(array.array, "_data", None), "baseurl", None)
+        return url or "a dataset of Pydap", url
+    manager = getattr(getattr(array, "datastore", None), "_manager", None) or getattr(array, "manager", None)
+    return _place_of_file((getattr(manager, "_args", None) or [None])[0])
+
+
+def without_secrets(name: str) -> str:
+    """A URL's password and its query, which may be a signature, must not reach the ledger or a log."""
+    return re.sub(r"(?<=://)[^/]*@|\?.*", "", name)
+
+
+def name_if_remote(array: Any) -> str | None:
+    return (place := place_of(array)) and without_secrets(place[0])
 
 
 async def _stamp_of_key(store: Any, key: str) -> str:

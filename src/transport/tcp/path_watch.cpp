@@ -10,10 +10,6 @@ namespace {
 constexpr int probes_per_timeout = 12;
 constexpr int min_backlog_bytes = 32 << 10;
 
-// If probes succeed only after a longer gap, the stall was a partition that has healed, and not
-// congestion.
-constexpr Duration longest_gap_between_answers = 750ms;
-
 std::optional<tcp_info> tcp_info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -58,7 +54,10 @@ PathWatch::Path PathWatch::classify(int socket, const tcp_info& info, Time now, 
     timeout = gauge_.worst().scaled_for_congestion(timeout);
     const bool was_idle = ack_age >= now - unanswered_since_ + Timeouts::path_goes_cold;
     if (was_idle && is_open) timeout = std::max(timeout, cold_timeout_);
-    if (unanswered_ >= timeout) return Path::unreachable;
+    // If the peer has been within reach all along, a few packets in a row may merely have been
+    // lost. TCP backs off so fast that it needs this much longer for three more tries.
+    const bool is_in_reach = stalled_ > 0s && unanswered_ - stalled_ <= 4 * poll_interval;
+    if (unanswered_ >= (is_in_reach ? timeout * 5 / 2 : timeout)) return Path::unreachable;
     probe(timeout);
     return Path::busy;
   }
@@ -90,7 +89,8 @@ void PathWatch::probe(Duration timeout) {
 }
 
 void PathWatch::check_probes() {
-  const Duration longest_gap = gauge_.worst().scaled_for_congestion(longest_gap_between_answers);
+  // If probes succeed only after a longer gap, the stall was a partition that has healed.
+  const Duration longest_gap = gauge_.worst().scaled_for_congestion(3 * poll_interval);
   std::erase_if(probes_, [&](const ProbeConnection& probe) {
     const std::optional<tcp_info> info = tcp_info_of(probe.socket.get());
     if (!info || info->tcpi_state != TCP_ESTABLISHED) return false;
