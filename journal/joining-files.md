@@ -29,7 +29,7 @@ NEMO and ROMS repeat their 2-D coordinates in every file. At the full size that 
 We did not build that. Instead the inspection, which is done once for all machines, takes a digest of each coordinate's *stored* bytes: all of them up to 1 MiB, and
 otherwise the size and the last 32 KiB of three chunks. A deflated chunk ends in a checksum of all its cells. Values are read only when a digest is new, so files
 with another compression or precision are still joined. The price is that a large map which differs only in cells outside the sample goes unnoticed.
-*[A later review](reviews/input-search.md#what-was-done) left the sample only for long series of large maps.*
+*[A later review](reviews/input-search.md#what-was-done) removed the sample: maps are now compared whole.*
 
 ## Values outside `valid_range`
 

@@ -38,8 +38,11 @@ if they choose otherwise, the census refuses. What arithmetic has made xarray fo
   which may differ from the census's in the last bit.
 - `to_netcdf` can change what a file means. It marks only NaN as missing in a variable that relied on NetCDF's default fill, and it loses the
   land of that `int32`. The census of the new file then found no eddies, by its path and as a Dataset alike.
-- xarray records no source for a variable of Zarr. If u and v are merged from two stores whose coordinates have the same names, the loss is seen only
-  while the Dataset is still read in place, or if NEMO's axes of depth betray it. Otherwise the stagger is taken for `none`.
+- xarray records no source for a variable of Zarr, so u and v that are merged from two stores are refused, where those of two NetCDF files get their own coordinates back.
+  While they are lazy, their arrays name the stores. Once loaded, the encoding still shows that they came from Zarr, and the Dataset names no store that has both.
+  That also asks `stagger=` of a B-grid from one store, once it is loaded and the Dataset has forgotten the store.
+- A Dataset in memory that has lost every `encoding` leaves no trace of a lost stagger or of packed land. It equals a valid Dataset, so no program could tell.
+  A lazy one is traced through its arrays, and a fill value above 1e30 shows in the values.
 - Merged files that are written as one have lost v's coordinates. That Dataset is refused if NEMO's two axes of depth betray it. The command, given
   the new file, takes the stagger for `none`, as the definition says, and prints that.
 

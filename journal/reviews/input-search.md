@@ -64,7 +64,7 @@ Nor is what xarray itself joins without a word, such as files in m/s and cm/s: t
 A second crash, which we first counted, was in the search's own comparison.
 
 ## What was done
-Of the wrong answers, 19 are fixed, two are fixed in part (6 and 22), and two remain (2 and 13). The hang, the crash and the refusals are fixed, the last of them in part. Each fix has a test.
+A first pass fixed 19 of the wrong answers, the hang, the crash and five refusals. A second took up 2, 6, 13 and 22. Each fix has a test, and the limits of each are [below](#what-remains).
 
 - **Which file plays which part (1).** The fingerprint had the sizes and times of all files, sorted by path, and the formula without its files. Each array now
   counts by the name, size and time of its files where it stands. Its folder still does not count, since each machine may have a copy.
@@ -74,19 +74,26 @@ Of the wrong answers, 19 are fixed, two are fixed in part (6 and 22), and two re
 - **Datasets (17, 18).** Arithmetic drops a field's source, but its coordinates keep theirs. Three cells of the coordinates are looked up in that file, which shows a reversal
   or a transposition whatever the steps and names. Whether xarray masks the land is seen by reading one plane with both readers. We refuse, and do not
   turn the velocities, since the script may have done so.
-- **Large maps**, which were known to be compared by a sample. Reading all of them would be 283 GB for 1,024 uncompressed files with POP's four maps, before the job starts.
-  So they are compared whole up to 256 MiB for each coordinate over all files, and a deflated chunk by the checksum at its end. One file alone is no longer hashed.
+- **The order of a dict (2).** A dict that is built from a set has another order in each interpreter, and nothing in the dict shows how it was built. Counting every order would make
+  machines refuse each other, and counting none missed a changed settings file. So the order counts where the analyst's code can see it, and not in a dict that a function only looks keys up in.
+  The same reading of the function's code tells a Zarr array that is assigned to from one that is merely open for writing, as `zarr.open` leaves it.
+- **The seed of a `RandomState` (6).** We first believed that it does not remember whether it was seeded. It does: seeding drops the `SeedSequence` that the system drew. Its state then counts.
+- **Coordinates of text (13)** get a digest when the header is read. Zarr's many encodings of text are not decoded: the stored chunks are compared, which can only err toward a refusal.
+- **Large maps**, which were known to be compared by a sample. The first pass compared them whole up to 256 MiB over all files, and a deflated chunk by the checksum at its end.
+  The second removed that limit, since beyond it the answer could be quietly wrong. The price, which we have not timed, is that 1,024 uncompressed files with POP's four maps
+  read 283 GB before the job starts. Having each worker compare the maps of the files that it reads would spread that over all machines.
+- **HDF5 2.0.** Its filtered files were called damaged. They are still not read by an older HDF5, but the refusal now names the format and the remedy.
 - **Remote input** that its own library reads, also known. The check of all chunks is now the plan's last step, after a merge, so it comes before any output is published and needs nothing new in the
   protocol. The header that the script saw is compared with the one that a fresh process sees, which opens each remote file once more.
 
 ## What remains
 | | why |
 | --- | --- |
-| 2, the order of a dict | A dict that is built from a set has another order in each interpreter, so machines would refuse each other. The guide now says so. |
-| 6, the seed of a `RandomState` | It does not remember whether it was seeded. `default_rng` does, and counts. |
-| 13, coordinates of text | The reader reads no text. |
-| 22, outside a job | `.values` of a store that was written again uses the old attributes, as xarray does. |
+| 2, a dict inside a library's object, such as an argument in a graph of Dask; and a Dataset that a function only passes on | Their order does not count, since libraries build both in orders that differ between machines. |
+| 2, a dict that is built from a set and is looped over, passed on, or kept in an object or another dict | Machines refuse each other, even if the order would not have mattered. The message says to sort the set. |
+| 6, the seed of Python's `random.Random` | It does not remember whether it was seeded. |
+| a Zarr array that callbacks both read and assign to, or a memory map that is open for writing | The job's own writes cannot be told from another's. |
+| 22, outside a job, for a remote store | `.values` does not ask the server again. |
 | refusal 6, for a file that is newer than the process | That cannot be told from a replacement. The message now gives the remedy. |
-| a long series of large, uncompressed maps | It is still compared by a sample. The workers could compare the maps of the files that they read. |
 | a remote file with the same header and new cells, since it was opened | The answer is that for the new cells, as xarray's is. |
-| a Dataset that has lost all its sources | After `drop_encoding` or `to_netcdf`, a lost stagger or lost land leaves no trace. |
+| a Dataset in memory that has lost all its sources, or a file that xarray wrote from a merged one | A lost stagger or packed land [leaves no trace](../../docs/model-grids.md#from-python): the same numbers could be a valid input. |

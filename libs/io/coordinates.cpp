@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/io/series.hpp>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "io/variable_layout.hpp"
@@ -25,6 +26,16 @@ bool is_named_as_coordinate(const FileIndex& file, const std::string& name) {
 bool is_named_time(const VariableInfo& variable) {
   return variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
          lowered(variable.name) == "time" || variable.name == "ocean_time";
+}
+
+// Such as the depths of a model whose levels move, which are as large as its fields.
+bool varies_in_time(const FileIndex& file, const VariableInfo& variable) {
+  if (variable.shape.size() < 3) return false;
+  const std::string& first = variable.dimensions[0];
+  return std::ranges::count(file.unlimited_dimensions, first) > 0 || lowered(first) == "time" ||
+         std::ranges::any_of(file.variables, [&](const VariableInfo& other) {
+           return other.dimensions == std::vector{first} && may_be_time(file, other);
+         });
 }
 
 Variable without_single_axes(const Variable& variable) {
@@ -117,10 +128,8 @@ bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable
 
 std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
                         std::size_t files) try {
-  constexpr std::int64_t max_bytes_of_all_files = 256 << 20;
-  constexpr std::int64_t request_bytes = 64 << 10;  // a smaller read takes as long
-  const std::int64_t max_bytes =
-      std::max(max_bytes_of_all_files / static_cast<std::int64_t>(files), 16 * request_bytes);
+  constexpr std::int64_t max_read_bytes = 8 << 20;
+  constexpr std::int64_t tail_bytes = 32 << 10;  // a smaller read takes as long
 
   const StoredArray array(file, variable);
   const Bytes header = to_bytes(array.encoding(), array.shape(), array.chunk_shape());
@@ -132,24 +141,59 @@ std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_
     add(memory->cells.text(), 0);
     return digest;
   }
-  if (files == 1) return 0;
+  if (files == 1 || varies_in_time(*file, file->variables[variable])) return 0;
   // The end of a deflated chunk is a checksum of all of it.
   const std::vector<Codec>& codecs = file->storage[variable].codecs;
   const bool is_deflated = !codecs.empty() && codecs.back().kind == Codec::Kind::zlib;
-  const std::int64_t chunks = array.chunk_counts().product();
-  const bool is_whole =
-      chunks * std::max(is_deflated ? 0 : array.decoded_bytes(), request_bytes) <= max_bytes;
-  const std::int64_t samples = is_whole ? chunks : std::min<std::int64_t>(chunks, 3);
-  for (std::int64_t i = 0; i < samples; ++i) {
-    const ChunkLocation chunk =
-        array.locate((chunks - 1) / std::max<std::int64_t>(samples - 1, 1) * i);
-    if (!chunk.file) return 0;
-    const std::int64_t bytes =
-        is_whole && !is_deflated ? chunk.bytes : std::min(chunk.bytes, request_bytes / 2);
-    add(chunk.file->read(chunk.offset + chunk.bytes - bytes, bytes), chunk.bytes);
+  for (std::int64_t i = 0; i < array.chunk_counts().product(); ++i) {
+    const ChunkLocation chunk = array.locate(i);
+    if (!chunk.file) add("absent" + file->storage[variable].fill, i);
+    std::int64_t at = is_deflated ? std::max<std::int64_t>(chunk.bytes - tail_bytes, 0) : 0;
+    for (; chunk.file && at < chunk.bytes; at += max_read_bytes) {
+      add(chunk.file->read(chunk.offset + at, std::min(chunk.bytes - at, max_read_bytes)),
+          chunk.bytes);
+    }
   }
   return digest;
 } catch (const BadInput&) {  // which is an error only if someone goes on to use it
+  return 0;
+}
+
+bool holds_labels(const FileIndex& file, const VariableInfo& variable) {
+  return variable.type == DataType::text && !variable.shape.empty() &&
+         (variable.dimensions[0] == variable.name || is_named_as_coordinate(file, variable.name));
+}
+
+std::uint64_t digest_of_labels(std::string_view cells, std::size_t width) {
+  std::string labels;
+  for (std::size_t at = 0; width > 0 && at < cells.size(); at += width) {
+    const std::string_view label = cells.substr(at, width);
+    labels.append(label.substr(0, label.find_last_not_of(std::string_view(" \0", 2)) + 1));
+    labels.push_back('\0');
+  }
+  return XXH3_64bits(labels.data(), labels.size());
+}
+
+std::uint64_t digest_of_stored_labels(const FileIndex& file, std::size_t variable) try {
+  const Storage& storage = file.storage[variable];
+  const std::vector<std::int64_t>& shape = file.variables[variable].shape;
+  if (const auto* place = std::get_if<Contiguous>(&storage.chunks)) {
+    const std::int64_t bytes = std::reduce(shape.begin(), shape.end(), 1L, std::multiplies());
+    if (bytes == 0) return 0;
+    return digest_of_labels(InputFile::open(file.path)->read(place->offset, bytes), shape.back());
+  }
+  if (storage.directory.empty()) return storage.digest;  // the NetCDF library has read them
+  std::string chunks;
+  for (std::int64_t i = 0; i < shape[0]; ++i) {
+    auto chunk = InputFile::open_if_present(storage.directory + "/c/" + std::to_string(i));
+    if (!chunk) chunk = InputFile::open_if_present(storage.directory + "/" + std::to_string(i));
+    if (!chunk) break;
+    std::string bytes = chunk->read(0, chunk->size());
+    if (bytes.starts_with("\x1f\x8b\x08")) bytes.erase(0, 8);  // gzip records the time
+    chunks += bytes;
+  }
+  return XXH3_64bits(chunks.data(), chunks.size());
+} catch (const BadInput&) {  // as above
   return 0;
 }
 

@@ -26,11 +26,20 @@ std::optional<Angle> angle_of(const VariableInfo& variable);
 // Whether a variable says where cells are, although it is not named after a dimension.
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable);
 
-// For Storage::digest, in one of so many files. It decodes nothing, and covers all the stored bytes
-// unless reading those of every file would delay the job. Then it is of a sample. 0 if they cannot
-// be read, or there is no other file.
+// For Storage::digest, in one of so many files. It decodes nothing, and covers all the stored
+// bytes. 0 if they cannot be read, vary in time, or there is no other file.
 std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
                         std::size_t files);
+
+// Whether it is a coordinate of text, such as the names of basins.
+bool holds_labels(const FileIndex& file, const VariableInfo& variable);
+
+// For Storage::digest, of labels that are each padded to this width.
+std::uint64_t digest_of_labels(std::string_view cells, std::size_t width);
+
+// The same in any format. Zarr's text is not decoded, so there it is of the chunks as they are
+// stored.
+std::uint64_t digest_of_stored_labels(const FileIndex& file, std::size_t variable);
 
 // Whether two whole variables have the same values, to the precision of float32. Axes of length 1
 // do not count, nor does a whole turn in a map of longitudes.

@@ -256,7 +256,11 @@ FileIndex inspect_file(const std::string& path, std::size_t files) {
       storage.codecs.clear();
     }
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
-    if (is_axis || storage.is_auxiliary_coordinate) storage.digest = digest_of(index, i, files);
+    if (holds_labels(*index, variable)) {
+      storage.digest = digest_of_stored_labels(*index, i);
+    } else if (is_axis || storage.is_auxiliary_coordinate) {
+      storage.digest = digest_of(index, i, files);
+    }
   });
   return std::move(*index);
 }

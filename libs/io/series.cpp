@@ -142,6 +142,11 @@ class Coordinates {
     const auto is_in_space = [&](const std::string& axis) {
       return std::ranges::count(axes, axis) > 0;
     };
+    for (const VariableInfo& info : file.variables()) {
+      if (io::holds_labels(file.index(), info) && is_in_space(info.dimensions[0])) {
+        compare_labels(part, info.name, storage_of(file, info).digest);
+      }
+    }
     // A file of one snapshot has no way to say that its depths move with the surface.
     const bool is_snapshot = part.layout().segments[0].axes[time_axis_] == Variable::new_axis;
     for (const VariableInfo& info : file.variables()) {
@@ -167,11 +172,21 @@ class Coordinates {
   }
 
  private:
+  void compare_labels(const Variable& part, const std::string& name, std::uint64_t digest) {
+    const auto [entry, is_first] = labels_.try_emplace(name, part, digest);
+    if (is_first || (digest != 0 && digest == entry->second.second)) return;
+    refuse(part, entry->second.first,
+           fmt::format("its {} coordinate has other text, or stores it otherwise; give files that "
+                       "have the same labels in the same order, or join them with xarray",
+                       name));
+  }
+
   int time_axis_;
   const JoinOptions& options_;
   std::map<int, Coordinate> of_axes_;  // by place, since the files may name a dimension otherwise
   std::map<std::string, Coordinate> others_;
-  std::map<io::Angle, std::vector<Coordinate*>> angles_;  // among those
+  std::map<std::string, std::pair<Variable, std::uint64_t>> labels_;  // first part, and digest
+  std::map<io::Angle, std::vector<Coordinate*>> angles_;              // among those
 };
 
 Variable compare_and_join(const std::vector<Variable>& parts, int axis,

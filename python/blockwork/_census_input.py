@@ -14,9 +14,11 @@ from typing import Any
 
 import numpy as np
 
-from . import _census_copy, _census_in_place, _datasets, _model_grids, _versions
+from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _versions
 from ._errors import BadInput
 from ._xarray import Files
+
+_LEAST_FILL = 1e30  # NetCDF's default is 1e37, and no velocity is
 
 
 def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callable[[], str]) -> list[str]:
@@ -41,6 +43,8 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     if paths is None:
         if model.components.name == "grid" and not (options.get("components") or options.get("ssh")):
             _refuse_other_directions(dataset, u, model)
+        if not options.get("stagger") and u.name != v.name and may_share_coordinates:
+            _refuse_merged_stores(dataset, u, v, model)
         _refuse_lost_land(dataset, u)
         _refuse_lost_land(dataset, v)
         _versions.warn_if_untested()
@@ -59,12 +63,19 @@ def _recognise(description: _census_copy.Description, options: Mapping[str, Any]
             raise BadInput(str(error).replace(folder + os.sep, "")) from None
 
 
+def _unread_files(dataset: Any, name: str) -> list[str]:
+    """The files and stores that a lazy variable reads, which neither arithmetic nor `drop_encoding` hides."""
+    paths = _identity.paths_of(dataset[name].drop_encoding())
+    return sorted({os.path.dirname(path) if os.path.isdir(path) else path for path in paths})
+
+
 def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
     """The path and the Dataset of the file that a variable came from. If it has forgotten that, as it does in
-    arithmetic, those of all that the rest of the Dataset remembers."""
+    arithmetic, those of all that the rest of the Dataset remembers, and that it has yet to read."""
     own = dataset.variables[name].encoding.get("source")
     others = [one.encoding.get("source") for one in (dataset, *dataset.variables.values())]
-    for path in filter(os.path.exists, [own] if own else dict.fromkeys(filter(None, others))):
+    for path in filter(os.path.exists, [own] if own else dict.fromkeys(
+            filter(None, [*others, *_unread_files(dataset, name)[:1]]))):
         try:
             file = _census_copy.open_file(path, decode_times=False)
         except (OSError, ValueError):
@@ -97,6 +108,11 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
 
 def _refuse_lost_land(dataset: Any, field: Any) -> None:
     """xarray gives a value to land that it does not mask, and after arithmetic nothing says which value that is."""
+    if "dtype" not in field.encoding and field.dtype.kind == "f":
+        plane = field.variable[(0,) * (field.ndim - 2)].values
+        if (abs(plane[np.isfinite(plane)]) > _LEAST_FILL).any():
+            raise BadInput(f"xarray does not mask the land of {field.name}, which holds a fill value. Pass the paths "
+                           "instead, or mask it with .where() first")
     for path, file in _sources(dataset, field.name) if "dtype" not in field.encoding else ():
         if field.name not in file.variables or file.variables[field.name].ndim < 2:
             continue
@@ -113,7 +129,7 @@ def _refuse_lost_land(dataset: Any, field: Any) -> None:
         return
     raise BadInput(f"xarray does not mask the land of {field.name} in {path}, and it cannot be found again after "
                    "arithmetic. Pass the paths instead, or mask it with .where() first. If the Dataset has no such "
-                   "land, call .drop_encoding()")
+                   "land, call .load().drop_encoding()")
 
 
 def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
@@ -128,6 +144,29 @@ def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
     if were_apart:
         raise BadInput(f"{u.name} and {v.name} seem to have been merged from different files, and now have the same "
                        'coordinates. Pass the paths instead, or give stagger="after", "before" or "none"')
+
+
+def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
+    """xarray records no source for a variable of Zarr, and `xr.merge` drops that of the Dataset."""
+    if model.stagger.name != "none" or u.dims[-2:] != v.dims[-2:]:
+        return
+    names = model.coordinate_names()
+    of_u, of_v = _unread_files(dataset, u.name), _unread_files(dataset, v.name)
+    if of_u and of_v:
+        if set(of_u) & set(of_v):
+            return
+        with _census_copy.open_file(of_u[0], decode_times=False) as one, \
+                _census_copy.open_file(of_v[0], decode_times=False) as other:
+            may_differ = any(name in one.variables and name in other.variables
+                             and not one.variables[name].equals(other.variables[name]) for name in names)
+    else:  # merging aligns the axes, but keeps any one of two maps
+        is_of_zarr = any("chunks" in one.encoding and "source" not in one.encoding
+                         for one in (u, v, dataset[names[0]]))
+        may_differ = is_of_zarr and model.components.name == "grid" and not any(
+            u.name in file and v.name in file for _, file in _sources(dataset, u.name))
+    if may_differ:
+        raise BadInput(f"{u.name} and {v.name} may have been merged from different files or stores, and now have the "
+                       'same coordinates. Pass the paths instead, or give stagger="after", "before" or "none"')
 
 
 def _refuse_lost_coordinates(dataset: Any, u: Any, model: Any) -> None:

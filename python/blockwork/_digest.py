@@ -37,6 +37,8 @@ _PACKAGES_OF_VALUES = {"argparse", "array", "builtins", "cftime", "collections",
 # What Dask's layers and tasks compute. Their other attributes are names and caches.
 _PARTS_OF_DASK = {"Blockwise": ("task", "indices", "output_indices", "new_axes", "concatenate", "numblocks", "io_deps"),
                   "GraphNode": ("func", "args", "kwargs", "target", "value"), "TaskRef": ("key",)}
+# What lists the variables of a Dataset, in their order.
+_LISTINGS = {"data_vars", "items", "keys", "to_array", "to_dataarray", "to_dataframe", "to_stacked_array", "variables"}
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 
 
@@ -50,6 +52,26 @@ def _instructions(code: CodeType) -> Iterator[dis.Instruction]:
 def names_in_code(code: CodeType) -> set[str]:
     """Of the globals, attributes and modules that it uses."""
     return {step.argval for step in _instructions(code) if step.opcode in dis.hasname}
+
+
+@functools.lru_cache(maxsize=1024)
+def _uses(code: CodeType) -> dict[str, list[str]]:
+    """For each use of a variable, what is done with it: "[] .get" for `a[i].get`, "[]=" for `a[i] = b`, "in" or
+    "for". The steps of one expression are those that begin where the variable does."""
+    signs = {"BINARY_SUBSCR": "[]", "BINARY_SLICE": "[]", "STORE_SUBSCR": "[]=", "STORE_SLICE": "[]="}
+    found: dict[str, list[str]] = {}
+    steps = list(_instructions(code))
+    chains: dict[Any, list[str]] = {}
+    for step in steps:
+        sign = f".{step.argval}" if step.opname in ("LOAD_ATTR", "LOAD_METHOD") else signs.get(step.opname)
+        if sign or (step.opname == "BINARY_OP" and (sign := "[]") == step.argrepr):
+            chains.setdefault((step.positions.lineno, step.positions.col_offset), []).append(sign)
+    for step, following in zip(steps, steps[1:]):
+        if step.opname.startswith(("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")) and isinstance(step.argval, str):
+            chain = " ".join(chains.get((step.positions.lineno, step.positions.col_offset), ()))
+            found.setdefault(step.argval, []).append(
+                chain or {"CONTAINS_OP": "in", "GET_ITER": "for"}.get(following.opname, ""))
+    return found
 
 
 def _texts_in_code(code: CodeType) -> set[str]:
@@ -126,6 +148,27 @@ def _any_array_in(file: Any) -> Any:
     return next((one for one in arrays if one is not None), None)
 
 
+def _folder_of(value: Any) -> str | None:
+    """Of a local Zarr array or group."""
+    root = getattr(value.store, "root", None) if _kinds(type(value)) & {"zarr.Array", "zarr.Group"} else None
+    return root and os.path.join(os.path.abspath(root), value.path, "")
+
+
+def _holds_own_values(value: Any, is_own: bool) -> bool:
+    """Libraries build dicts from sets and share generators, so in their objects neither order nor state counts."""
+    if isinstance(value, functools.partial):
+        value = value.func
+    if isinstance(value, FunctionType):
+        return _is_analysts(value.__globals__.get("__name__", ""))
+    if _package(value) in ("argparse", "builtins", "collections", "configparser", "types", "blockwork"):
+        return is_own
+    return _is_analysts(type(value).__module__) or (is_own and "numpy.RandomState" in _kinds(type(value)))
+
+
+class _Lookup(dict):
+    """A dict whose order no function can see. It may have been built from a set, in another order on each machine."""
+
+
 class Digest:
     """Hashes values, and collects the arrays in files and stores that it meets on the way.
 
@@ -134,14 +177,18 @@ class Digest:
             by name, size and time, and not by folder, since each machine may have a copy.
         others: the objects of which only the type counts.
         left_out: the names of variables to pass over.
+        written: the folders of the Zarr arrays and groups that a function assigns to, which are not input.
     """
 
     def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
         self.others: list[Any] = []
         self.left_out = left_out
+        self.written: set[str] = set()
+        self._is_own = False  # whether the analyst's code holds the value itself, and not by way of a library's object
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
         self._assumed: dict[int, Any] = {}  # those that it has not met yet
+        self._lookups: dict[int, tuple[dict, _Lookup]] = {}  # one for each dict, which may hold the function
         self._layers: Mapping[str, Any] = {}  # of the graph that is being hashed
 
     def assume(self, value: Any, fingerprint: int) -> None:
@@ -152,12 +199,24 @@ class Digest:
         limit = sys.getrecursionlimit()
         sys.setrecursionlimit(limit + 100_000)  # a graph is as deep as the loop that built it was long
         try:
-            return self._hash(values)
+            assumed = dict(self._known)
+            digest = self._hash(values)
+            if self.written:  # it may have met one of them before the function that assigns to it
+                self._known = assumed
+                digest = self._hash(values)
+            return digest
         except RecursionError:
             raise BadInput("a variable that a callback uses is nested too deeply for the job's fingerprint: make it "
                            "inside the callback, or name it in job.leave_out_of_fingerprint") from None
         finally:
             sys.setrecursionlimit(limit)
+
+    def is_input(self, array: Any) -> bool:
+        """As opposed to one that callbacks write their results to. `zarr.open` allows writing unless told not to."""
+        if _identity.is_read_only(array):
+            return True
+        folder = _folder_of(array)
+        return folder is not None and not any(folder.startswith(written) for written in self.written)
 
     def _hash(self, value: Any) -> str:
         kind = type(value)
@@ -174,7 +233,9 @@ class Digest:
                             for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
+            outer, self._is_own = self._is_own, _holds_own_values(value, self._is_own)
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
+            self._is_own = outer
         return self._known[id(value)][1]
 
     def _joined(self, name: str, parts: Iterable[Any]) -> str:
@@ -191,8 +252,10 @@ class Digest:
             return value
         if kind is bytes:
             return [int.from_bytes(hashlib.blake2b(value, digest_size=12).digest())]
-        if kind is dict or kind is set or kind is frozenset:
-            return self._unordered(value.items() if kind is dict else value)
+        if kind is dict and self._is_own:
+            return [part for item in value.items() for part in item]
+        if kind in (dict, set, frozenset) or kind is _Lookup:
+            return self._unordered(value.items() if isinstance(value, dict) else value)
         if kind is slice:
             return value.start, value.stop, value.step
         if issubclass(kind, (np.ndarray, np.generic)):
@@ -215,7 +278,7 @@ class Digest:
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
             return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0),
-                    _identity.origin_of(array)]
+                    _identity.origin_of(array) if self.is_input(array) else []]
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -253,8 +316,25 @@ class Digest:
         starts = _start_times(variables, names)
         kept = {name: value for name, value in variables.items()
                 if name.rpartition(".")[2] not in self.left_out and name not in starts}
+        if is_analysts:
+            kept = self._as_used(kept, function.__code__)
         return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
                 sorted(kept.items())]
+
+    def _as_used(self, variables: dict[str, Any], code: CodeType) -> dict[str, Any]:
+        """What counts of a variable can depend on what the function does with it."""
+        used = dict(variables)
+        for name, value in variables.items():
+            uses = _uses(code).get(name, [""])
+            if type(value) is dict and all(re.match(r"\[\]|\.get\b|in$", use) for use in uses):
+                used[name] = self._lookups.setdefault(id(value), (value, _Lookup(value)))[1]
+            elif "xarray.Dataset" in _kinds(type(value)) and ("for" in uses or _LISTINGS & names_in_code(code)):
+                used[f"order of {name}"] = list(value.data_vars)
+            elif any(re.search(r"\[\]=|\.set_\w+_selection", use) for use in uses) and (folder := _folder_of(value)):
+                self.written.add(folder)
+            elif value is np and re.search(r"\.random \.(?!default_rng|[A-Z])", " ".join(uses)):
+                used["np.random"] = np.random.rand.__self__
+        return used
 
     def _parts_of_dask(self, value: Any) -> Iterable[Any] | None:
         """The name of a layer stands for the layer, so that it counts by what it computes."""
@@ -278,7 +358,8 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            return [names, value.shape, str(value.dtype), _identity.origin_of(value), name_if_remote(value)]
+            origin = _identity.origin_of(value) if self.is_input(value) else []
+            return [names, value.shape, str(value.dtype), origin, name_if_remote(value)]
         if kinds & {"netCDF4.Dataset", "h5py.Group"}:
             self.others.append(value)
             return [_any_array_in(value)]
@@ -300,6 +381,10 @@ class Digest:
         if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
             seed = getattr(value.bit_generator.seed_seq, "entropy", None)
             return [seed] if isinstance(seed, int) and seed < 2**64 else []
+        if "numpy.RandomState" in kinds and self._is_own:  # seeding it drops the sequence that the system drew
+            seed = value._bit_generator.seed_seq
+            entropy = getattr(seed, "entropy", None)
+            return [value.get_state(legacy=False)] if not (isinstance(entropy, int) and entropy >= 2**64) else []
         if "scipy.cKDTree" in kinds:  # its pickle holds addresses
             return [value.data, value.boxsize]
         if isinstance(value, (property, staticmethod, classmethod)):

@@ -157,9 +157,8 @@ def origin_of(array: Any) -> list[tuple[str, int, int]]:
         documents = filter(os.path.isfile, [path, f"{path}/zarr.json", f"{path}/.zarray"])
         return next(((about.st_size, about.st_mtime_ns) for about in map(os.stat, documents)), (0, 0))
 
-    return origin((path, *stamp(path)) for path in _paths_of_leaf(array)) if is_read_only(array) else []
+    return origin((path, *stamp(path)) for path in _paths_of_leaf(array))
 
 
 def is_read_only(array: Any) -> bool:
-    """Callbacks may write their results to any other."""
     return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)

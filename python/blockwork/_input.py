@@ -52,7 +52,7 @@ class Input:
     def rereadable(self, declared: Sequence[Any], others: Sequence[Any]) -> tuple[Any, list]:
         """The engine's Rereadable, and the sizes and times of the files that only `others` read.
 
-        Those are all the arrays that the job can reach. They count even if the job is not re-readable.
+        Those are all the input that the job can reach. They count even if the job is not re-readable.
         """
         stored = {path: variable for source in declared
                   for path, variable in self._files.stored_under(source).items()}
@@ -60,7 +60,7 @@ class Input:
         paths = files_to_watch(declared, without=stored)
         if urls := list(filter(_identity.is_url, paths)):
             own, paths = [*own, _engine.Dataset(urls)], [path for path in paths if not _identity.is_url(path)]
-        others = [one for one in filter(_identity.is_read_only, others) if not any(one is given for given in declared)]
+        others = [one for one in others if not any(one is given for given in declared)]
         watched = set(paths)
         more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]

@@ -35,7 +35,8 @@ def _explaining_refusals() -> Iterator[None]:
     except (BadInput, JobFailed) as error:
         if "another program, plan" in str(error):
             error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
-                          "inside the callback, or name it in job.leave_out_of_fingerprint",)
+                          "inside the callback, or name it in job.leave_out_of_fingerprint. If a dict is built from "
+                          "a set, sort the set",)
         raise
 
 
@@ -421,7 +422,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
-        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
+        rereadable, stamps = self.grid._input.rereadable(inputs, list(filter(digest.is_input, digest.arrays)))
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])

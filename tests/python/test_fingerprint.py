@@ -12,6 +12,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import blockwork as bw
 
@@ -45,6 +46,9 @@ def importing():
     import settings
     return settings.n
 
+weights, table = dict.fromkeys("uv"[::3 - 2 * n], 1), {name: n for name in {"u", "v", "w", "x", "y", "z"}}
+fields, legacy, unseeded = xr.Dataset(weights), np.random.RandomState(n), np.random.RandomState()
+np.random.seed(n)
 config = configparser.ConfigParser(dict(limit=str(n)))
 shared = functools.reduce(lambda pair, _: (pair, pair), range(60), n)
 """
@@ -112,6 +116,15 @@ importing
 lambda: getattr(settings, "n")
 config
 shared
+lambda: list(weights)
+lambda: [name for name in fields]
+lambda: fields.to_dataarray()
+functools.partial(helper, weights)
+Model(weights).__call__
+lambda name: table[name + "u"] if name in table else table.get(name)
+lambda: legacy.rand()
+lambda: unseeded.rand() + n
+lambda: np.random.normal()
 xr.DataArray(0, name=str(n))
 xr.DataArray(0, attrs=dict(units=str(n)))
 xr.DataArray(0, attrs=dict(valid_range=np.array([0, n])))
@@ -200,3 +213,20 @@ def test_the_file_of_another_librarys_dataset_counts(tmp_path, runs, opened):
 def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
     with pytest.raises(bw.BadInput, match="nested too deeply"):
         reading(functools.reduce(lambda inner, _: [inner], range(50_000), [])).run(dir=tmp_path, processes=1)
+
+
+def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path):
+    source, target = (zarr.create_array(tmp_path / name, data=np.ones(2)) for name in ("source", "target"))
+
+    def copy():
+        target[:] = source[:]
+
+    def fingerprint(name):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: target.shape)
+        job.load(copy)
+        return fingerprint_of(tmp_path / name, job)
+
+    first, again = fingerprint("first"), fingerprint("again")
+    source[:] = 2
+    assert first == again != fingerprint("changed")

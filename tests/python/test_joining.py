@@ -3,6 +3,7 @@
 import os
 
 import blockwork as bw
+import h5py
 import netCDF4
 import numpy as np
 import pandas as pd
@@ -315,3 +316,46 @@ def test_a_store_that_was_written_again_since_it_was_opened_is_refused(version):
     store(0.25)
     with pytest.raises(bw.BadInput, match="changed"):
         bw.quantile(sst, 1, processes=1)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_nor_is_it_read_outside_a_job(version):
+    DAYS.to_zarr("a.zarr", zarr_format=version)
+    sst = bw.open("a.zarr", "sst")
+    assert sst.values.shape == (3, 4, 4)
+    DAYS.astype(float).to_zarr("a.zarr", mode="w", zarr_format=version)
+    with pytest.raises(bw.BadInput, match="changed since it was opened"):
+        sst.values
+
+
+@pytest.mark.parametrize("name", ["basin", "basin_name"])
+@pytest.mark.parametrize("save", [
+    lambda day, path: day.to_netcdf(path), lambda day, path: day.to_netcdf(path, format="NETCDF4_CLASSIC"),
+    lambda day, path: day.to_netcdf(path, format="NETCDF3_CLASSIC"),
+    lambda day, path: day.to_zarr(path, zarr_format=2), lambda day, path: day.to_zarr(path, zarr_format=3)])
+def test_coordinates_of_text_are_compared(save, name):
+    for i, basins in enumerate([["Arctic", "Pacific"], ["Arctic", "Pacific"], ["Pacific", "Arctic"]]):
+        save(xr.Dataset({"heat": (("time", "basin"), [[1.0, 2.0]])}, {"time": DAYS.time[[i]], name: ("basin", basins)}),
+             f"day{i}")
+    assert bw.open(["day0", "day1"], "heat").shape == (2, 2)
+    with pytest.raises(bw.BadInput, match=f"day2 does not match .*day0.*its {name} coordinate has other text"):
+        bw.open(["day0", "day2"], "heat")
+
+
+def test_one_cell_of_a_map_counts_in_a_long_series():
+    rows = np.broadcast_to(np.arange(1.0, 513)[:, None] / 10, (512, 512))
+    day = xr.Dataset({"sst": (("time", "y", "x"), np.zeros((1, 512, 512), "i1"))}, {"tlat": (("y", "x"), rows.copy())})
+    day.to_netcdf("usual.nc")
+    day.tlat[100, 100] = 0.5
+    day.to_netcdf("other.nc")
+    with pytest.raises(bw.BadInput, match="its tlat coordinate has other values"):
+        bw.open(["usual.nc"] * 140 + ["other.nc"], "sst", ignore_dates=True)
+
+
+def test_the_format_of_a_newer_hdf5_is_read_or_named():
+    with h5py.File("new.nc", "w", libver="latest") as file:
+        file.create_dataset("sst", data=ROWS, compression="gzip")
+    try:
+        assert (bw.open("new.nc", "sst").values == ROWS).all()
+    except bw.BadInput as error:
+        assert "format of HDF5 2.0" in str(error)

@@ -331,3 +331,33 @@ def test_a_dataset_is_refused_for_what_its_files_would_be(tmp_path):
     assert_same(census(data.rename_vars(time="date")), census(data), "dated beside the axis")
     with pytest.raises(bw.BadInput, match="the dates of 'u' fall"):
         census(data.isel(time=[1, 0]).rename_vars(time="date"))
+
+
+def test_merged_stores_are_refused_also_once_sliced_or_loaded(tmp_path):
+    model = two_files(tmp_path, "2-D")
+    for path in model.paths:
+        xr.open_dataset(path).to_zarr(f"{path}.zarr")
+
+    def merged():
+        return xr.merge([xr.open_zarr(f"{path}.zarr") for path in model.paths], compat="override")
+
+    for form in merged().isel(x=slice(50)), merged().load(), merged().load() * 1, merged().drop_encoding():
+        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+            census(form)
+    assert_same(census(merged().load(), stagger="after"), census(model.paths), "loaded")
+
+
+def test_a_lazy_dataset_remembers_its_files_after_drop_encoding(tmp_path):
+    with pytest.raises(bw.BadInput, match='give stagger="after"'):
+        census(two_files(tmp_path, "2-D").open(chunks={}).drop_encoding())
+    for how in {}, {"chunks": {}}:
+        with pytest.raises(bw.BadInput, match="does not mask the land of u"):
+            census(MODELS["packed-roms"](tmp_path).open(**how).drop_encoding())
+
+
+def test_a_fill_value_shows_in_a_dataset_that_has_lost_all_its_sources(tmp_path):
+    data = xr.Dataset({name: (("time", "y", "x"), np.where(LAND, netCDF4.default_fillvals["f8"], values) * 2)
+                       for name, values in (("u", U), ("v", V))},
+                      {"x": ("x", I[0], {"units": "km"}), "y": ("y", J[:, 0], {"units": "km"})})
+    with pytest.raises(bw.BadInput, match="holds a fill value"):
+        census(data)

@@ -279,6 +279,27 @@ class Hdf5Dataset {
 
 }  // namespace
 
+void refuse_newer_hdf5(const InputFile& file, void* image) {
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const Handle id(open_hdf5(file, image));
+  H5G_info_t root{};
+  if (id < 0 || H5Gget_info(id, &root) < 0) return;
+  const auto look = [](unsigned, const H5E_error2_t* error, void* is_newer) -> herr_t {
+    const std::string_view text = error->desc != nullptr ? error->desc : "";
+    *static_cast<bool*>(is_newer) |= text.starts_with("bad version number for layout");
+    return 0;
+  };
+  bool is_newer = false;
+  for (hsize_t i = 0; i < root.nlinks && !is_newer; ++i) {
+    const Handle object(H5Oopen_by_idx(id, ".", H5_INDEX_NAME, H5_ITER_NATIVE, i, H5P_DEFAULT));
+    if (object < 0) H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, look, &is_newer);
+  }
+  if (!is_newer) return;
+  refuse(file.path(),
+         "is in the format of HDF5 2.0 or later, which the HDF5 in this build cannot open; write "
+         "it in an earlier one (in h5py, libver=\"v110\")");
+}
+
 std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,
                                           std::span<const VariableInfo> variables) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);

@@ -9,4 +9,7 @@ namespace bw::io {
 std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,
                                           std::span<const VariableInfo> variables);
 
+// Says so if a variable is in a newer format than this HDF5 can open, and otherwise returns.
+void refuse_newer_hdf5(const InputFile& file, void* image);
+
 }  // namespace bw::io

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <numeric>
 
+#include "io/coordinates.hpp"
 #include "io/formats/formats.hpp"
 #include "io/formats/hdf5_storage.hpp"
 #include "io/remote/remote_image.hpp"
@@ -25,6 +27,7 @@ class NetcdfHeader {
                            ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_)
                            : nc_open(std::filesystem::absolute(path_).c_str(), NC_NOWRITE, &id_);
     if (status == NC_NOERR) return;
+    refuse_newer_hdf5(file, image);
     refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
                               nc_strerror(status)));
   }
@@ -64,6 +67,29 @@ class NetcdfHeader {
       all[name.data()] = attribute(variable, name.data());
     }
     return all;
+  }
+
+  // 0 if they cannot be read, as when they are compressed by a filter that is not installed.
+  std::uint64_t digest_of_text(int variable, const std::vector<std::int64_t>& shape) const {
+    const std::size_t count = std::reduce(shape.begin(), shape.end(), 1L, std::multiplies());
+    nc_type type = NC_NAT;
+    check(nc_inq_vartype(id_, variable, &type));
+    std::string cells(count, '\0');
+    if (type == NC_CHAR) {
+      const bool is_read = nc_get_var_text(id_, variable, cells.data()) == NC_NOERR;
+      return is_read ? digest_of_labels(cells, shape.back()) : 0;
+    }
+    std::vector<char*> values(count);
+    if (nc_get_var_string(id_, variable, values.data()) != NC_NOERR) return 0;
+    std::vector<std::string> labels;
+    std::size_t width = 1;
+    for (const char* value : values) {
+      width = std::max(width, labels.emplace_back(value != nullptr ? value : "").size());
+    }
+    nc_free_string(count, values.data());
+    cells.clear();
+    for (const std::string& label : labels) cells.append(label).append(width - label.size(), ' ');
+    return digest_of_labels(cells, width);
   }
 
  private:
@@ -142,6 +168,10 @@ FileIndex inspect_netcdf4(const InputFile& file) {
   index.storage = inspect_hdf5_storage(file, image, index.variables);
   for (std::size_t i = 0; i < index.variables.size(); ++i) {
     check_extent(index.storage[i], index.variables[i], index);
+    if (holds_labels(index, index.variables[i])) {
+      index.storage[i].digest =
+          header.digest_of_text(static_cast<int>(i), index.variables[i].shape);
+    }
   }
   return index;
 }
