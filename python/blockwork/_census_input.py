@@ -34,12 +34,15 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         description.name_coordinates()
         model, files_suffice = _recognise(description, options), False
     u, v = dataset[model.field_names()[0]], dataset[model.field_names()[-1]]
+    paths = _census_in_place.files_of(dataset, named) if files_suffice else None
+    if paths and (in_files := _model_grids.recognise(paths, options).summary) != model.summary:
+        raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "
+                       "Pass the paths instead, or say which is meant with stagger=, or with x= and y=")
     may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
     if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
     if not options.get("x"):
         _refuse_lost_coordinates(dataset, u, model)
-    paths = _census_in_place.files_of(dataset, named) if files_suffice else None
     if paths is None:
         if model.components.name == "grid" and not (options.get("components") or options.get("ssh")):
             _refuse_other_directions(dataset, u, model)
@@ -49,9 +52,6 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         _refuse_lost_land(dataset, v)
         _versions.warn_if_untested()
         return description.write(folder_for_copy())
-    if (in_files := _model_grids.recognise(paths, options).summary) != model.summary:
-        raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "
-                       "Pass the paths instead, or say which is meant with stagger=, or with x= and y=")
     return paths
 
 

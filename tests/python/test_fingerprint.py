@@ -218,13 +218,13 @@ def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
 def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path):
     source, target = (zarr.create_array(tmp_path / name, data=np.ones(2)) for name in ("source", "target"))
 
-    def copy():
+    def copy(_):
         target[:] = source[:]
 
     def fingerprint(name):
         job = bw.Job(cells=1, blocks=1)
         job.load(lambda: target.shape)
-        job.load(copy)
+        job.each(copy)
         return fingerprint_of(tmp_path / name, job)
 
     first, again = fingerprint("first"), fingerprint("again")

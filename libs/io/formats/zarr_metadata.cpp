@@ -142,7 +142,9 @@ DataType data_type(const std::string& name) {
       {"int64", int64},     {"uint64", uint64},   {"string", text}, {"O", text}};
   const auto found = types.find(name);
   if (found != types.end()) return found->second;
-  return name.starts_with('S') || name.starts_with('U') ? text : other;
+  const bool is_text = name.starts_with('S') || name.starts_with('U') || name.ends_with("_bytes") ||
+                       name.find("_utf") != std::string::npos;
+  return is_text ? text : other;
 }
 
 VariableInfo describe(const std::string& name, const Json& array, const Json& dimensions,
