@@ -1,0 +1,43 @@
+# A second search for wrong answers and lost data in outputs
+
+2027-01-05
+
+A reviewer who had written none of it searched bf9e3e7 and its successor through the public interface, after [publishing](../publishing.md) had been redesigned.
+Nothing was fixed until the search was over. The eight reproducers of the earlier trials all ended with status 0.
+
+## What was tried
+| cases | what |
+| --- | --- |
+| 86 | The census: paths that clash, nest or lie in an input; links; outputs that were edited, renamed, protected or made by 8436f47; resumes after damage; three jobs to one path |
+| 116 | Python: lazy results; an input as the output, by ten routes; fill values, packing, coordinates and table values, as xarray reads them back |
+| 27 | An object store: the same rules, kills while staging and publishing, two jobs at once |
+| 36 | Three nodes with shared and unshared folders, killed, stopped or robbed of staged files while the output was being written, and then resumed |
+| 32 | Scripts of several jobs, killed between them and resumed, on one machine and on two |
+| 10 | Two accounts in a folder with the sticky bit, protected outputs, and a file removed from a draft |
+
+No kill, stop or resume of a single job gave a wrong output or left anything on a living machine, and every damaged piece was noticed. The host had a load of about 100 on 32 cores throughout.
+
+## What was found
+| | kind | seen |
+| --- | --- | --- |
+| 1 | wrong answer | A lazy Zarr result showed the next job's cells once its path was used again, so `maximum - minimum` was 0. Once its store was deleted, it was all NaN. |
+| 2 | wrong answer | On separate machines, a resumed script that used one `output` in a loop read the latest file as every earlier call's result: [2, 2, 3] for [1, 2, 3]. |
+| 3 | wrong answer | `resume` ended well and kept a Zarr store that had lost chunks or whole variables, in a folder and in a bucket. Only the root's metadata was compared. |
+| 4 | wrong answer | A chunk that vanished from the writer's draft was not missed, unless it had been staged. Bytes that were overwritten in a draft were published. |
+| 5 | wrong answer | A `_FillValue` that the type cannot hold masked other cells (2.5 masked 2, and 0 made every boolean true), or gave a Zarr store that xarray cannot open (NaN or -999 for `uint8`). |
+| 6 | lost data | Variables and files that the user had added to a Zarr output were deleted by the next run, in a folder and in a bucket. |
+| 7 | lost data | So were a variable added to a NetCDF output, and notes appended to a CSV. |
+| 8 | lost data | So was a file that xarray had derived from an output, and that had the same name in another folder. |
+| 9 | lost data | An output that the user had write-protected was replaced. A protected Zarr store failed the job, but only at its end. |
+| 10 | lost data | `bw.census` of a sliced Dataset replaced that Dataset's file with its labels, if a job had written it. Its outputs named a temporary copy as their input. |
+| 11 | lost data | An input that was read over HTTP was replaced by an output with the same object's `s3://` name. |
+| 12 | lost data | With `-o e.zarr --labels e.zarr/l.nc`, the labels were missing after a run with status 0. |
+| 13 | other account | A link that another account had planted as the output's *folder* was followed, where `fs.protected_symlinks` is off. |
+| 14 | hang | With `-o e.zarr/c.csv --labels e.zarr`, the job never ended: publishing the store took away the catalog's staging area, which looks like being fenced. |
+| 15 | cannot finish | A script that uses an output's path again in a later job may not be resumable. On one machine, the resume may first write the earlier job's NetCDF file over the later one's. |
+| 16 | leftovers | `s3://bucket//c.zarr` left its whole staging area. |
+| 17 | refused | NetCDF and Zarr outputs and maps of 8436f47 have no mark, and are no longer replaced. |
+| 18 | refused | Two outputs that were one file behind a dangling link, or an output inside an input's variable, failed only once the job had run, and with a misleading reason. |
+
+That is **18: five wrong answers, seven losses of data, one opening for another account, two jobs that hang or cannot finish, one case of leftovers and two of poor refusals.**
+Not counted, since the documents say so: a user's CSV with exactly the job's header is replaced; of jobs that write one path at once, the last wins; and `synth` and `report` replace any file.
