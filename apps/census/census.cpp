@@ -88,6 +88,7 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
 
 struct Request {
   std::vector<std::string> files;
+  std::vector<std::string> originals;  // if `files` are a copy, as Python makes of a Dataset
   bw::ModelOptions input;
   std::optional<std::string> synthetic;
   std::uint64_t seed = 1;
@@ -102,6 +103,7 @@ struct Request {
     app.footer(bw::RunOptions::help());
     app.add_option("FILE", files,
                    "NetCDF files or Zarr stores, in order of time; and any grid file");
+    app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
     app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
@@ -133,7 +135,7 @@ struct Request {
             "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     const auto normal = [](const std::string& path) {
-      return std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "";
+      return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) / "";
     };
     require(!labels || normal(*labels) != normal(catalog),
             "--labels and the catalog need different paths");
@@ -143,7 +145,7 @@ struct Request {
   bw::Provenance provenance(const Input& opened) const {
     bw::Provenance all{.settings = {{"smooth", std::to_string(criteria.smooth)},
                                     {"min-cells", std::to_string(criteria.min_cells)}},
-                       .inputs = files};
+                       .inputs = originals.empty() ? files : originals};
     all.settings[criteria.threshold ? "threshold" : "sigma"] =
         fmt::format("{}", criteria.threshold.value_or(criteria.sigma));
     if (synthetic) all.settings["seed"] = std::to_string(seed);

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _census_input, _engine, _identity, _node, _notebook, _options, _read_back, _urls
+from . import _census_input, _engine, _identity, _node, _notebook, _options, _provenance, _read_back, _urls
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -117,6 +117,7 @@ def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
         if is_node:
             raise BadInput("on separate machines, a Dataset must be just as it was opened, since each would "
                            "make a copy of its own; write it to a shared path first, and pass that")
+        options["copy_of"] = list(dict.fromkeys(_provenance.input_paths([], [files])))  # no output may replace these
         return cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
 
     return list(_census_input.files_for(files, options, folder_for_copy))

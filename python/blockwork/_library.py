@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _input, _options, _outputs, _read_back
+from ._errors import JobFailed
 from ._job import Job
 from ._matching import Fields
 from ._result import Result
@@ -65,6 +66,16 @@ class LibraryCall:
         self.job._identity.append(repr(arguments))
         return self.job.run(finish)
 
+    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *arguments: Any) -> "xarray.DataArray":
+        """Runs the job, and returns the variable that it has written to the engine's field `file`."""
+        delivered: list[Result] = []
+        self.run(*arguments, finish=delivered.append)
+        # A script that is resumed does not run its finished jobs again, and a later one may have used the path.
+        if not delivered and not file.is_published():
+            raise JobFailed(f"{os.fspath(path)} is no longer what this call wrote, or this machine does not see it: "
+                            "give each call an output of its own in a shared folder, and start the script again")
+        return _open_output(path, name)
+
 
 def load_xarray() -> None:
     """The first DataArray takes half a second, in which xarray imports Dask. Do that while a job runs."""
@@ -73,7 +84,7 @@ def load_xarray() -> None:
     xarray.DataArray(np.zeros(1))
 
 
-def open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
+def _open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
     """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     array = _read_back.open_dataset(_outputs.absolute(path))[name]
     if not array.dims or not importlib.util.find_spec("dask"):

@@ -10,7 +10,7 @@ from typing import Any
 from . import _engine
 from ._errors import BadInput
 
-_REPEATED = ("kill", "freeze")
+_REPEATED = ("kill", "freeze", "copy_of")
 _job_numbers = itertools.count(1)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
 from ._block import Block
 from ._errors import BadInput, warn
-from ._library import LibraryCall, open_output
+from ._library import LibraryCall
 from ._matching import Fields
 
 if TYPE_CHECKING:
@@ -118,8 +118,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         file.keep_axes_whole()
     with contextlib.nullcontext() if windows is None else call.job.each_window():
         call.job._plan.write_field(file, arrays_of)
-    call.run(depths, fill)
-    return open_output(output, "result")
+    return call.run_and_open(file, output, "result", depths, fill)
 
 
 def _warn_of_outer_product(fields: Fields) -> None:

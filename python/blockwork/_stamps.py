@@ -64,7 +64,7 @@ def is_in_memory(file_system: Any) -> bool:
 def is_remote(store: Any) -> bool:
     """Any store of Zarr is, unless it is known to work in a fork."""
     store = unwrapped(store)
-    return type(store).__name__ not in ("LocalStore", "MemoryStore", "ZipStore") and not (
+    return type(store).__name__ not in ("LocalStore", "FolderStore", "MemoryStore", "ZipStore") and not (
         hasattr(store, "fs") and is_in_memory(store.fs))
 
 

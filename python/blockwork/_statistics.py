@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
-from ._library import LibraryCall, load_xarray, open_output
+from ._library import LibraryCall, load_xarray
 from ._matching import Fields, without_epoch
 from ._reduction import Reduction
 
@@ -78,8 +78,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
                                  reduction.names_in_file)
     _outputs.declare_variable(file.file(), name, attrs, reduction.coords)
     _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
-    call.run(reduction.identity)
-    return open_output(output, name).transpose(*reduction.dims)
+    return call.run_and_open(file.file(), output, name, reduction.identity).transpose(*reduction.dims)
 
 
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:

@@ -47,7 +47,7 @@ def _close_files() -> None:
 
 
 def _path_of_zarr(array: Any) -> str:
-    if type(array.store).__name__ != "LocalStore":
+    if type(array.store).__name__ not in ("LocalStore", "FolderStore"):
         return _urls.url_of_zarr(array)
     return os.path.abspath(os.path.join(array.store.root, array.path))
 

@@ -42,3 +42,36 @@ def test_the_census_returns_the_catalog_that_it_has_sent(s3, tmp_path, ending):
                    for place in (tmp_path, "s3://bucket"))
     assert len(local) > 0
     pd.testing.assert_frame_equal(local, sent, check_like=True)
+
+
+CENSUS = "census --synthetic 2,1,64,64 --processes 1"
+
+
+def test_a_store_that_has_changed_is_neither_vouched_for_nor_replaced(s3, tmp_path):
+    census = f"{CENSUS} --labels s3://bucket/labels.zarr -o {tmp_path}/catalog.csv"
+    blockwork(census, "--dir", tmp_path / "job").check_returncode()
+    blockwork("resume", tmp_path / "job").check_returncode()
+    s3.request("DELETE", s3.list("s3://bucket/labels.zarr/eddy/c.")[0])
+    assert blockwork("resume", tmp_path / "job").returncode == 1
+    blockwork(census).check_returncode()
+    s3.put("s3://bucket/labels.zarr/mine/zarr.json", b"{}")
+    assert "has been edited" in blockwork(census).stderr and s3.get("s3://bucket/labels.zarr/mine/zarr.json")
+
+
+@pytest.mark.parametrize("key", ["/catalog.zarr", "a/../catalog.csv", "labels.zarr/catalog.csv"])
+def test_an_untidy_or_nested_key_is_refused(s3, key):
+    assert blockwork(f"{CENSUS} -o s3://bucket/{key}").returncode == 2 and not s3.list()
+
+
+def test_an_input_is_known_under_its_web_address(s3):
+    bw.map_overlap(np.negative, SST, depth=0, output="s3://bucket/sst.nc", processes=1)
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        bw.reduce(bw.open(f"{s3.make_public()}/sst.nc")["result"], "max", "time", output="s3://bucket/sst.nc",
+                  processes=1)
+
+
+def test_a_lazy_result_does_not_show_the_next_calls_cells(s3):
+    low, high = (bw.reduce(SST, how, "time", output="s3://bucket/out.zarr", processes=1) for how in ("min", "max"))
+    assert (high == SST.max("time")).all()
+    with pytest.raises(bw.BadInput, match="replaced"):
+        low.compute()

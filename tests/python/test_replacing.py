@@ -2,6 +2,7 @@
 
 import importlib.metadata
 import json
+import os
 import subprocess
 
 import numpy as np
@@ -144,3 +145,112 @@ def test_attributes_and_coordinates_lose_nothing(tmp_path, ending):
     assert written.code.values.tolist() == codes.tolist()
     assert list(written.indexes["time"].tz_localize("UTC").tz_convert(written.time.time_zone)) == list(times)
     assert bw.open(tmp_path / f"out{ending}")["sst"].shape == sst.shape
+
+
+CENSUS = "census --synthetic 2,1,64,64 --processes 1"
+
+
+def refusal(folder, words):
+    done = subprocess.run([BLOCKWORK, *words.split()], cwd=folder, capture_output=True, text=True, timeout=120)
+    assert done.returncode in (0, 2), done.stderr
+    return done.stderr if done.returncode else ""
+
+
+def test_a_store_to_which_the_user_has_added_stays(tmp_path):
+    write_field(ocean().sst, path := tmp_path / "out.zarr")
+    (path / ".DS_Store").touch()
+    write_field(ocean().sst, path)
+    xr.load_dataset(path).drop_encoding().assign(mine=7).to_zarr(path, mode="a")
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write_field(ocean().sst, path)
+    assert xr.load_dataset(path).mine == 7
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.nc"])
+def test_so_does_a_file_where_there_are_extended_attributes(tmp_path, name):
+    try:
+        os.setxattr(tmp_path, "user.trial", b"")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+    assert not refusal(tmp_path, f"{CENSUS} -o {name}")
+    if name.endswith(".nc"):
+        xr.Dataset({"mine": ("k", np.arange(1000))}).to_netcdf(tmp_path / name, mode="a")
+    else:
+        (tmp_path / name).write_text((tmp_path / name).read_text() + "# a note\n")
+    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o {name}")
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_write_protected_output_stays(tmp_path, ending):
+    write_field(ocean().sst, path := tmp_path / f"out{ending}")
+    path.chmod(0o555)
+    with pytest.raises(bw.BadInput, match="write-protected"):
+        write_field(ocean().sst, path)
+    path.chmod(0o755)
+
+
+def test_outputs_neither_nest_nor_meet_behind_a_link(tmp_path):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.zarr")
+    for paths in ["-o out.zarr --labels out.zarr/labels.nc", "-o out.zarr/catalog.csv --labels out.zarr"]:
+        assert "lies in a Zarr store" in refusal(tmp_path, f"{CENSUS} {paths}")
+    (tmp_path / "link.nc").symlink_to("out.nc")
+    assert "need different paths" in refusal(tmp_path, f"{CENSUS} -o out.nc --labels link.nc")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a link to another account")
+@pytest.mark.parametrize("mode", [0o1777, 0o755])
+def test_anothers_link_to_a_folder_is_refused_where_anybody_could_have_planted_it(tmp_path, mode):
+    for folder in "private", "common":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "common").chmod(mode)
+    (tmp_path / "common/results").symlink_to("../private")
+    os.lchown(tmp_path / "common/results", 61002, 61002)
+    (tmp_path / "mine").symlink_to("common/results")
+    for folder in "common/results", "mine":
+        assert ("another account" in refusal(tmp_path, f"{CENSUS} -o {folder}/out.csv")) == (mode == 0o1777)
+
+
+def test_the_file_of_a_sliced_dataset_is_the_censuss_input(tmp_path):
+    assert not refusal(tmp_path, "synth 3,1,64,64 -o sea.nc")
+    sea = xr.load_dataset(tmp_path / "sea.nc")
+    job = bw.Job.like(sea.u)
+    job.load(lambda block: {"u": block.read(sea.u), "v": block.read(sea.v)})
+    job.write_field(path := tmp_path / "currents.nc", like=sea.u, u="u", v="v")
+    job.run(processes=1)
+    sliced = xr.open_dataset(path).isel(time=slice(2))
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        bw.census(sliced, labels=path, processes=1)
+    bw.census(sliced, output=tmp_path / "catalog.nc", processes=1)
+    assert xr.load_dataset(tmp_path / "catalog.nc").blockwork_inputs == str(path)
+
+
+def test_a_lazy_result_does_not_outlive_its_store(tmp_path):
+    low, high = (bw.reduce(ocean().sst, how, "time", output=tmp_path / "out.zarr", processes=1)
+                 for how in ("min", "max"))
+    assert (high == ocean().sst.max("time")).all()
+    for use in low.compute, lambda: bw.reduce(low, "sum", "x", processes=1):
+        with pytest.raises((bw.BadInput, bw.JobFailed), match="replaced"):
+            use()
+    next((tmp_path / "out.zarr/sst").glob("c.*")).unlink()
+    with pytest.raises(bw.BadInput, match="removed"):
+        high.compute()
+
+
+def test_a_resume_does_not_vouch_for_a_store_that_has_lost_a_chunk(tmp_path):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.csv --labels labels.zarr --dir job")
+    labels = xr.load_dataset(tmp_path / "labels.zarr")
+    next((tmp_path / "labels.zarr/eddy").glob("c.*")).unlink()
+    resumed = subprocess.run([BLOCKWORK, "resume", tmp_path / "job"], capture_output=True, text=True)
+    assert resumed.returncode == 1 and "--from-start" in resumed.stderr
+    assert not refusal(tmp_path, "resume --from-start job")
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "labels.zarr"), labels)
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_fill_value_that_no_cell_can_hold_masks_none(tmp_path, ending):
+    cells, path = xr.DataArray([[0, 1, 2]], dims=("y", "x")), tmp_path / f"out{ending}"
+    for dtype, fill in [("i4", 2.5), ("u1", -999), ("?", 0), ("f4", "NaN")]:
+        with pytest.raises(bw.JobFailed, match="_FillValue of sst"):
+            write_field(cells.astype(dtype), path, {"_FillValue": fill})
+    write_field(cells, path, {"_FillValue": np.nan})
+    assert xr.load_dataset(path).sst.identical(cells.rename("sst"))

@@ -42,12 +42,38 @@ void round_fill_values(ArrayDescription& array) {
   }
 }
 
+bool can_hold(ElementType type, double number) {
+  using Kind = ElementType::Kind;
+  if (type.kind == Kind::real || type.kind == Kind::complex) return true;
+  if (type.kind == Kind::boolean || number != std::trunc(number)) return false;
+  const bool is_signed = type.kind == Kind::integer;
+  const double end = std::ldexp(1, static_cast<int>(8 * type.bytes) - (is_signed ? 1 : 0));
+  // As a double, the greatest integers of 64 bits are rounded up.
+  return number >= (is_signed ? -end : 0) && (number < end || (number == end && type.bytes == 8));
+}
+
+// One that the type cannot hold would be converted, and then mask other cells. A NaN among integers
+// comes with the attributes of a real field, and masks nothing.
+void check_fill_value(const Destination& destination, ArrayDescription& array) {
+  const auto given = array.attributes.find("_FillValue");
+  if (given == array.attributes.end() || array.type.is_string()) return;
+  const std::vector<double>& numbers = given->second.numbers;
+  if (numbers.size() == 1 && can_hold(array.type, numbers.front())) return;
+  if (numbers.size() != 1 || !std::isnan(numbers.front())) {
+    destination.fail(fmt::format(
+        "the _FillValue of {} is not one number that its type can hold; change it, or leave it out",
+        array.name));
+  }
+  array.attributes.erase(given);
+}
+
 }  // namespace
 
 std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
                                                const std::string& attempt,
                                                DatasetDescription description) {
   description.attributes = destination.with_provenance(std::move(description.attributes));
+  for (ArrayDescription& array : description.arrays) check_fill_value(destination, array);
   std::ranges::for_each(description.arrays, round_fill_values);
   const auto open = destination.format() == Format::zarr ? open_zarr_writer : open_netcdf_writer;
   return open(destination, attempt, std::move(description));

@@ -64,6 +64,30 @@ std::vector<std::string> urls_under(const std::string& prefix) {
   return urls;
 }
 
+std::vector<std::string> names_under(const std::string& prefix) {
+  const objects::Client client;
+  const objects::Listing listing = client.list(prefix, {.is_shallow = true});
+  std::vector<std::string> names;
+  for (const objects::Object& object : listing.objects) {
+    if (object.url != prefix) names.push_back(object.url.substr(prefix.size()));
+  }
+  for (const std::string& folder : listing.folders) {
+    // Some servers list a folder that has been emptied.
+    if (client.list(folder, {.max_pages = 1}).objects.empty()) continue;
+    names.push_back(folder.substr(prefix.size(), folder.size() - prefix.size() - 1));
+  }
+  return names;
+}
+
+std::string stamp_of_store(const Destination& destination) {
+  const std::string prefix = destination.path() + "/";
+  std::string all;
+  for (const objects::Object& object : objects::Client().list(prefix).objects) {
+    if (object.url != claim_url(destination)) all += object.url + object.etag;
+  }
+  return objects::md5_in_hex(all);
+}
+
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
   const objects::Client client;
   std::vector<std::string> urls = urls_under(attempt_prefix);

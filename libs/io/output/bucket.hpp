@@ -31,6 +31,10 @@ void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);
 void remove_all(std::span<const std::string> urls);
 
 std::vector<std::string> urls_under(const std::string& prefix);
+std::vector<std::string> names_under(const std::string& prefix);  // as in a folder
+
+// Of all of a Zarr store's objects, since the metadata of two runs may be the same.
+std::string stamp_of_store(const Destination& destination);
 
 // Deletes the objects of an attempt, apart from `alive`, and aborts its uploads.
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix);

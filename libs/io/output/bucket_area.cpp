@@ -6,6 +6,7 @@
 
 #include "io/output/bucket.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -16,8 +17,14 @@ constexpr std::uint64_t min_bytes_to_stage_a_copy = 256 << 10;
 class BucketArea final : public StagingArea {
  public:
   explicit BucketArea(const Destination& destination) : destination_(destination) {
-    if (!objects::S3Name::of(url()).key.empty()) return;
-    throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
+    const std::string key = "/" + objects::S3Name::of(url()).key;
+    if (key == "/") throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
+    destination.refuse_if_in_store(key.substr(0, key.rfind('/')));
+    // Some servers tidy such a key, and would then not list the staging area under its name.
+    for (const char* step : {"//", "/./", "/../"}) {
+      if (key.find(step) == std::string::npos) continue;
+      throw BadInput(fmt::format("cannot write {}: give a key without {}", url(), step));
+    }
   }
 
   std::string output_name() const override { return url().substr(url().rfind('/') + 1); }
@@ -28,9 +35,7 @@ class BucketArea final : public StagingArea {
     std::optional<Occupant> found =
         destination_.format() == Format::zarr ? occupying_store() : occupying_file();
     if (!found) return found;
-    found->holds = [this](const std::string& input) {
-      return input == url() || input.starts_with(url() + "/");
-    };
+    found->holds = std::bind_front(&BucketArea::holds, this);
     return found;
   }
 
@@ -132,10 +137,23 @@ class BucketArea final : public StagingArea {
     return files;
   }
 
+  // Over HTTP, the bucket's name is the first of the host's, or the first of the path's.
+  bool holds(const std::string& input) const {
+    if (!objects::is_url(input) || objects::is_s3(input)) return (input + "/").starts_with(url() + "/");
+    const objects::S3Name own = objects::S3Name::of(url());
+    const std::string address = input.substr(0, input.find_first_of("?#")) + "/";
+    const std::size_t host = address.find("://") + 3;
+    const std::string path = address.substr(address.find('/', host));
+    return path.starts_with("/" + own.bucket + "/" + own.key + "/") ||
+           (address.substr(host).starts_with(own.bucket + ".") &&
+            path.starts_with("/" + own.key + "/"));
+  }
+
   static Occupant known_by(const objects::Object& object) {
-    return {.stamp = object.etag, .head = [url = object.url](std::size_t max_bytes) {
-              return read_excerpt(url, 0, max_bytes).value_or(Excerpt()).bytes;
-            }};
+    const auto head = [url = object.url](std::size_t max_bytes) {
+      return read_excerpt(url, 0, max_bytes).value_or(Excerpt()).bytes;
+    };
+    return {.head = head, .stamp = [etag = object.etag] { return etag; }};
   }
 
   std::optional<Occupant> occupying_file() const {
@@ -156,6 +174,8 @@ class BucketArea final : public StagingArea {
     const std::string root_metadata = url() + "/zarr.json";
     Occupant found = known_by(client_.head(root_metadata).value_or(objects::Object{root_metadata}));
     found.is_labelled = is_claimed;
+    found.entries = [this] { return names_under(url() + "/"); };
+    found.stamp = [this] { return stamp_of_store(destination_); };
     return found;
   }
 

@@ -183,7 +183,7 @@ class StoreDraft final : public BucketDraft {
     copy_all(chunks);
     copy_all(arrays);
     copy_all({{root, files_.at(root)}});
-    std::string stamp = client_.head(root).value_or(objects::Object()).etag;
+    std::string stamp = stamp_of_store(destination_);
     check_alive();
     client_.remove(claim);
     return stamp;

@@ -38,6 +38,11 @@ std::string Destination::name_of_area() const {
   return fmt::format(".blockwork-{}-{}-staged", context_.job, short_hash(area_->output_name()));
 }
 
+void Destination::refuse_if_in_store(const std::string& folder) const {
+  if ((folder + "/").find(".zarr/") == std::string::npos) return;
+  throw BadInput(fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));
+}
+
 void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
   if (const std::string objection = objection_to_replacing(*this); !objection.empty()) {

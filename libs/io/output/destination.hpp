@@ -24,6 +24,9 @@ class Destination {
   StagingArea& area() const { return *area_; }
   std::string name_of_area() const;
 
+  // Replacing a store takes with it all that lies in it, another output's staging area too.
+  void refuse_if_in_store(const std::string& folder) const;
+
   // As those of Output.
   void check_for(const Provenance& provenance);
   void prepare(const OutputContext& context) { context_ = context; }

@@ -22,10 +22,33 @@ constexpr auto marker_check_interval = std::chrono::seconds(1);
 
 constexpr std::string_view attempt_prefix = "attempt-";
 
+// Linux refuses the same links, but only if fs.protected_symlinks is set. Elsewhere than in a folder
+// with the sticky bit, a colleague's link to a project's folder is nothing unusual.
+void refuse_planted_links(const std::string& output, const fs::path& folder, int links_left = 8) {
+  for (fs::path step = folder; step.has_relative_path(); step = step.parent_path()) {
+    struct stat link {};
+    struct stat around {};
+    if (::lstat(step.c_str(), &link) != 0 || !S_ISLNK(link.st_mode)) continue;
+    if (::stat(step.parent_path().c_str(), &around) == 0 && (around.st_mode & S_ISVTX) != 0 &&
+        link.st_uid != ::geteuid() && link.st_uid != 0 && link.st_uid != around.st_uid) {
+      throw BadInput(fmt::format(
+          "cannot write {}: another account (uid {}) made the link {}; choose another path", output,
+          link.st_uid, step.native()));
+    }
+    std::error_code gone;
+    if (links_left == 0) return;
+    const fs::path behind = step.parent_path() / read_symlink(step, gone);
+    refuse_planted_links(output, behind, links_left - 1);
+  }
+}
+
 class FolderArea final : public StagingArea {
  public:
   explicit FolderArea(const Destination& destination)
       : destination_(destination), target_(fs::absolute(behind_links(destination.path()))) {
+    refuse_planted_links(destination.path(), target_.parent_path());
+    std::error_code absent;
+    destination.refuse_if_in_store(fs::canonical(target_.parent_path(), absent));
     // Some file systems give every file the same owner and mode, whoever makes it.
     const fs::path trial = target_.parent_path() / (".blockwork-" + random_word());
     const bool is_made = ::mkdir(trial.c_str(), 0700) == 0 && ::lstat(trial.c_str(), &own_) == 0;

@@ -19,14 +19,14 @@ namespace {
 
 constexpr const char* name_in_attempt = "output.part";
 
-// Where the file system has extended attributes, a CSV is labelled, so that a table with other
-// columns may replace it. The label is the file's size, since it outlasts a rewriting in place.
+// Where the file system has extended attributes, a file is labelled with its size, which outlasts a
+// rewriting in place. So a table with other columns may replace a CSV, and an edited file is kept.
 constexpr const char* label_name = "user.blockwork";
 
-bool is_labelled(const fs::path& file, off_t size) {
+std::optional<off_t> size_on_label(const fs::path& file) {
   std::array<char, 32> label{};
-  return ::lgetxattr(file.c_str(), label_name, label.data(), label.size() - 1) > 0 &&
-         label.data() == std::to_string(size);
+  if (::lgetxattr(file.c_str(), label_name, label.data(), label.size() - 1) <= 0) return {};
+  return std::strtoll(label.data(), nullptr, 10);
 }
 
 // Whether `input` is the file or folder `found`, or lies in it, under whatever name.
@@ -50,10 +50,21 @@ fs::path main_file(const fs::path& output, Format format) {
   return format == Format::zarr ? output / "zarr.json" : output;
 }
 
-std::string stamp_of(const fs::path& output, Format format) {
+std::string size_and_time(const fs::path& file) {
   struct stat about {};
-  if (::lstat(main_file(output, format).c_str(), &about) != 0) return "";
+  if (::lstat(file.c_str(), &about) != 0) return "";
   return fmt::format("{} {}.{}", about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
+}
+
+// The time of an array's folder shows that it has lost a chunk, without a look at each one.
+std::string stamp_of(const fs::path& output, Format format) {
+  if (format != Format::zarr) return size_and_time(output);
+  std::vector<std::string> entries = names_in(output);
+  std::erase_if(entries, [](const std::string& name) { return name.starts_with('.'); });
+  std::ranges::sort(entries);
+  for (std::string& name : entries) name += " " + size_and_time(output / name);
+  return size_and_time(main_file(output, format)) + " " +
+         short_hash(fmt::format("{}", fmt::join(entries, "/")));
 }
 
 Bytes head_of(const fs::path& file, std::size_t max_bytes) {
@@ -89,15 +100,23 @@ class FolderDraft final : public Draft {
     const OpenFile file(destination_, place, O_WRONLY | O_CREAT | O_EXCL);
     file.write(0, contents.text());
     file.sync();
+    const std::lock_guard lock(mutex_);
+    copied_.push_back(place);
   }
 
   void publish() override {
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
+    for (const fs::path& file : copied_) {
+      pool.add([&] {
+        if (::access(file.c_str(), F_OK) == 0) return destination_.count_progress();
+        destination_.fail(file.native() + " has vanished; to write it again: blockwork resume");
+      });
+    }
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
     const OpenFile output(destination_, output_, O_RDONLY);
-    if (destination_.format() == Format::csv) {
+    if (destination_.format() != Format::zarr) {
       const std::string label = std::to_string(output.size());
       ::fsetxattr(output.fd(), label_name, label.data(), label.size(), 0);
     }
@@ -171,6 +190,7 @@ class FolderDraft final : public Draft {
   bool has_root_ = false;
   std::set<fs::path> directories_;  // inside the store
   std::vector<Linked> linked_;
+  std::vector<fs::path> copied_;  // the store's other files
 };
 
 }  // namespace
@@ -198,12 +218,19 @@ std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t
   }
   if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
   if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
+  if ((found.st_mode & S_IWUSR) == 0) return Occupant{"it is write-protected"};
+  // A CSV that has only been cut short holds nothing of the user's.
+  const off_t written = size_on_label(target).value_or(-1);
+  const bool is_csv = format == Format::csv;
+  const bool is_edited = is_csv ? found.st_size > written : found.st_size != written;
   std::error_code unreadable;
-  return Occupant{.stamp = stamp_of(target, format),
-                  .is_empty = fs::is_empty(target, unreadable),
-                  .is_labelled = format == Format::csv && is_labelled(target, found.st_size),
+  return Occupant{.is_empty = fs::is_empty(target, unreadable),
+                  .is_edited = written >= 0 && is_edited,
+                  .is_labelled = is_csv && found.st_size == written,
                   .holds = [found](const std::string& input) { return lies_in(input, found); },
-                  .head = std::bind_front(head_of, main_file(target, format))};
+                  .head = std::bind_front(head_of, main_file(target, format)),
+                  .entries = [target] { return names_in(target); },
+                  .stamp = std::bind_front(stamp_of, target, format)};
 }
 
 }  // namespace bw::io

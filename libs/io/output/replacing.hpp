@@ -9,4 +9,7 @@ namespace bw::io {
 // before the job starts, and again just before the output takes its name.
 std::string objection_to_replacing(const Destination& destination);
 
+// A Zarr store's mark ends in this, so that a store to which the user has added is kept.
+std::string mark_of_variables(std::vector<std::string> names);
+
 }  // namespace bw::io

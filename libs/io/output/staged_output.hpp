@@ -56,8 +56,8 @@ class StagedOutput : public Interface {
 
   bool is_published(const Bytes& summary) const final {
     const std::optional<Occupant> occupant = destination_.area().occupant();
-    return occupant && !occupant->stamp.empty() &&
-           occupant->stamp == from_bytes<Summary>(summary).stamp;
+    const std::string stamp = occupant && occupant->stamp ? occupant->stamp() : "";
+    return !stamp.empty() && stamp == from_bytes<Summary>(summary).stamp;
   }
 
  protected:

@@ -27,11 +27,14 @@ struct Part {
 // Whatever has an output's name now. See replacing.hpp.
 struct Occupant {
   std::string obstacle{};  // why no output can take its place, whoever wrote it; or empty
-  std::string stamp{};     // differs from that of any other output that has had the name
   bool is_empty = false;
+  bool is_edited = false;    // the storage itself shows that it has changed since a job wrote it
   bool is_labelled = false;  // the storage itself has a note that a job wrote it as it is now
   std::function<bool(const std::string& input)> holds{};  // it is that input, or contains it
   std::function<Bytes(std::size_t max_bytes)> head{};     // of the file, or of a store's metadata
+  std::function<std::vector<std::string>()> entries{};    // at the top of a store
+  // It differs from that of any other output that has had the name, or that has lost a chunk.
+  std::function<std::string()> stamp{};
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
