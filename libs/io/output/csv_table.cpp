@@ -52,9 +52,13 @@ class CsvWriter final : public OutputWriter {
     if (batch_bytes_ >= min_write_bytes) write_batch();
   }
 
-  void publish() override {
+  void catch_up() override {
     write_batch();
     pool_.wait_for_all();
+  }
+
+  void publish() override {
+    catch_up();
     file_.sync();
     draft_->publish();
     table_.on_published(rows_);
@@ -117,7 +121,7 @@ class CsvTable final : public TableBase {
       const Lines lines{static_cast<std::int64_t>(rows), text.size()};
       emit(row_chunker() != nullptr
                ? loose_text(text, lines.count)
-               : make_piece(to_bytes(lines), {compress_text(text)}, Use::copy));
+               : make_piece(to_bytes(lines), {compress_text(text, spare())}, Use::copy));
     }
   }
 
