@@ -26,6 +26,7 @@ adds a column and runs again, so a CSV also gets an extended attribute where the
 An empty file may always be replaced, because scripts make one with `mktemp`.
 
 What this gives up: an output that was edited under its own name is replaced by the next run, and so is anybody's CSV with exactly the job's header. An output that was renamed is refused.
+[A later search](reviews/output-search.md) narrowed the first: an output that can be seen to have been added to now stays.
 
 ## Links and other accounts
 Refusing every link would break the analyst who points `catalog.csv` at a larger disk. So a link is followed once, as the job starts, and only if it belongs to the user or to root.

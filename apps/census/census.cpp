@@ -135,7 +135,8 @@ struct Request {
             "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     const auto normal = [](const std::string& path) {
-      return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) / "";
+      return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) /
+             "";
     };
     require(!labels || normal(*labels) != normal(catalog),
             "--labels and the catalog need different paths");

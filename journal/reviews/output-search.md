@@ -41,3 +41,25 @@ No kill, stop or resume of a single job gave a wrong output or left anything on 
 
 That is **18: five wrong answers, seven losses of data, one opening for another account, two jobs that hang or cannot finish, one case of leftovers and two of poor refusals.**
 Not counted, since the documents say so: a user's CSV with exactly the job's header is replaced; of jobs that write one path at once, the last wins; and `synth` and `report` replace any file.
+
+## What was done
+| | remedy |
+| --- | --- |
+| 1 | A result reads through a store that knows which version it was opened on, and that takes no absent chunk for fill values. In a bucket it knows only of the same program's later calls. |
+| 2 | A library call that was not given its result on this machine compares the file with the job's stamp, and fails if they differ. |
+| 3 | A store's stamp covers the times of its variables' folders, or in a bucket the ETag of every object. |
+| 4 | The writer looks for every file of a store before it publishes. |
+| 5 | Such a fill value fails the job. A NaN among integers, which comes with copied attributes, is left out. |
+| 6, 7 | A store's mark has a hash of its variables' names, and a file is labelled with its size. What differs is refused. |
+| 9, 13, 16 | Refused before the job starts. |
+| 10, 11 | The Dataset's files are passed on as the census's inputs, and a bucket knows its objects' web addresses. |
+| 12, 14, 18 | No output may lie in a Zarr store, and the census compares its paths behind links. |
+
+## What is left
+- **2, in part.** A resumed script that opens a `write_field` or `write_table` output itself still finds the latest job's file, if it has used the path twice. The engine cannot tell
+  whether a script reads a file, and refusing all such resumes would also stop those that only overwrite one.
+- **4, in part.** Bytes that another process overwrites in a draft are published. To notice, the writer would have to read the whole output back, and the same could happen a moment after the rename.
+- **6 and 7, in part.** Without extended attributes, and in a bucket, an edited file cannot be told from an output. Nor can a small Zarr reduction, which xarray writes.
+- **8.** A mark that depended on the folder would refuse every output whose folder has been moved, or is mounted elsewhere on another machine. The guide no longer promises it.
+- **15.** It ends with an error, and `resume --from-start` computes everything again.
+- **17.** The refusal names the remedy, and the changelog says so. Accepting the old outputs would accept any file again.

@@ -116,7 +116,9 @@ void bind_field(nb::module_& module) {
       .def("keep_axes_whole", &Field::keep_axes_whole)
       .def("along_loop", &Field::along_loop)
       .def("is_published",
-           [](const Field& field) { return field.output()->is_published(field.output()->summary()); })
+           [](const Field& field) {
+             return field.output()->is_published(field.output()->summary());
+           })
       .def("variable",
            [](Field& field, const std::string& name, const Attributes& attributes) {
              field.variable(name, std::nullopt, converted(attributes));

@@ -309,3 +309,15 @@ def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     (folder / "settings").write_text("1")
     resumed = blockwork("resume", folder / "job")
     assert resumed.returncode == 0, resumed.stderr
+
+
+def test_a_resumed_call_does_not_take_a_later_calls_output_for_its_own(jobs):
+    (jobs.folder / "analysis.py").write_text("""if True:
+        import numpy as np, xarray as xr, blockwork as bw
+        for k in 1., 2.:
+            cells = xr.DataArray(np.full((4, 8), k), dims=("time", "x"))
+            assert bw.reduce(cells, "max", "time", output="scratch.nc").mean() == k, "a wrong answer"
+        """)
+    assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
+    for node in start_nodes(jobs, "ab"):
+        assert node.wait() == 1 and "is no longer what this call wrote" in node.stderr

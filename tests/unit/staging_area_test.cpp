@@ -9,6 +9,7 @@
 #include <blockwork/io/table.hpp>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "io/output/provenance.hpp"
 #include "object_store_rig.hpp"
@@ -176,6 +177,22 @@ TEST_P(Staging, AFencedWriterPublishesNothing) {
   other.write(log, "attempt-2")->publish();
   other.clean_up();
   EXPECT_THAT(names(), testing::ElementsAre(GetParam()));
+}
+
+TEST(StagingOfAStore, ADraftThatHasLostAChunkIsNotPublished) {
+  const storage_rig::Scratch dir;
+  const Launcher launcher(dir / "out.zarr");
+  launcher.output().prepare({"job", "m0", 2});  // the other launcher does not see the folder
+  const auto writer = launcher.write(launcher.emit());
+  const auto remove_chunk = [&] {
+    for (const auto& entry : fs::recursive_directory_iterator(dir / "")) {
+      if (entry.path().filename() == "c.0") return fs::remove(entry);
+    }
+    return false;
+  };
+  while (!remove_chunk()) std::this_thread::yield();  // a thread of the writer makes it
+  EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("has vanished")));
+  EXPECT_FALSE(fs::exists(dir / "out.zarr"));
 }
 
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {

@@ -18,7 +18,8 @@ class BucketArea final : public StagingArea {
  public:
   explicit BucketArea(const Destination& destination) : destination_(destination) {
     const std::string key = "/" + objects::S3Name::of(url()).key;
-    if (key == "/") throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
+    if (key == "/")
+      throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
     destination.refuse_if_in_store(key.substr(0, key.rfind('/')));
     // Some servers tidy such a key, and would then not list the staging area under its name.
     for (const char* step : {"//", "/./", "/../"}) {
@@ -143,7 +144,8 @@ class BucketArea final : public StagingArea {
 
   // Over HTTP, the bucket's name is the first of the host's, or the first of the path's.
   bool holds(const std::string& input) const {
-    if (!objects::is_url(input) || objects::is_s3(input)) return (input + "/").starts_with(url() + "/");
+    if (!objects::is_url(input) || objects::is_s3(input))
+      return (input + "/").starts_with(url() + "/");
     const objects::S3Name own = objects::S3Name::of(url());
     const std::string address = input.substr(0, input.find_first_of("?#")) + "/";
     const std::size_t host = address.find("://") + 3;

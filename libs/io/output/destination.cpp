@@ -40,7 +40,8 @@ std::string Destination::name_of_area() const {
 
 void Destination::refuse_if_in_store(const std::string& folder) const {
   if ((folder + "/").find(".zarr/") == std::string::npos) return;
-  throw BadInput(fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));
+  throw BadInput(
+      fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));
 }
 
 void Destination::check_for(const Provenance& provenance) {

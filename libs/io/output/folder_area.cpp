@@ -30,8 +30,8 @@ constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
 
 constexpr std::string_view attempt_prefix = "attempt-";
 
-// Linux refuses the same links, but only if fs.protected_symlinks is set. Elsewhere than in a folder
-// with the sticky bit, a colleague's link to a project's folder is nothing unusual.
+// Linux refuses the same links, but only if fs.protected_symlinks is set. Elsewhere than in a
+// folder with the sticky bit, a colleague's link to a project's folder is nothing unusual.
 void refuse_planted_links(const std::string& output, const fs::path& folder, int links_left = 8) {
   for (fs::path step = folder; step.has_relative_path(); step = step.parent_path()) {
     struct stat link {};
