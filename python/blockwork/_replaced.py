@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 
+from ._errors import BadInput
 from ._lazy import NOT_RECOGNISED, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
@@ -52,7 +53,11 @@ def _has_other_packing(stack: list[Any], stored: Any, remembered: Mapping[str, A
 def _is_other_zarr_array(opened: Any) -> bool:
     import zarr
 
-    return is_other_header(header_of(opened), header_of(zarr.open_array(opened.store, path=opened.path, mode="r")))
+    try:
+        now = zarr.open_array(opened.store, path=opened.path, mode="r")
+    except BadInput:  # the store of a lazy result says so itself
+        return True
+    return is_other_header(header_of(opened), header_of(now))
 
 
 @functools.cache

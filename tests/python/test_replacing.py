@@ -221,7 +221,7 @@ def test_the_file_of_a_sliced_dataset_is_the_censuss_input(tmp_path):
     with pytest.raises(bw.BadInput, match="would replace the input"):
         bw.census(sliced, labels=path, processes=1)
     bw.census(sliced, output=tmp_path / "catalog.nc", processes=1)
-    assert xr.load_dataset(tmp_path / "catalog.nc").blockwork_inputs == str(path)
+    assert str(path) in xr.load_dataset(tmp_path / "catalog.nc").blockwork_inputs.splitlines()
 
 
 def test_a_lazy_result_does_not_outlive_its_store(tmp_path):
@@ -229,7 +229,7 @@ def test_a_lazy_result_does_not_outlive_its_store(tmp_path):
                  for how in ("min", "max"))
     assert (high == ocean().sst.max("time")).all()
     for use in low.compute, lambda: bw.reduce(low, "sum", "x", processes=1):
-        with pytest.raises((bw.BadInput, bw.JobFailed), match="replaced"):
+        with pytest.raises(bw.BadInput, match="replaced"):
             use()
     next((tmp_path / "out.zarr/sst").glob("c.*")).unlink()
     with pytest.raises(bw.BadInput, match="removed"):

@@ -179,7 +179,7 @@ def test_a_resume_under_slurm_between_jobs_leaves_their_outputs_alone(slurm):  #
 
 def start_nodes(jobs, names):
     folder = jobs.folder
-    assert blockwork("secret", folder / "secret").returncode == 0
+    assert (folder / "secret").exists() or blockwork("secret", folder / "secret").returncode == 0
     return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", str(len(names)),
                         "--processes", "1", "--store", folder / name, "--secret", folder / "secret", "--ledger",
                         folder / "ledger", "--jobs-dir", folder / "jobs", "--", sys.executable, "analysis.py"],
