@@ -15,7 +15,7 @@ Nothing was fixed until the search was over. The eight reproducers of the earlie
 | 32 | Scripts of several jobs, killed between them and resumed, on one machine and on two |
 | 10 | Two accounts in a folder with the sticky bit, protected outputs, and a file removed from a draft |
 
-No kill, stop or resume of a single job gave a wrong output or left anything on a living machine, and every damaged piece was noticed. The host had a load of about 100 on 32 cores throughout.
+No kill, stop or resume of a single job gave a wrong output or left anything on a living machine (but see the last item below), and every damaged piece was noticed. The host had a load of about 100 on 32 cores throughout.
 
 ## What was found
 | | kind | seen |
@@ -48,7 +48,7 @@ Not counted, since the documents say so: a user's CSV with exactly the job's hea
 | 1 | A result reads through a store that knows which version it was opened on, and that takes no absent chunk for fill values. In a bucket it knows only of the same program's later calls. |
 | 2 | A library call that was not given its result on this machine compares the file with the job's stamp, and fails if they differ. |
 | 3 | A store's stamp covers the times of its variables' folders, or in a bucket the ETag of every object. |
-| 4 | The writer looks for every file of a store before it publishes. |
+| 4 | Before it publishes a store, the writer looks at every file, and checks the hash of any whose size or time has changed. |
 | 5 | Such a fill value fails the job. A NaN among integers, which comes with copied attributes, is left out. |
 | 6, 7 | A store's mark has a hash of its variables' names, and a file is labelled with its size. What differs is refused. |
 | 9, 13, 16 | Refused before the job starts. |
@@ -58,8 +58,10 @@ Not counted, since the documents say so: a user's CSV with exactly the job's hea
 ## What is left
 - **2, in part.** A resumed script that opens a `write_field` or `write_table` output itself still finds the latest job's file, if it has used the path twice. The engine cannot tell
   whether a script reads a file, and refusing all such resumes would also stop those that only overwrite one.
-- **4, in part.** Bytes that another process overwrites in a draft are published. To notice, the writer would have to read the whole output back, and the same could happen a moment after the rename.
+- **4, in part.** Bytes that another process overwrites in the draft of a CSV or a NetCDF file are published. To notice, the writer would have to read the whole output back, and the same could happen a moment after the rename.
 - **6 and 7, in part.** Without extended attributes, and in a bucket, an edited file cannot be told from an output. Nor can a small Zarr reduction, which xarray writes.
 - **8.** A mark that depended on the folder would refuse every output whose folder has been moved, or is mounted elsewhere on another machine. The guide no longer promises it.
 - **15.** It ends with an error, and `resume --from-start` computes everything again.
 - **17.** The refusal names the remedy, and the changelog says so. Accepting the old outputs would accept any file again.
+- **A nineteenth**, seen when the trials on three nodes were repeated after the fixes. A machine that dies while it draws the census's map leaves that file's staging area behind, although the job
+  ends well. A `WholeFile` names its area at random, so no other machine knows it for this job's. The map is right, and the folder may be deleted.

@@ -62,9 +62,8 @@ std::string stamp_of(const fs::path& output, Format format) {
   std::vector<std::string> entries = names_in(output);
   std::erase_if(entries, [](const std::string& name) { return name.starts_with('.'); });
   std::ranges::sort(entries);
-  for (std::string& name : entries) name += " " + size_and_time(output / name);
-  return size_and_time(main_file(output, format)) + " " +
-         short_hash(fmt::format("{}", fmt::join(entries, "/")));
+  for (std::string& name : entries) name = fmt::format("{} {}", name, size_and_time(output / name));
+  return fmt::format("{} {}", size_and_time(main_file(output, format)), short_hash(fmt::format("{}", fmt::join(entries, "/"))));
 }
 
 Bytes head_of(const fs::path& file, std::size_t max_bytes) {
@@ -100,19 +99,15 @@ class FolderDraft final : public Draft {
     const OpenFile file(destination_, place, O_WRONLY | O_CREAT | O_EXCL);
     file.write(0, contents.text());
     file.sync();
+    Copied copied{place, contents.size(), hash_of(contents), size_and_time(place)};
     const std::lock_guard lock(mutex_);
-    copied_.push_back(place);
+    copied_.push_back(std::move(copied));
   }
 
   void publish() override {
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
-    for (const fs::path& file : copied_) {
-      pool.add([&] {
-        if (::access(file.c_str(), F_OK) == 0) return destination_.count_progress();
-        destination_.fail(file.native() + " has vanished; to write it again: blockwork resume");
-      });
-    }
+    for (const Copied& copied : copied_) pool.add([&] { verify(copied); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
     const OpenFile output(destination_, output_, O_RDONLY);
@@ -150,6 +145,22 @@ class FolderDraft final : public Draft {
     if (hash_of(found) == linked.part.hash) return;
     const bool is_staged = !destination_.area().load(linked.part.file, 0, 1).empty();
     fail_for_bad_part(destination_, linked.part, is_staged ? 1 : 0);
+  }
+
+  // Any other file of the store.
+  struct Copied {
+    fs::path place;
+    std::uint64_t size = 0;
+    Hash hash;
+    std::string as_written;  // its size and time
+  };
+
+  void verify(const Copied& copied) const {
+    destination_.count_progress();
+    if (!copied.as_written.empty() && size_and_time(copied.place) == copied.as_written) return;
+    if (hash_of(read_range(destination_, copied.place, 0, copied.size + 1)) == copied.hash) return;
+    destination_.fail(copied.place.native() +
+                      " has vanished or changed; to write it again: blockwork resume");
   }
 
   // No folder is made twice: if another writer has taken the store away, this one must fail, since
@@ -190,7 +201,7 @@ class FolderDraft final : public Draft {
   bool has_root_ = false;
   std::set<fs::path> directories_;  // inside the store
   std::vector<Linked> linked_;
-  std::vector<fs::path> copied_;  // the store's other files
+  std::vector<Copied> copied_;
 };
 
 }  // namespace
