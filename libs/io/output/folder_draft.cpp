@@ -63,7 +63,8 @@ std::string stamp_of(const fs::path& output, Format format) {
   std::erase_if(entries, [](const std::string& name) { return name.starts_with('.'); });
   std::ranges::sort(entries);
   for (std::string& name : entries) name = fmt::format("{} {}", name, size_and_time(output / name));
-  return fmt::format("{} {}", size_and_time(main_file(output, format)), short_hash(fmt::format("{}", fmt::join(entries, "/"))));
+  return fmt::format("{} {}", size_and_time(main_file(output, format)),
+                     short_hash(fmt::format("{}", fmt::join(entries, "/"))));
 }
 
 Bytes head_of(const fs::path& file, std::size_t max_bytes) {
