@@ -17,7 +17,7 @@ constexpr std::uint64_t min_bytes_to_stage_a_copy = 256 << 10;
 class BucketArea final : public StagingArea {
  public:
   explicit BucketArea(const Destination& destination) : destination_(destination) {
-    const std::string key = "/" + objects::S3Name::of(url()).key;
+    const std::string key = fmt::format("/{}", objects::S3Name::of(url()).key);
     if (key == "/")
       throw BadInput(fmt::format("cannot write {}: name a key in that bucket", url()));
     destination.refuse_if_in_store(key.substr(0, key.rfind('/')));
