@@ -12,7 +12,7 @@ Transfers::Transfers() {
       "-DBLOCKWORK_WITH_S3=ON");
 }
 
-Transfers::~Transfers() = default;
+Transfers::~Transfers() {}  // NOLINT(modernize-use-equals-default): the real one is not trivial
 void Transfers::start(Transfer&) {}
 void Transfers::cancel(Transfer&) {}
 void Transfers::run(std::chrono::milliseconds) {}
