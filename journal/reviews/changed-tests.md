@@ -374,7 +374,7 @@ The other changes are as strict as what they replaced.
 | The result collector and the output driver | The result goes through the log. | The rows are the same, and the one assertion that was deleted is a test of its own. |
 | `Lease.EachTakeoverDoublesTheWaitForASilentHolder` | Its rule made a resumed job wait for the claims of dead launchers. | Three tests with exact waits replace it. |
 | Two planted bugs follow code that moved, and two are written anew for the log. | The code had changed. | The same checkers catch them. |
-| Partitions and slow first packets also lose UDP. | They stand for a cut of the whole network. | The tests of a lone machine and of two halves also run with only TCP cut, which is the harder case for probes. |
+| Partitions and slow first packets also lose UDP. | They stand for a cut of the whole network. | The tests of a lone machine and of two halves also run with only TCP cut, which is the harder case for probes. But the reviewer missed two faults in this change: see below. |
 | `test_peers.py` allows the registers whose names begin with `publish`. | The result's holders now use them. | It forbids all others, and now checks that the trace saw the input. |
 | Names of temporaries in `test_output.py` and `test_xarray.py` | The staging area has a new layout. | The counts and limits are the same. |
 | Censuses of files with repeated dates, and `soak/model_grids.py` | Such files are now refused. | Seeds, draws and comparisons are the same. The soak no longer has a height in both of NEMO's files, a case that is now a refusal. |
@@ -386,3 +386,20 @@ The other changes are as strict as what they replaced.
 **What was run.** The restored and tightened tests were each run and passed, as did the 2,120 seeds with blocked datagrams
 among the first 36,000 and the first 10,000 of each other campaign. The rest was read and not run. For the planted bugs we rely on
 the project's own run of them.
+
+### Later changes, up to cabdc904
+
+The same reviewer read these. No test was lost, and none of the changes is weaker.
+
+| test | why it changed | verdict |
+| --- | --- | --- |
+| `Capacity.IsAMachinesSpeedLessTheLoadOfItsRoles` | It stated partial shares for light roles, which were measured to cost time. | It is as exact about the new rule, and gains two cases. |
+| The output driver's table, the tests of fingerprints, and the set-up of the S3 server and of `start_nodes` | They gained cases, or can be started twice. | No assertion changed. |
+
+**The first reading missed two faults**, which the audit of the promises then found. Both came with UDP. The reviewer mended them,
+so these two changes have not been checked by this review.
+
+| test | what was wrong | what was done |
+| --- | --- | --- |
+| The fault `reset_connections` of the cluster's soaks | Its one firewall rule now named UDP too, and nft refuses to reset a datagram. So the fault always threw, and no test of `make test` used it. | One rule resets TCP as before, and another drops UDP. `test_two_followers_lose_each_other` now also runs with resets, and passes. |
+| The partitions of `tests/audit/self_faults.py` | They had not been changed, so they let the probes through and no longer cut the whole network. | They drop UDP on the same ports. nft accepts such a rule, but the reviewer did not run the series. |

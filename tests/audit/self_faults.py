@@ -208,7 +208,7 @@ class SelfFaults:
         for way in ways:
             rules.append(f"add chain ip {self.table} {way} {{ type filter hook {way} priority 0; }}")
             rules += [f"add rule ip {self.table} {way} ip {'saddr' if way == 'input' else 'daddr'} {{ {hosts} }} "
-                      f"tcp {end} {ports} drop" for end in ["sport", "dport"]]
+                      f"{protocol} {end} {ports} drop" for protocol in ["tcp", "udp"] for end in ["sport", "dport"]]
         self.nft("\n".join(rules))
         yield
         self.nft(f"delete table ip {self.table}")

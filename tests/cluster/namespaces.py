@@ -114,7 +114,7 @@ class Network:
         spared = f"tcp sport {NODE_PORT} accept; tcp dport {NODE_PORT} accept" if workers_only else ""
         if verdict != "drop":
             spared += "\ntcp flags rst accept"  # or the resets would be lost too
-        protocols = "tcp" if tcp_only or workers_only else "{ tcp, udp }"
+        for_udp = "accept" if tcp_only or workers_only else "drop"  # a datagram cannot be reset
         deaf = [(host, these) for host in those] + [(host, those) for host in these if not one_way]
         for host, senders in deaf:
             addresses = ", ".join(sender.address for sender in senders)
@@ -122,7 +122,8 @@ class Network:
                 chain incoming {{
                     type filter hook input priority 0
                     {spared}
-                    ip saddr {{ {addresses} }} ip protocol {protocols} {verdict}
+                    ip saddr {{ {addresses} }} ip protocol tcp {verdict}
+                    ip saddr {{ {addresses} }} ip protocol udp {for_udp}
                 }}
             }}""")
 

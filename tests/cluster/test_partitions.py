@@ -54,10 +54,11 @@ def test_a_partition_is_noticed_by_envelopes_that_were_queued_before_it(cluster,
     assert cluster.finish()["recoveries"] > 0
 
 
-def test_two_followers_lose_each_other(cluster, load):
+@pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"], ids=["silence", "reset"])
+def test_two_followers_lose_each_other(cluster, load, verdict):
     cluster.build(load).start().wait_for_commit()
     one, other = cluster.hosts_besides(cluster.coordinator())
-    cluster.network.partition([one], [other])
+    cluster.network.partition([one], [other], verdict=verdict)
     assert cluster.finish()["recoveries"] > 0
 
 
