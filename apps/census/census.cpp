@@ -4,6 +4,9 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+#include <fstream>
+
 #include <blockwork/errors.hpp>
 #include <blockwork/io/whole_file.hpp>
 #include <charconv>
@@ -191,9 +194,11 @@ int main(bw::RunOptions options) {
   if (request.map) map.emplace(*request.map, config.provenance);
   run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
     if (map && python) {
+      const std::string png = draw_map(*python, request.catalog, *source, request.criteria.zero_is_land,
+                  map->attributes().at("blockwork").text);
       map->write([&](const std::string& path) {
-        write_map(*python, request.catalog, *source, request.criteria.zero_is_land,
-                  map->attributes().at("blockwork").text, path);
+        if (std::ofstream(path, std::ios::binary) << png << std::flush) return;
+        throw bw::JobFailed(fmt::format("cannot write {}: {}", *request.map, std::strerror(errno)));
       });
     }
     result.notes["eddies"] = catalog.row_count();

@@ -55,13 +55,23 @@ Not counted, since the documents say so: a user's CSV with exactly the job's hea
 | 10, 11 | The Dataset's files are passed on as the census's inputs, and a bucket knows its objects' web addresses. |
 | 12, 14, 18 | No output may lie in a Zarr store, and the census compares its paths behind links. |
 
+A nineteenth was seen when the trials on three nodes were repeated: a machine that died while it drew the census's map left that file's staging area behind. A second pass then took up what had been left.
+
+| | remedy |
+| --- | --- |
+| 2, 15 | Each job after a program's first notes what it has published. A resume fails at an earlier job whose path holds such a file, before that job writes or returns anything, and names `--from-start`. This also stops scripts that only overwrite the file, since the engine cannot tell who reads it. |
+| 4 | The writer of a CSV or a NetCDF file has inotify report anybody else who closes the draft after opening it for writing, and compares its inode. We decided against times: the writer's own threads change them all the while, and on NFS each look would flush the file. |
+| 7, 8 in a bucket | A file without the metadata that a job gives it is refused. Editing an object means sending it again, which drops that. |
+| 19 | The map is drawn into a file without a name, and only then is its staging area made. |
+
 ## What is left
-- **2, in part.** A resumed script that opens a `write_field` or `write_table` output itself still finds the latest job's file, if it has used the path twice. The engine cannot tell
-  whether a script reads a file, and refusing all such resumes would also stop those that only overwrite one.
-- **4, in part.** Bytes that another process overwrites in the draft of a CSV or a NetCDF file are published. To notice, the writer would have to read the whole output back, and the same could happen a moment after the rename.
-- **6 and 7, in part.** Without extended attributes, and in a bucket, an edited file cannot be told from an output. Nor can a small Zarr reduction, which xarray writes.
-- **8.** A mark that depended on the folder would refuse every output whose folder has been moved, or is mounted elsewhere on another machine. The guide no longer promises it.
-- **15.** It ends with an error, and `resume --from-start` computes everything again.
+- **2 and 15, in part.** Such a script still needs `resume --from-start`. The check misses a path that two jobs spell differently, a machine that dies between a job's rename and its note,
+  and `bw.census` on separate machines, which runs its job in a process of its own. On one machine it needs the script's `--dir`. A machine that stalls or comes late in such a script now fails, if it reaches the earlier job after the later one has published.
+- **4, in part.** Not noticed are a write from another machine, one through a descriptor that is still open at the end, a truncation by name, and any write where inotify is not to be had.
+  Nor is the moment between the check and the rename covered. To notice all but the last, the writer would have to read the whole output back.
+- **6 and 7, in part.** In a folder without extended attributes an edited file cannot be told from an output, and with them an edit that keeps the size cannot. Nor can changed cells of a Zarr store,
+  an addition to a small Zarr reduction, which xarray writes, or an object that was sent again together with its metadata.
+- **8, in a folder, and for Zarr.** A derived file with the output's name is still replaced. A mark that depended on the folder would refuse every output whose folder has been moved, or is mounted elsewhere on another machine,
+  and asking for the extended attribute would refuse every folder that `cp -r` or `rsync` has copied. The guide no longer promises it.
 - **17.** The refusal names the remedy, and the changelog says so. Accepting the old outputs would accept any file again.
-- **A nineteenth**, seen when the trials on three nodes were repeated after the fixes. A machine that dies while it draws the census's map leaves that file's staging area behind, although the job
-  ends well. A `WholeFile` names its area at random, so no other machine knows it for this job's. The map is right, and the folder may be deleted.
+- **19, in part.** A death while the finished picture is being written and synced still leaves the area, as it does for a small reduction. The folder may be deleted.

@@ -28,6 +28,8 @@ class JobSequence {
   // has_ended() is true.
   std::optional<Bytes> take_turn(Hash identity, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
+  const fs::path& dir() const { return dir_.path(); }
+  int next_job() const { return job_ + 1; }
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.

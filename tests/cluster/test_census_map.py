@@ -74,3 +74,12 @@ def test_the_demo(tmp_path):
     subprocess.run([sys.executable, ROOT / "tools/demo.py", tmp_path], check=True,
                    timeout=TIMEOUT_SECONDS)
     assert read_rows(tmp_path / "catalog.csv") and imread(tmp_path / "map.png").size
+
+
+def test_a_machine_that_dies_while_it_draws_leaves_nothing_beside_the_map(tmp_path):
+    (tmp_path / "maps").mkdir()
+    (python := tmp_path / "python").write_text('#!/bin/sh\n[ -n "$5" ] && kill -9 $PPID\necho "blockwork: done"\n')
+    python.chmod(0o755)
+    done = blockwork("census --synthetic 1,1,9,9 --processes 1 -o c.csv --map maps/m.png", cwd=tmp_path,
+                     env=os.environ | {"BLOCKWORK_PYTHON": str(python)})
+    assert done.returncode == -9 and not list((tmp_path / "maps").iterdir())

@@ -75,3 +75,12 @@ def test_a_lazy_result_does_not_show_the_next_calls_cells(s3):
     assert (high == SST.max("time")).all()
     with pytest.raises(bw.BadInput, match="replaced"):
         low.compute()
+
+
+@pytest.mark.parametrize("ending", [".csv", ".nc"])
+def test_a_file_that_was_edited_and_sent_again_stays(s3, ending):
+    url = f"s3://bucket/catalog{ending}"
+    for _ in range(2):
+        blockwork(f"{CENSUS} -o {url}").check_returncode()
+    s3.put(url, edited := s3.get(url) + b"# a note\n")
+    assert "has been edited" in blockwork(f"{CENSUS} -o {url}").stderr and s3.get(url) == edited

@@ -321,3 +321,34 @@ def test_a_resumed_call_does_not_take_a_later_calls_output_for_its_own(jobs):
     assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
     for node in start_nodes(jobs, "ab"):
         assert node.wait() == 1 and "is no longer what this call wrote" in node.stderr
+
+
+ONE_PATH = """
+import numpy as np, xarray as xr, blockwork as bw
+for k in 1., 2.:
+    job = bw.Job({"x": 8}, blocks=2)
+    job.load(lambda block: np.full(block.shape, k))
+    job.write_field("scratch.nc", k=lambda cells: cells)
+    job.run()
+    assert xr.load_dataset("scratch.nc").k.mean() == k, "a wrong answer"
+"""
+
+
+def test_a_resumed_script_does_not_open_a_later_jobs_output(jobs):
+    (jobs.folder / "analysis.py").write_text(ONE_PATH)
+    assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
+    for node in start_nodes(jobs, "ab"):
+        assert node.wait() == 1 and "job 2 of the program has used the path again" in node.stderr
+
+
+def test_nor_does_it_write_over_it_on_one_machine(jobs):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(ONE_PATH)
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    assert job.wait() == 0, job.stderr
+    written_at = (folder / "scratch.nc").stat().st_mtime_ns
+    refused = blockwork("resume", folder / "job")
+    assert refused.returncode == 1 and "--from-start" in refused.stderr
+    assert (folder / "scratch.nc").stat().st_mtime_ns == written_at
+    again = blockwork("resume --from-start", folder / "job")
+    assert again.returncode == 0, again.stderr

@@ -195,6 +195,26 @@ TEST(StagingOfAStore, ADraftThatHasLostAChunkIsNotPublished) {
   EXPECT_FALSE(fs::exists(dir / "out.zarr"));
 }
 
+TEST(StagingOfAFile, ADraftThatAnotherHasOverwrittenOrReplacedIsNotPublished) {
+  for (const char* name : {"out.csv", "out.nc"}) {
+    for (const bool is_replaced : {false, true}) {
+      const storage_rig::Scratch dir;
+      const Launcher launcher(dir / name);
+      const auto writer = launcher.write(launcher.emit());
+      writer->catch_up();
+      const fs::path draft = fs::directory_iterator(dir / "")->path() / "attempt-1/output.part";
+      if (is_replaced) {
+        fs::copy_file(draft, dir / "copy");
+        fs::rename(dir / "copy", draft);
+      }
+      ASSERT_TRUE(std::fstream(draft).seekp(1) << "x");
+      EXPECT_THAT([&] { writer->publish(); },
+                  ThrowsMessage<JobFailed>(HasSubstr("another process has changed")));
+      EXPECT_FALSE(fs::exists(dir / name));
+    }
+  }
+}
+
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {
   const Launcher launcher(path);
   EXPECT_FALSE(launcher.output().is_published(launcher.output().summary()));

@@ -3,6 +3,8 @@
 #include "census/output/map.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <blockwork/errors.hpp>
 #include <cmath>
@@ -63,8 +65,8 @@ Background sample_background(Source& source, bool zero_is_land) {
 
 }  // namespace
 
-void write_map(const Python& python, const std::string& catalog, Source& source, bool zero_is_land,
-               const std::string& comment, const std::string& path) {
+std::string draw_map(const Python& python, const std::string& catalog, Source& source, bool zero_is_land,
+               const std::string& comment) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
   const std::vector<MappedEddy> eddies = read_catalog_tail(catalog, max_eddies);
@@ -89,7 +91,15 @@ void write_map(const Python& python, const std::string& catalog, Source& source,
       std::fflush(input.get()) != 0) {
     throw bw::JobFailed(fmt::format("cannot draw the map: {}", std::strerror(errno)));
   }
-  python.run(script, path, input.get());
+  // The picture takes the place of the input. That file has no name, so a death leaves nothing.
+  python.run(script, "/proc/self/fd/0", input.get());
+  struct stat drawn {};
+  std::string png(::fstat(fileno(input.get()), &drawn) == 0 ? drawn.st_size : 0, '\0');
+  if (::pread(fileno(input.get()), png.data(), png.size(), 0) != std::ssize(png) ||
+      !png.starts_with("\x89PNG")) {
+    throw bw::JobFailed("cannot draw the map: the picture could not be read back");
+  }
+  return png;
 }
 
 }  // namespace census

@@ -183,7 +183,8 @@ def main(stream, path):
     with np.errstate(all="ignore"):
         figure = draw(about, np.moveaxis(cells.reshape(about["rows"], about["columns"], 3), 2, 0),
                       eddies.reshape(-1, 6).T)
-        figure.savefig(path, format="png", bbox_inches="tight", metadata={"Comment": about.get("comment", "")})
+        with open(path, "wb") as file:  # Pillow would resolve the link, and this file has no name
+            figure.savefig(file, format="png", bbox_inches="tight", metadata={"Comment": about.get("comment", "")})
 
 
 if __name__ == "__main__":

@@ -167,8 +167,9 @@ class BucketArea final : public StagingArea {
     if (!object) return std::nullopt;
     Occupant found = known_by(*object);
     found.is_empty = object->bytes == 0;
-    found.is_labelled = destination_.format() == Format::csv &&
-                        !objects::send_one({"HEAD", url()}, {}).header(label_header).empty();
+    // An object can be edited only by sending it again, and then it has lost its label.
+    found.is_edited = objects::send_one({"HEAD", url()}, {}).header(label_header).empty();
+    found.is_labelled = destination_.format() == Format::csv && !found.is_edited;
     return found;
   }
 

@@ -36,6 +36,7 @@ class CsvWriter final : public OutputWriter {
       : table_(table),
         draft_(table.destination().area().open(attempt)),
         file_(table.destination(), draft_->path(), O_WRONLY | O_CREAT | O_EXCL),
+        watch_(table.destination(), draft_->path()),
         size_(header.size()) {
     file_.write(0, header);
     // The page cache would take a third of a single core. With more cores, it lets the threads
@@ -60,6 +61,7 @@ class CsvWriter final : public OutputWriter {
   void publish() override {
     catch_up();
     file_.sync();
+    watch_.check(file_);
     draft_->publish();
     table_.on_published(rows_);
   }
@@ -87,6 +89,7 @@ class CsvWriter final : public OutputWriter {
   TableBase& table_;
   const std::unique_ptr<Draft> draft_;
   const OpenFile file_;
+  const DraftWatch watch_;
   std::optional<DirectFile> direct_;
   std::uint64_t size_;                                 // without the batch
   std::vector<std::pair<std::uint64_t, Part>> batch_;  // each with the size of its text

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/inotify.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -47,6 +49,27 @@ void OpenFile::keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_
 void OpenFile::sync() const {
   destination_.check(::fsync(fd()) == 0);
   destination_.count_progress();
+}
+
+DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
+    : destination_(destination),
+      draft_(std::move(draft)),
+      events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+  if (events_) ::inotify_add_watch(events_.get(), draft_.c_str(), IN_CLOSE_WRITE);
+}
+
+// A draft that is gone has been fenced, which publishing finds out by itself.
+void DraftWatch::check(const OpenFile& file) const {
+  inotify_event event{};
+  const bool is_written = events_ && ::read(events_.get(), &event, sizeof event) > 0 &&
+                          (event.mask & IN_CLOSE_WRITE) != 0;
+  struct stat ours {};
+  struct stat named {};
+  const bool is_replaced = ::fstat(file.fd(), &ours) == 0 && ::lstat(draft_.c_str(), &named) == 0 &&
+                           ours.st_ino != named.st_ino;
+  if (!is_written && !is_replaced) return;
+  destination_.fail("another process has changed " + draft_.native() +
+                    "; to write it again: blockwork resume");
 }
 
 void sync_directory(const Destination& destination, const fs::path& dir) {

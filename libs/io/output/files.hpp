@@ -29,6 +29,22 @@ class OpenFile {
   Fd fd_;
 };
 
+// Notices that another process of this machine has written to a draft, or put another file in its
+// place. Times could not tell that from the writer's own writes. But the writer keeps the file open,
+// so whoever closes it after writing is somebody else. Without inotify it sees only a replacement.
+class DraftWatch {
+ public:
+  DraftWatch(const Destination& destination, fs::path draft);
+
+  // Call it before the writer closes any descriptor of its own. `file` is one of them.
+  void check(const OpenFile& file) const;
+
+ private:
+  const Destination& destination_;
+  const fs::path draft_;
+  const Fd events_;
+};
+
 void sync_directory(const Destination& destination, const fs::path& dir);
 
 // Up to `size` bytes; fewer if the file ends, and none if it is missing.

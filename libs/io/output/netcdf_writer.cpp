@@ -166,6 +166,7 @@ class NetcdfWriter final : public ArrayWriter {
       arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
     }
     lengths_.resize(arrays_.size());
+    watch_.emplace(destination_, draft_->path());
   }
 
   void write_chunk(std::size_t array, const Shape& position, const Part& part) override {
@@ -196,6 +197,7 @@ class NetcdfWriter final : public ArrayWriter {
     for (std::size_t i = 0; description_.is_table && i < arrays_.size(); ++i) {
       checked(H5Dset_extent(arrays_[i], &length));
     }
+    if (watch_) watch_->check(handle_);
     if (!close()) destination_.fail("HDF5 could not close it");
     destination_.check(::ftruncate(handle_.fd(), static_cast<off_t>(handle_.size())) ==
                        0);  // frees what was reserved
@@ -237,6 +239,7 @@ class NetcdfWriter final : public ArrayWriter {
   const DatasetDescription description_;
   const std::unique_ptr<Draft> draft_;
   const OpenFile handle_;
+  std::optional<DraftWatch> watch_;  // once the NetCDF library has closed the file
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;
   std::vector<hsize_t> lengths_;  // of a table's columns
