@@ -4,13 +4,12 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-#include <fstream>
-
 #include <blockwork/errors.hpp>
 #include <blockwork/io/whole_file.hpp>
 #include <charconv>
+#include <cstring>
 #include <filesystem>
+#include <fstream>
 
 #include "arguments/arguments.hpp"
 #include "census/input/input.hpp"
@@ -194,8 +193,9 @@ int main(bw::RunOptions options) {
   if (request.map) map.emplace(*request.map, config.provenance);
   run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
     if (map && python) {
-      const std::string png = draw_map(*python, request.catalog, *source, request.criteria.zero_is_land,
-                  map->attributes().at("blockwork").text);
+      const std::string png =
+          draw_map(*python, request.catalog, *source, request.criteria.zero_is_land,
+                   map->attributes().at("blockwork").text);
       map->write([&](const std::string& path) {
         if (std::ofstream(path, std::ios::binary) << png << std::flush) return;
         throw bw::JobFailed(fmt::format("cannot write {}: {}", *request.map, std::strerror(errno)));

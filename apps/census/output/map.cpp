@@ -65,8 +65,8 @@ Background sample_background(Source& source, bool zero_is_land) {
 
 }  // namespace
 
-std::string draw_map(const Python& python, const std::string& catalog, Source& source, bool zero_is_land,
-               const std::string& comment) {
+std::string draw_map(const Python& python, const std::string& catalog, Source& source,
+                     bool zero_is_land, const std::string& comment) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
   const std::vector<MappedEddy> eddies = read_catalog_tail(catalog, max_eddies);

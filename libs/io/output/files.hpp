@@ -30,8 +30,9 @@ class OpenFile {
 };
 
 // Notices that another process of this machine has written to a draft, or put another file in its
-// place. Times could not tell that from the writer's own writes. But the writer keeps the file open,
-// so whoever closes it after writing is somebody else. Without inotify it sees only a replacement.
+// place. Times could not tell that from the writer's own writes. But the writer keeps the file
+// open, so whoever closes it after writing is somebody else. Without inotify it sees only a
+// replacement.
 class DraftWatch {
  public:
   DraftWatch(const Destination& destination, fs::path draft);
