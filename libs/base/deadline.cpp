@@ -1,6 +1,7 @@
 #include "base/deadline.hpp"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cmath>
@@ -132,7 +133,7 @@ bool call_with_deadline(std::function<void()> call) {
   // The main thread keeps no helper, since the program may go on to fork.
   thread_local Helper kept;
   Helper passing;
-  Helper& helper = gettid() == getpid() ? passing : kept;
+  Helper& helper = syscall(SYS_gettid) == getpid() ? passing : kept;
   std::future<void> result = helper.run(std::move(call));
   if (!wait_for_input(
           [&](auto time) { return result.wait_for(time) == std::future_status::ready; })) {
