@@ -80,7 +80,7 @@ for its 3 s, in which TCP makes only four tries, and was reported as a partition
 same port succeed. A black hole for large packets is noticed that much later. After that change, 60 runs under packet loss evicted nobody. At the earlier rate of one in 40, chance alone
 would give that about one time in five, so the reasoning about the tries is the stronger evidence. The other three conditions evicted nobody in the second series either.
 
-`bench/run.py short-death` times what a death adds to a short census. We have no figure for it from an idle host yet.
+`bench/run.py short-death` times what a death adds to a short census. [Another page](full-size-on-256.md) has that figure, and those from separate machines.
 
 ## What it does not do
 - Two neighbors in the ring that die together have only one sure observer each, and a job of two machines has only one observer. Both take the failure timeout.

@@ -40,6 +40,8 @@ Adding the simulator's cost of packets gives about 11% and 12% on small machines
 Among 997, nearly all of that time was in decisions, spread over the dozen policies that each look at every machine. A fifth or so was in maps keyed by names, which are now hashed.
 We did not get a figure after that change: with 997 busy workers on 12 cores of a shared host the coordinator stalled for seconds, and was replaced several times.
 
+[On separate machines](full-size-on-256.md) the coordinator's whole machine was busy for 21 to 37% of a census among 256, which is well above that estimate.
+
 ## Options that were not built
 - **Folding a group's progress into one.** The policies need each machine's pieces, shards, callbacks and speed, so only a few fields would fold. All the bytes of 1,500 heartbeats
   a second cost under 2% of a core, which is all that folding could save. A relay would also have to remember what it has sent, and to send it again after a loss.

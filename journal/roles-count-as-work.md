@@ -46,11 +46,13 @@ On one idle host, with 30 nodes that each have one core (`bench/roles.py`; [all 
 | one machine at half speed | 39.6, 37.0, 39.4 | 36.9, 37.0, 37.3 |
 | one at a fifth, which is evicted as a straggler | 35.1 | 34.8, 36.2 |
 
-We had allowed that benchmark too little time, so it lacks three runs of the last row, and all runs with a death every 10 s. **Neither that target nor the one for a slow machine among 64 has been measured.**
+We had allowed that benchmark too little time, so it lacks three runs of the last row, and all runs with a death every 10 s. Both were [measured later on 64 separate machines](full-size-on-256.md#on-64-machines).
 
 The first version was 3% slower when undisturbed. It gave the replicas three quarters of a share at that size, and it moved blocks once or twice in every run. We do not know which of the two cost the time.
 
-## What we changed after those runs, and have not timed
+## What we changed after those runs
+These changes were timed only together, [on 64 and 256 machines](full-size-on-256.md).
+
 - A role's estimate either reserves its machine or is ignored. A lighter load is left to the measured speed.
 - A speed is measured over up to three checkpoints together. We first averaged the ratios of single ones, and the simulator then found a machine of half speed to be only 1.7 times as slow, since fast machines run ahead before they have saved.
 - A speed within 15% of the usual one counts as usual.

@@ -36,8 +36,8 @@ TLS and a tunnel costs more than analysing it. That finding shaped [the placemen
 
 ## The choice
 `Resources::workers_per_core` tells a plan how many workers share a core. The census sizes its windows (e6f764e) and its batches (2475c47) by the cores, and
-workers that share a core share the budget for measuring memory. The full size on 256 machines then has four windows, with a commit and a quarter of the rows
-leaving after each. Machines that have a core for each worker are not affected.
+workers that share a core share the budget for measuring memory. The full size on 256 machines then has four windows, and a quarter of the rows can leave after each.
+[Its runs](full-size-on-256.md) made one commit each. Machines that have a core for each worker are not affected.
 
 The rounds were not removed. While a snapshot lies on one machine, its rounds pass through shared memory and cost no waiting, since the core has other
 blocks to run. Fewer and larger batches would have saved rounds, and cost 1.6 s of the processor in fresh memory.
