@@ -238,3 +238,73 @@ With the whole copy they were gone. No series was run again.
 - Python, Slurm, real models' files, more than two workers on a machine, more than 16 machines, and speed.
 
 [The audit's page](../../docs/audit.md#promised-but-left-to-other-tests) and [the promises](../../docs/promises.md) name the tests for most of these.
+
+## A third check, after detection, the election, joining, placement and publishing were redesigned
+
+A reviewer who wrote none of the code checked **75ec6d93** on one host, in network namespaces, with the checker unchanged since 8436f47. All runs
+shared eight cores of a busy host, often two runs at a time. **No promise was broken. One run failed, because the tests could not inject one of their faults.**
+
+| | single jobs | series: cells, bulk | series: windows, files | output campaign |
+| --- | --- | --- | --- | --- |
+| seeds | 0 to 9, and 13 | 1 | 5 | 1 to 57 |
+| recording jobs, censuses, drills | 8, 3, 0 | 7, 274, 68 | 13, 146, 0 | 57 that write a table and a field |
+| callbacks recorded | 1,068,238 | 325,978 | 568,029 | |
+| **faults** | **174** | **149** | **120** | **523** |
+| deaths: a kill, a hang, or two at once | 27 | 32 | 29 | 60 |
+| a machine or its node pauses | 10 | 17 | 11 | 48 |
+| a worker killed or stopped | 12 | 15 | 14 | 44 |
+| partitions of every kind, and resets | 63 | 43 | 25 | 145 |
+| a disk that is empty, old, corrupt or gone | 43 | 37 | 36 | 52 |
+| everything killed | 9 | 5 | 5 | 15 |
+| an etcd member or the quorum lost | 10 | 0 | 0 | 84 |
+| a full or slow disk, or a clock that jumps | 0 | 0 | 0 | 75 |
+| of these, while blocks moved | 31 | 74 | 38 | not counted |
+| replays, rollbacks, pauses | 53, 69, 15 | 57, 82, 12 | 54, 107, 4 | 174, 110, 13 |
+| takeovers | 54 | 45 | 38 | 113 |
+| longest stall, and wait for status (s) | | 24.9, 1.5 | 19.7, 1.5 | |
+| verdict | passed | passed | passed | passed, with the injector repaired |
+
+The checker still rejects all 63 doctored records, each for the right reason. The timed form of `test_limits.py` passed, three tests at a time.
+
+### Two defects of the tests
+
+1. **The first run of the output campaign failed: 12 of 27 jobs, after 179 faults.** Since 17ebd8b2 a partition also matched UDP, and `nft` refuses to reset
+   that. All 12 ended there, before their answers could be checked; the other 15 were right. `faults.sh` draws the same fault, and no test of `make test` did.
+2. **The series' partitions dropped only TCP**, so the new probes passed through them. That holds for both series above. The single jobs and the campaign cut UDP too.
+
+8b8c81ae repairs both. The reviewer, who did not write it, found it as strict, and ran the campaign once with it, from the same first seed and with the same
+programs. That is the last column. No series has run with the second repair.
+
+### Where the runs departed from the recipe
+
+- The first single jobs began before `libshim.so` was built. So nothing held back the census of seed 3, which ended before any fault. Seed 13, of the same kind, was added.
+- The files of the second series were smaller than usual (8,4,256,512), and were deflated with Python, since the host lacks `nccopy`.
+- Its checker would have taken too long over 178 files of labels, and was stopped after the jobs had ended. It was run again on the same record, and asked the
+  reference once for each distinct set of values, of which there was one. The exit statuses of the lanes' own scripts were lost by that.
+- `campaign.py --output`, which is all that `faults_output.sh` runs, was called from a script that kept the folders of good jobs, so that their leftovers could be counted.
+
+### The verdicts
+
+| promise | from | verdict |
+| --- | --- | --- |
+| Killing, pausing, cutting off or restarting a machine may cost time, never a right answer | README, promises | kept |
+| A merge takes every block once and in order, and floating-point sums follow one fixed tree | promises 1, design | kept |
+| What is confirmed as saved is never lost: a commit survives one failure, is never taken back, and is not run again | promises 2 | kept, but no unsynced write was dropped |
+| A machine with an old, empty or corrupt disk catches up before it answers | design, promises | kept: it restored no wrong state, and its status took nothing back |
+| It also catches up before it votes | design | seen only by the outcome: no takeover lost a commit. No etcd member came back with a bad disk |
+| A block gets exactly the messages of its round | promises 3 | kept |
+| A job without some blocks pauses, names them, goes on by itself, and gives no partial answer | promises 4 | kept, in 31 recorded pauses |
+| Input that is not re-readable is saved before round 1, and other input is never shown as a commit | design | kept |
+| Two machines can give the result again, or the job says that only one can | design, promises | kept |
+| A callback that is not deterministic gives no mixed answer | promises | kept |
+| Once faults end the job finishes, no fault crashes a process, and status answers within 2 s | promises | kept |
+| Output is complete or absent | promises | kept. The series saw CSV tables and NetCDF labels as they appeared. The campaign read CSV, NetCDF and Zarr, in shared and separate folders, but only at the end |
+| A job that ends well removes its staging area | output | kept: **no `.blockwork-*` was left by the 72 good jobs** of the two campaigns. The series' disks were not searched |
+
+### What it does not cover
+
+- Any later commit. 11f13224 already changes `src/api/run.cpp` and the writers of output.
+- Separate machines, a real loss of power, and more than eight machines. So nothing that begins only at a larger size was run, such as a third replica of the output.
+- Whether a healthy machine was evicted, how soon a death is noticed, and which side of a partition goes on. No series ran without faults.
+- Object stores, as input, output or ledger; faults of the directory ledger; Python; Slurm; real models' files; and speed.
+- Black holes, spilling, callbacks that hang or crash, quarantines, damaged input, refusals, other accounts, and the design's bounds on cost and traffic.
