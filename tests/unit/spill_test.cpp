@@ -127,6 +127,18 @@ TEST_F(Spilling, AFutileSearchIsRepeatedEarlyOnlyIfMemoryKeepsGrowing) {
   EXPECT_TRUE(spiller.is_short_of_memory());
 }
 
+TEST_F(Spilling, AFullDiskBlocksAgainAfterMemoryHasSufficedForAMoment) {
+  is_full = true;
+  room = 3;
+  make_room();
+  room = 4;
+  make_room();
+  EXPECT_FALSE(spiller.blocked_until());
+  room = 3;
+  make_room();
+  EXPECT_TRUE(spiller.blocked_until());
+}
+
 TEST_F(Spilling, AFullDiskLosesNothingAndIsReportedOnceItHasLasted) {
   room = 0;
   is_full = true;

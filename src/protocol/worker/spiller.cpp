@@ -35,7 +35,9 @@ bool Spiller::is_short_of_memory() {
   if (spill_host_ == nullptr) return false;
   const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_);
   if (wanted > 0) return host_.now() >= rest_.until || wanted >= rest_.unless_wanted_bytes;
-  blockage_.reset();
+  // The wait after a failure ends with it. Otherwise the worker would neither spill nor be blocked
+  // when memory next ran short, and would pass the limit.
+  if (std::exchange(blockage_, std::nullopt)) rest_ = {};
   return false;
 }
 
