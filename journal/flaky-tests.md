@@ -32,3 +32,9 @@ alive. But the logs had no entry about congestion.
 to 324 MB, and 274 to 285 with huge pages switched off. A message of 1 MiB and its header went into a buffer of 1.125 MiB, the log counted only the message,
 and in a huge page the unused eighth is real memory. The test was right. The log now counts its buffers, and large buffers have room for a header beyond their
 round size. Six runs then gave 272 to 276 MB.
+
+## A machine that could not spill, and finished all the same (2027-01-05)
+`test_a_machine_whose_disk_takes_no_spills_loses_its_blocks_to_one_that_has_room` failed once in a full run, and once in 160 repetitions. The sum was right, but
+the machine was never quarantined: its spills had failed, and it had then loaded all its blocks, beyond `--memory`. After a failed spill a worker is blocked, and
+rests from spilling for 250 ms. If memory sufficed for a moment, the block was lifted and the rest was not, so the worker neither spilled nor waited. Both now end
+together. The flaw is older than this round, although 160 repetitions at 8436f47 did not show it. The test is unchanged, and a unit test has that sequence.
