@@ -36,7 +36,7 @@ if(BLOCKWORK_SANITIZE)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
   set(publishing_campaign --seeds 2000)
-  set(filter -Scale.*)
+  set(left_out Scale.*)
 else()
   # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
   # land anywhere, and which the checker of recoveries does not relax for congestion.
@@ -48,7 +48,6 @@ else()
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
   set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
-  set(filter *)
   add_subdirectory(planted)
 endif()
 add_test(NAME Simulation.Seeds COMMAND simulate --processes 8 ${campaign})
@@ -74,5 +73,10 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
-gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${filter}
+
+# These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.
+set(long_stories Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)
+gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${long_stories}-${left_out}
+                     PROPERTIES LABELS simulation TIMEOUT 1800 COST 100)
+gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER *-${long_stories}
                      PROPERTIES LABELS simulation TIMEOUT 1800)
