@@ -17,6 +17,9 @@ endif()
 add_compile_options(-fno-semantic-interposition -Wall -Wextra -Wno-missing-field-initializers)
 # A short loop that happens to straddle two cache lines can take a third longer.
 add_compile_options(-falign-loops=32)
+# Input files come from strangers, so an overrun in a parser must end the process, and not steer it.
+add_compile_options(-fstack-protector-strong -fstack-clash-protection)
+add_link_options(LINKER:-z,relro,-z,now)
 
 find_program(ccache_program ccache)
 if(ccache_program AND NOT DEFINED CMAKE_CXX_COMPILER_LAUNCHER)
