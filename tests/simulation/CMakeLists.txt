@@ -12,6 +12,7 @@ target_link_libraries(simulate PRIVATE simulator_main simulator)
 
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cpp)
 add_library(stories OBJECT ${stories})
+target_include_directories(stories PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(stories PRIVATE simulator GTest::gtest)
 add_executable(simulation_stories)
 target_link_libraries(simulation_stories PRIVATE stories simulator GTest::gtest_main)
