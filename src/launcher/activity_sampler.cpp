@@ -16,6 +16,7 @@ ActivitySampler::ActivitySampler(const WorkerProfiles& profiles, std::size_t mac
                                  std::size_t plan_steps)
     : profiles_(profiles),
       unconfirmed_(profiles.workers().size()),
+      is_evicted_(machines),
       totals_{std::vector<ActivitySeconds>(plan_steps + 2), std::vector<ActivitySeconds>(machines)},
       thread_([this](const std::stop_token& stop) {
         std::unique_lock lock(mutex_);
@@ -33,6 +34,11 @@ ActivitySampler::Totals ActivitySampler::totals() {
   return totals_;
 }
 
+void ActivitySampler::set_evicted(std::size_t machine, bool is_evicted) {
+  const std::scoped_lock lock(mutex_);
+  is_evicted_.at(machine) = is_evicted;
+}
+
 void ActivitySampler::sample() {
   const double now = profiles_.seconds();
   const double elapsed = now - std::exchange(sampled_at_, now);
@@ -41,13 +47,16 @@ void ActivitySampler::sample() {
     const WorkerStatus& worker = workers[i];
     auto& [alive_at, samples] = unconfirmed_[i];
     const double latest = worker.alive_at.load(std::memory_order_relaxed);
+    // The first look at a worker may come well after it has begun to work.
+    const double unborn = alive_at == 0 ? std::clamp(latest - (now - elapsed), 0.0, elapsed) : 0;
     if (std::exchange(alive_at, latest) != latest) samples.clear();
 
     const std::size_t step = std::min<std::size_t>(worker.step.load(std::memory_order_relaxed),
                                                    totals_.by_step.size() - 1);
-    samples.push_back({step, worker.activity.load(std::memory_order_relaxed), elapsed});
+    charge(i, {step, detail::Activity::absent, unborn});
+    samples.push_back({step, worker.activity.load(std::memory_order_relaxed), elapsed - unborn});
     charge(i, samples.back());
-    if (WorkerProfiles::is_alive(worker, now)) continue;
+    if (WorkerProfiles::is_alive(worker, now) && !is_evicted_[machine_of(i)]) continue;
     for (const Sample& wrong : std::exchange(samples, {})) {
       charge(i, {wrong.step, wrong.activity, -wrong.seconds});
       charge(i, {wrong.step, detail::Activity::absent, wrong.seconds});
@@ -55,8 +64,12 @@ void ActivitySampler::sample() {
   }
 }
 
+std::size_t ActivitySampler::machine_of(std::size_t worker) const {
+  return worker / (unconfirmed_.size() / totals_.by_machine.size());
+}
+
 void ActivitySampler::charge(std::size_t worker, const Sample& sample) {
-  const std::size_t machine = worker / (unconfirmed_.size() / totals_.by_machine.size());
+  const std::size_t machine = machine_of(worker);
   const auto activity = static_cast<std::size_t>(sample.activity);
   for (ActivitySeconds* total : {&totals_.by_step[sample.step], &totals_.by_machine[machine]}) {
     (*total)[activity] = std::max((*total)[activity] + sample.seconds, 0.0);

@@ -25,6 +25,10 @@ class ActivitySampler {
 
   Totals totals();  // up to this instant
 
+  // An evicted machine counts as absent from its workers' last signs of life. A job can end before
+  // their silence alone would show that.
+  void set_evicted(std::size_t machine, bool is_evicted);
+
  private:
   struct Sample {
     std::size_t step;
@@ -39,6 +43,7 @@ class ActivitySampler {
   };
 
   void sample();
+  std::size_t machine_of(std::size_t worker) const;
   void charge(std::size_t worker, const Sample& sample);
 
   const WorkerProfiles& profiles_;
@@ -46,6 +51,7 @@ class ActivitySampler {
   std::condition_variable_any stopped_;
   double sampled_at_ = 0;                 // in seconds since the launch
   std::vector<Unconfirmed> unconfirmed_;  // by worker
+  std::vector<bool> is_evicted_;          // by machine
   Totals totals_;
   std::jthread thread_;
 };

@@ -72,9 +72,11 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
 Machines::~Machines() {
   kill_all();
   write_profile();
+  // A node may have died between forking a worker and noting its id.
+  pollfd lifeline{lifeline_.get(), POLLIN, 0};
+  if (lifeline_) poll(&lifeline, 1, static_cast<int>(Timeouts::role_timeout / 1ms));
   for (std::size_t i = 0; i < machines_.size(); ++i) {
-    if (machines_[i].node == 0) continue;
-    wait_for(machines_[i].node);
+    if (machines_[i].node != 0) wait_for(machines_[i].node);
     reap(i);
   }
   for (const pid_t pid : orphans_) wait_for(pid);
@@ -106,7 +108,9 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   Fd theirs;
   std::tie(events_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
-  std::vector<int> kept{theirs.get()};
+  Fd held;
+  std::tie(lifeline_, held) = socket_pair(SOCK_STREAM);
+  std::vector<int> kept{theirs.get(), held.get()};
   if (job.joining.greets_on >= 0) kept.push_back(job.joining.greets_on);
   const auto fork_nodes = [&] {
     const NoOpenMpPool no_pool;
@@ -197,6 +201,13 @@ bool Machines::await(pollfd& events, std::chrono::milliseconds timeout) {
     const auto wait = std::min(timeout, measurement_interval);
     const int ready = poll(&events, 1, static_cast<int>(wait.count()));
     if (ready != 0 || wait == timeout) return ready > 0;
+  }
+}
+
+void Machines::note_evictions(const View& view) {
+  for (std::size_t i = 0; sampler_ && i < machines_.size(); ++i) {
+    const std::optional<MachineId> id = view.find(machines_[i].setup.name);
+    sampler_->set_evicted(i, id && !view.member(*id).alive);
   }
 }
 

@@ -25,6 +25,8 @@ class Machines {
   // refusal or an outcome. News of the output log is given to `on_output` as soon as it comes.
   NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
 
+  void note_evictions(const View& view);  // for the profile
+
   // Writes what the workers have measured so far to the logs. The destructor does so too.
   void write_profile();
 
@@ -63,6 +65,7 @@ class Machines {
   fs::path logs_;
   std::vector<pid_t> orphans_;
   Fd events_;
+  Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
   int was_reaper_ = 0;
 };
 

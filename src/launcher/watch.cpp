@@ -47,6 +47,8 @@ class Watch {
       if (job_.etcd) job_.etcd->supervise();
       const Status status = look(event.ended || !any_running || polls_ledger());
       display_.show(status, machines_.completion(), machines_.input_counters());
+      if (const std::optional<Record>& record = ledger_.latest().record; record && record->view)
+        machines_.note_evictions(*record->view);
       if (ledger_.latest().ended()) return;
       if (Clock::now() >= next_profile) {
         machines_.write_profile();

@@ -110,6 +110,16 @@ def test_the_time_of_the_steps_adds_up_to_that_of_the_job_through_a_death(jobs, 
     assert all(re.fullmatch(r"[\d.]+ MB of [\d.,]+ .B", row[3]) for row in seen["machines"])
 
 
+def test_a_frozen_machine_is_not_running_even_if_the_job_ends_soon_after(jobs):
+    job = jobs.start("drill --blocks 4,3,2 --rounds 6 --machines 3 --processes 2 --freeze m1@5")
+    job.outcome()
+    assert blockwork("report", job.dir, "-o", page := jobs.folder / "report.html").returncode == 0
+    history = json.loads(re.search(r'id="history"[^>]*>(.*?)</script>', page.read_text(), re.DOTALL)[1])
+    frozen_at = next(note["time"] for note in history["events"] if note["event"] == "died")
+    frozen = next(machine for machine in history["machines"] if machine["name"] == "m1")
+    assert frozen["activities"][0] / frozen["workers"] > 0.8 * (history["seconds"] - frozen_at)
+
+
 def test_a_machine_that_is_busy_while_the_others_wait_is_named(jobs, look):
     job = jobs.start("slow-block --machines 2 --processes 1", program=BLOCKWORK.parent / "flawed_job")
     job.outcome()

@@ -71,10 +71,11 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
   std::vector<int> descriptors = mesh.descriptors();
   descriptors.insert(descriptors.end(),
                      {sockets.node.get(), sockets.remote.get(), memory.spill_file->get()});
-  const pid_t pid = spawn(descriptors, [&] {
+  const auto work = [&] {
     run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
                memory);
-  });
+  };
+  const pid_t pid = spawn(descriptors, work, &machine_.pids[1 + slot]);
   machine_.pids[1 + slot] = pid;
   sockets.staging.stop_inheriting();
 
