@@ -180,7 +180,7 @@ std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
 std::vector<Remark> examine_merges(const detail::Plan& plan,
                                    const std::map<std::uint64_t, MergeInput>& inputs) {
   std::map<std::uint32_t, Remark> by_step;
-  for (const auto& [serial, input] : inputs) {
+  for (const auto& [key, input] : inputs) {
     if (by_step.contains(input.step) && by_step[input.step].kind >= grouping) continue;
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);

@@ -69,6 +69,14 @@ def test_equal_values_that_pickle_differently_pass(run, value, combine):
     run(job_of(value=value, combine=combine)[0], check=True)
 
 
+def test_a_merge_after_one_whose_result_only_some_blocks_receive(run):
+    job = bw.Job(cells=(4, 4), blocks=(4, 4))
+    job.load(lambda block: [block.id])
+    job.merge_along(0, lambda state: state[0], operator.add, lambda state, total: [total], to="first")
+    total = job.merge(lambda state: state[0], operator.add)
+    assert run(job, check=True).get(total) == run(job).get(total)
+
+
 def test_merges_of_arrays_are_checked(run):
     job, _ = job_of()
     merged = job.merge_arrays(3, float, lambda state: state, np.add)
