@@ -87,6 +87,7 @@ void send_all(std::span<const Request> requests, const Patience& patience,
       return true;
     });
     keep_parent_waiting();
+    if (patience.while_waiting) patience.while_waiting();
     if (ended == 0) transfers.run(std::chrono::ceil<std::chrono::milliseconds>(wait));
   }
 }

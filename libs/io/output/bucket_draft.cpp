@@ -128,11 +128,21 @@ class FileDraft final : public BucketDraft {
     const std::vector<objects::Upload> earlier = client_.list_uploads(destination_.path());
     const objects::Upload own = upload();
     std::ranges::sort(parts_, {}, &objects::Part::number);
-    std::string etag = client_.complete_upload(own, parts_).value_or("");
+    std::string etag = join_parts(own);
     for (const objects::Upload& one : earlier) {
       if (one.url == own.url && one.id != own.id) client_.abort_upload(one);
     }
     return etag;
+  }
+
+  // A store may copy all the bytes again before it replies. A successor would wait as long, so for
+  // a second with each part the wait counts as progress, and the writer keeps its role.
+  std::string join_parts(const objects::Upload& own) const {
+    using Clock = std::chrono::steady_clock;
+    const auto wait = [this, until = Clock::now() + std::chrono::seconds(parts_.size())] {
+      if (Clock::now() < until) destination_.count_progress();
+    };
+    return objects::Client({.while_waiting = wait}).complete_upload(own, parts_).value_or("");
   }
 
   std::optional<objects::Upload> upload_;  // guarded by `mutex_`, as is the next
