@@ -57,6 +57,7 @@ endif()
 add_subdirectory(examples)
 add_subdirectory(bench/input EXCLUDE_FROM_ALL)
 add_subdirectory(bench/merges EXCLUDE_FROM_ALL)
+add_subdirectory(bench/scale EXCLUDE_FROM_ALL)
 add_subdirectory(bench/storage EXCLUDE_FROM_ALL)
 add_subdirectory(bench/transport EXCLUDE_FROM_ALL)
 

@@ -16,13 +16,16 @@ need = @tools/install_packages.sh $(1)
 configure = cmake --preset $(1) --log-level=WARNING
 sources = $(shell find include src libs apps examples python tests bench -name '*.[ch]pp')
 
-# A cluster test runs about a dozen processes that mostly wait.
-PYTEST = -m pytest -q -n $(shell echo $$(( $(JOBS) / 2 + 1 )))
+# A test runs about a dozen processes that mostly wait, and uses two thirds of a core on average.
+# tests/conftest.py orders the tests.
+PYTEST = -m pytest -q --dist loadgroup --durations 10 -n $(shell echo $$(( $(JOBS) * 2 / 3 + 1 )))
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
 .PHONY: blockwork everything demo check test test-packages test-release test-address test-thread test-fuzz \
-	test-python test-wheel test-source s3-server wheel venv docs docs-tools lint format soak bench install bundle clean
+	test-python test-wheel test-source s3-server wheel venv docs docs-tools lint format soak bench install bundle clean \
+	compile-address compile-thread compile-fuzz run-lint run-unit run-simulations run-cluster run-python \
+	run-address run-address-simulations run-thread run-fuzz
 
 blockwork:
 	$(call need,build etcd map)
@@ -54,7 +57,16 @@ check:
 	build/bin/simulate --seeds 1000 --processes $(JOBS)
 	$(PYTHON) $(PYTEST) tests/packaging/test_documents.py tests/cluster/test_census.py
 
-test: test-packages lint test-fuzz test-thread test-address test-release test-python
+test: test-packages
+	@JOBS=$(JOBS) tools/test_all.sh
+
+# The parts of `make test`, each with what it needs. The script arranges the same stages side by
+# side, so the stages named compile-* and run-* have no prerequisites of their own.
+test-release: everything s3-server run-unit run-simulations run-cluster
+test-python: everything s3-server venv docs-tools run-python
+test-address: s3-server compile-address run-address-simulations run-address
+test-thread: s3-server compile-thread run-thread
+test-fuzz: compile-fuzz run-fuzz
 
 # All at once, so that the whole list is shown, and any password asked for, at the start.
 test-packages:
@@ -64,16 +76,22 @@ test-packages:
 s3-server:
 	@tools/s3_server.sh --build || [ $$? = 3 ]
 
-test-release: everything s3-server
-	$(CTEST) --test-dir build
+run-unit:
+	$(CTEST) --test-dir build -LE simulation
+
+run-simulations:
+	$(CTEST) --test-dir build -L simulation
+
+run-cluster:
 	$(PYTHON) $(PYTEST) tests
 
 # The Python package as an analyst installs it, with what its tests and examples need from PyPI.
+# pip would call the compiler by another name than CMake does, and ccache would then find nothing.
 venv:
 	$(call need,build)
 	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
 	@echo "Installing Blockwork into $(VENV), with what pyproject.toml lists from PyPI"
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
+	CXX=$${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
 
 # The reference is read from the sources, so nothing is compiled.
 docs-tools:
@@ -85,27 +103,37 @@ docs: docs-tools
 	NO_MKDOCS_2_WARNING=1 $(VENV)/bin/mkdocs build
 	@echo "Open build/site/index.html"
 
-test-python: everything s3-server venv docs-tools
+run-python:
 	$(VENV)/bin/python $(PYTEST) tests/python
 
-test-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
-test-address: s3-server
+compile-address:
 	$(call need,build python etcd test clang)
 	$(call configure,address)
 	ninja -C build-address -j $(JOBS)
-	$(CTEST) --test-dir build-address -E Simulation.Seeds
+
+run-address-simulations:
+	$(CTEST) --test-dir build-address -L simulation -E Simulation.Seeds
 	build-address/bin/simulate --seeds 1000 --processes $(JOBS)
+
+run-address: export BLOCKWORK := $(CURDIR)/build-address/bin/blockwork
+run-address:
+	$(CTEST) --test-dir build-address -LE simulation
 	$(PYTHON) $(PYTEST) tests -m sanitized
 
-# The unit tests of what runs on threads of its own: the store, the ledgers, the log of events
-# and the chunk cache.
-test-thread: s3-server
+compile-thread:
 	$(call need,build etcd test)
 	$(call configure,thread)
 	ninja -C build-thread -j $(JOBS) unit_tests
+
+# The unit tests of what runs on threads of its own: the store, the ledgers, the log of events
+# and the chunk cache.
+run-thread:
 	$(CTEST) --test-dir build-thread -L unit -R 'Bytes|Store|Ledger|FailedSync|BackgroundLog|Tcp.ARelay|Tcp.Strangers|ChunkReader|Objects.Many'
 
-test-fuzz:
+compile-fuzz:
+	JOBS=$(JOBS) tests/fuzz/run.sh --build
+
+run-fuzz:
 	JOBS=$(JOBS) tests/fuzz/run.sh 10
 
 wheel:
@@ -124,6 +152,9 @@ test-source:
 lint:
 	$(call need,build test format lint)
 	$(call configure,default)
+	@$(MAKE) --no-print-directory run-lint
+
+run-lint:
 	@clang-format-14 --dry-run --Werror $(sources)
 	$(PYTHON) -m flake8
 	$(PYTHON) tools/check_layers.py

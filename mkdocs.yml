@@ -71,11 +71,13 @@ nav:
       - docs/how-do-i.md
       - Analyse:
           - docs/library.md
+          - docs/apply.md
           - docs/stencils.md
           - docs/labelling.md
           - docs/merge-trees.md
           - docs/particles.md
           - Find eddies in a model's output: docs/model-grids.md
+          - docs/atlas.md
       - Read and write:
           - docs/datasets.md
           - docs/rechunk.md

@@ -48,6 +48,8 @@ BENCHMARKS = {
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
+    "tasks": script("tasks.py", ROOT / "build/venv/bin/python"),
+    "rechunk": script("rechunk.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,
     "baseline": baseline.compare}
 

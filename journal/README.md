@@ -1,14 +1,34 @@
 # The journal
 
-The journal says why Blockwork is as it is. Each page records one design decision, or a few that belong together: its date, the
-problem and how we knew of it, the options with their figures and commits, the choice, and our wrong guesses. A page tells what was
-true when it was written, and [docs/](../docs/architecture.md) says what is true now. Records of [reviews](#reviews) are kept apart.
+The journal says why Blockwork is as it is. Each page records one design decision: the problem and how we knew of it, the options with their figures,
+the choice, and our wrong guesses. A page tells what was true on its date, and [the architecture](../docs/architecture.md) says what is true now.
+Where a later decision has replaced a page or a part of it, a note at the top of that page says so.
 
-Start with [replay](replay.md), which is the central decision, and with [results](results.md), which lists each target as met or missed.
+## Where to begin
+1. [The results](results.md) give every target with its latest figure, met or missed.
+2. [Replay](replay.md) is the central decision: only the lost blocks run again, and what they send is verified.
+3. [Rounds](rounds.md) and [the unit of failure](unit-of-failure.md) are what keeps that simple.
+4. [Windows](windows.md), [the output](output.md) and [failure detection](failure-detection.md) shaped the main job, and [the full size](main-job-on-256.md) shows what they give together.
+5. [The simulator](simulator.md) and [the audit](audit.md) are why we believe that the answers are right.
+
+Before you change a part, look it up in the lists below. Its page has the options that were tried and lost.
+
+## The commits that many pages cite
+Three commits serve as "before" in many tables. `git show HASH` shows any commit, even one whose code lost and was removed.
+
+| commit | date | what it is |
+| --- | --- | --- |
+| 153a436 | 2027-01-04 | **The baseline.** It is the first commit at which the census and the drill gave the right answer whichever round a machine died in. It already had replay, and the census's single sweep. |
+| 19c4ca3 | 2027-01-04 | **The first audited version,** at the end of the first day. It had no encryption, windows, shared chunk cache, streamed output or analysis library. Pages of the next morning compare with it. |
+| 8436f47 | 2027-01-05 | **The second version,** which added all of those. Liveness still came from a star of heartbeats, machines with roles had full shares of blocks, and publishing was outside the protocol. Later pages compare with it. |
+
+Others recur because a series was measured there: b8d941b and 1d62e9b in [the first results](first-results.md), 676229c (switches for trials) and f14f969 [against MPI](against-mpi.md),
+2b966d8 for [the census's reading and memory](window-length.md#where-the-targets-stand), and 75ec6d93 and e8a00301 for the full size, [at first](full-size-on-256.md) and [later](main-job-on-256.md).
+The protocol was first written in c428cf8, and the worker was [split into parts](worker-parts.md) in 239ffc1.
 
 ## How to read the figures
-- Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
-  removed. Our machines differed in speed by a factor of two or more, so compare only within a table.
+- Figures belong to the commit and the machine that the page names.
+  Our machines differed in speed by a factor of two or more, so compare only within a table.
 - The pages use today's words and names. Older commits use others, which the [glossary](../docs/glossary.md#former-names) translates.
 - A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is Linux's load average.
 - A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is someone
@@ -16,16 +36,18 @@ Start with [replay](replay.md), which is the central decision, and with [results
 - In a table of options, the one in bold was chosen. Beside a target, bold marks a miss or the worst run.
 - The census's *standard input* has 16 snapshots of 16 x 1024 x 2048 cells, or 4.3 GB. A decomposition such as `--blocks 16,1,8,8` counts the
   blocks along time, depth, y and x. [bench/](../bench/README.md#the-drills) describes the drills named HEAVY, FINE, PLAIN, hot fixed and hot moving.
-- Pages dated 2027-01-05 link to their raw figures in `bench/`, or say that those were not kept. Of the pages dated 2027-01-04, only
+- Pages dated 2027-01-05 link to their raw figures in [bench/figures/](../bench/figures/README.md), or say that those were not kept. Of the pages dated 2027-01-04, only
   [scale](scale.md), [merge-cost-model](merge-cost-model.md) and [radix-k](radix-k.md) have raw figures there.
 
 ## Measurements of the whole system
 | page | what it has |
 | --- | --- |
-| [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
+| [results](results.md) | Every target, with its latest figure, its commit and the gain over the baseline. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
-| [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
+| [main-job-on-256](main-job-on-256.md) | The 3 TB through a death on 256 small machines, beside 8436f47, and what it waits for now. |
+| [full-size-on-256](full-size-on-256.md) | An earlier series of the same, in which the job waited for its writer; and short jobs on one host. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
+| [first-results](first-results.md) | The first day's series on one host, beside the baseline. |
 
 ## Surviving failures
 | page | decision |
@@ -33,12 +55,13 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [replay](replay.md) | Only the lost blocks run again, and their messages are verified. If that fails, all blocks roll back. |
 | [unit-of-failure](unit-of-failure.md) | A machine's workers start and die together, and epochs fence blocks and not connections. |
 | [failure-detection](failure-detection.md) | Machines watch their neighbors in a ring by UDP, and a suspicion becomes urgent once the survivors are idle. |
-| [election](election.md) | Any node may become the coordinator by a compare-and-swap, once the old one has stopped or reaches fewer machines. |
+| [election](election.md) | Any node may become the coordinator by a compare-and-swap. Its votes and turns have been replaced. |
 | [coordinator-policies](coordinator-policies.md) | The coordinator is a set of policies over one snapshot. Digests show that the reshaping changed nothing, and the simulator draws its timeouts. |
 | [congestion](congestion.md) | Every timeout grows with the measured round-trip time, so that a full link is not taken for a dead machine. |
 | [joining-through-peers](joining-through-peers.md) | Only a few machines ask the ledger. The others get the resources, the input's index and the record from them. |
 | [relays](relays.md) | In a job of more than 32 machines, heartbeats, replies and records pass through one relay for each group. |
-| [large-jobs](large-jobs.md) | A thousand machines join in turn and send rarer heartbeats. Connections open early, and a healed partition evicts no bystander. |
+| [folding](folding.md) | Relays fold progress, no timeout grows with the job, and peers are found in the ledger. It has the rehearsal with 997 nodes. |
+| [large-jobs](large-jobs.md) | Why the first rehearsal for 1,000 machines did not start; its remedies have mostly been replaced. Connections open early, and a healed partition evicts no bystander. |
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
@@ -48,7 +71,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | --- | --- |
 | [commit-auto](commit-auto.md) | `--commit auto` saves once a minute if that costs at most a tenth of the run, and at Young's interval once machines keep failing. |
 | [repeated-deaths](repeated-deaths.md) | While machines keep dying, checkpoints are asked for during replays and inside windows. |
-| [saving](saving.md) | A saved state reaches the node before the next callback, through shared memory. Also, why a huge block got machines evicted. |
+| [saving](saving.md) | A saved state reaches the node before the next callback. Also, why a huge block got machines evicted. |
 | [commit-cost](commit-cost.md) | Packs stay in the page cache. `O_DIRECT` saves little processor time, and makes commits slower. |
 | [restore-window](restore-window.md) | A node fetches saved states only 64 MiB ahead of each worker. |
 | [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
@@ -79,6 +102,9 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
 | [roles-count-as-work](roles-count-as-work.md) | A machine gets blocks by its measured speed, and none if its roles are heavy. A snapshot stays on one machine, and what is left over is shed thinly. |
 | [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
+| [one-rule-for-moves](one-rule-for-moves.md) | An uneven load is believed once it has lost as much time as a replay would take. Machines differ far less than their traffic does, so none is calibrated. |
+| [spare-machines](spare-machines.md) | The census takes one more window on fewer machines, and does not cut snapshots. The spare machines take the roles and the blocks of the dead. |
+| [less-busy](less-busy.md) | A job with windows gets no huge pages, and the runs that tracking sends take a byte each. |
 
 ## Processes, the network and security
 | page | decision |
@@ -90,6 +116,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [shared-memory](shared-memory.md) | The workers of one machine reach each other through a ring for each pair, and wake each other through an eventfd. |
 | [encryption](encryption.md) | Traffic uses TLS 1.3 with a pre-shared key that names both ends. Connections are accepted on a thread of their own. |
 | [private-files](private-files.md) | Files are private by default, a directory that others can write to is refused, and a folder's mode says whether it is shared. |
+| [simplifying](simplifying.md) | Eight mechanisms that newer ones had made needless are gone. The interleaved placement was removed too, measured, and put back. |
 | [operators](operators.md) | `--from-start` acts only on a job that has stopped, and a machine refuses a ledger that is older than one it has seen. |
 | [slurm](slurm.md) | Each node has a Slurm step of its own, and stores are on the shared file system by default. |
 
@@ -101,21 +128,26 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [reading-speed](reading-speed.md) | Threads inflate on spare cores, and chunks wait on the disk if memory is short. Counting busy cores found three stalls that profiles missed. |
 | [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
-| [joining-files](joining-files.md) | One class compares the axes, coordinates, units and dates of the files that it joins. Maps of coordinates are compared by a digest. |
+| [joining-files](joining-files.md) | One class compares the axes, coordinates, units and dates of the files that it joins. Large maps of coordinates are compared in bands, as their files are read. |
 | [input-deadline](input-deadline.md) | Only the calls to storage have a deadline, and all the same one. We read all of HDF5's chunk indexes ourselves. |
 | [object-client](object-client.md) | We sign requests ourselves and leave connections to libcurl. One loop repeats failures and stragglers, and resumes a range where it stopped. |
 | [one-route](one-route.md) | The census recognises a Dataset's grid from the Dataset alone. Private parts of xarray are gated by version, and a replaced file is refused. |
 | [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
+| [compute](compute.md) | Rechunking is blocks of whole output chunks that read through the chunk cache, which spills. A call that ends well leaves no directory. |
+| [fresh-pages](fresh-pages.md) | Touching fresh memory was what slowed deflated input, so chunks are inflated from the page cache. A mean from a store had fetched its metadata for every megabyte. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 
 ## Writing output
 | page | decision |
 | --- | --- |
 | [output](output.md) | Tables and fields leave while the job runs, as a log that two machines replicate and one launcher turns into files. |
-| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by the next. |
+| [gather](gather.md) | A long list goes straight to the two machines that keep it, and not through a merge. Replaced by [one-way-out](one-way-out.md). |
 | [staged-pieces](staged-pieces.md) | Where storage is shared, blocks store their pieces beside the output, and the log holds only their hashes. One mechanism serves every format. |
+| [one-writer](one-writer.md) | A CSV's rows travel to its writer as digits and exponents, which are smaller than compressed text and twice as quick to print. |
 | [output-in-buckets](output-in-buckets.md) | In an object store a single file is a multipart upload, and a Zarr store gets its metadata last. The store itself copies the staged pieces. |
-| [replacing](replacing.md) | One rule says what an output may replace. A job knows its own outputs by a mark that depends on their name, or by a CSV's header. |
+| [stores-at-scale](stores-at-scale.md) | With 64 machines on a slow store, an upload carries its MD5 and is not begun again for being late. Reading takes 1.33 times a plain download. |
+| [replacing](replacing.md) | One rule says what an output may replace. Its marks have been replaced by seals. |
+| [seals](seals.md) | A job knows an unchanged output by a checksum in its modification time. A draft has no name until it is finished. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
@@ -124,8 +156,11 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | page | decision |
 | --- | --- |
 | [labelling](labelling.md) | Blocks keep runs of cells, and only the components on a group's surface go up a tree. The census uses the same code. |
+| [label-tables](label-tables.md) | `measure` and `link` send their partial rows to the owners of sampled ranges of ids; `link` takes long blocks, and no windows. |
 | [site](site.md) | MkDocs builds the site from the repository's own pages, and a test runs their code. |
+| [wider-reduce](wider-reduce.md) | One reduction serves Datasets, weights, lists and exact medians; and why statistics as steps of one job were slow. |
 | [statistics](statistics.md) | Reductions, quantiles and stencils read their input in batches and keep none of it; with the figures beside Dask. |
+| [apply](apply.md) | A trial on a sample shows what a function returns, and blocks of one shape write whole chunks of that. Why it gains little on Dask where the function is the cost. |
 | [merge-trees](merge-trees.md) | Only the extrema whose regions reach a block's faces go up a hierarchy of groups, and their final branches come back down. |
 | [particles](particles.md) | A particle changes blocks between the stages of a Runge-Kutta step, so no step is too long for the halo. |
 | [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
@@ -155,6 +190,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [fault-campaigns](fault-campaigns.md) | Faults are injected into real processes in namespaces, which found defects that the simulator could not. |
 | [audit](audit.md) | The audit checks what blocks sent and received by tracing back from the answer, with no model of the job. |
 | [flaky-tests](flaky-tests.md) | We run many tests at once on two cores, and reproduce a suspected cause before we fix it. |
+| [test-time](test-time.md) | Tests with real timeouts run one stage at a time, and compiling, linting and simulating get the cores that they leave idle. |
 
 ## Reviews
 These pages record what reviewers found. They are not decisions.
@@ -165,9 +201,11 @@ These pages record what reviewers found. They are not decisions.
 | [census-input](reviews/census-input.md) | What thousands of random files showed against the reference, and which files are now refused. |
 | [second-reading](reviews/second-reading.md) | A reading of the whole tree. The wrong answers lay around the protocol, and not in it. |
 | [interim-audit](reviews/interim-audit.md) | The new data path on 16 separate machines. It had three defects, one of them a wrong table, and short jobs were slower. |
+| [promises](reviews/promises.md) | Recorded jobs under faults on up to 40 machines, and with a bucket. The answers were right, but the simulator found a job that never ended. |
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
 | [input-search](reviews/input-search.md) | A second search of the input side. The bytes were read rightly, but 23 guesses about their meaning gave wrong answers. |
 | [output-search](reviews/output-search.md) | A second search of the output side. Publishing held under faults, but 18 defects lay around it, most of them in paths that are used twice. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
+| [xarray-search](reviews/xarray-search.md) | A search of `apply`, `compute`, `reduce`, `measure` and `link`. Deaths did no harm, but there were seven kinds of wrong answer, the worst from a spot check that saw only within a block. |

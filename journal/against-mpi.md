@@ -6,7 +6,7 @@ This page records measurements. The decisions are on the pages about [short roun
 
 The code was that of f14f969, with commits, replay logs and encryption as users get them, on an idle host of 32 AMD EPYC cores. Jobs ran on 4 machines of 4 workers, and MPI over TCP,
 unless we say otherwise. Times are seconds from launch to exit, of which about 0.5 s is MPI's start. They are the median (and the worst) of three alternating runs, and both programs
-gave the same answers. `make bench` has each row, and [against-mpi.csv](../bench/engine/against-mpi.csv) has the runs.
+gave the same answers. `make bench` has each row, and [`against-mpi.csv`](../bench/figures/against-mpi.csv) has the runs.
 
 | drill | Blockwork | MPI | ratio | before | target | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -19,7 +19,7 @@ gave the same answers. `make bench` has each row, and [against-mpi.csv](../bench
 
 - **MERGE** owes part of its ratio to MPI's slow start. Without that, MPI takes 1.45 s, and 0.15 s in shared memory, so it is still quicker for each round.
 - **FINE** is also 7% slower than at 19c4ca3, which took 5.78 s (5.84) in the same series. That commit had no encryption, which [cost FINE 5%](encryption.md). The drill's own code has a third of the profile, and the rest is spread
-  over moving envelopes, in functions of at most 6% each. Other slices, depths and placements [gained nothing](../bench/engine/trials.csv), and nor did optimizing at link time, on a busy host.
+  over moving envelopes, in functions of at most 6% each. Other slices, depths and placements [gained nothing](../bench/figures/drill-trials.csv), and nor did optimizing at link time, on a busy host.
   Buffers that stay with their link [had lost before](worker-speed.md#the-trials). One run without encryption was 13% quicker, which is about the noise of single runs and would still miss.
 - **A commit's** floor is 1.31 s (1.78), for writing two files and sending through a bare socket, with no hash and no cipher. Encryption is a fifth of our time, so the target is missed without it too.
 

@@ -9,7 +9,7 @@ as MPI over TCP, and on one machine of 16 workers 3.2 times as long as MPI over 
 
 Unless we say otherwise, figures are seconds from launch to exit on an idle host of 32 AMD EPYC cores. Series A (676229c) has single runs,
 which differ by 15% among themselves. Series B (56d93b5) has the median and the worst of three alternating runs. Both commits
-have a switch for each option, and [trials.csv](../bench/engine/trials.csv) has every run. [Against MPI](against-mpi.md) has the final figures.
+have a switch for each option, and [`drill-trials.csv`](../bench/figures/drill-trials.csv) has every run. [Against MPI](against-mpi.md) has the final figures.
 
 ## The options
 **Swap rounds.** A merge went up a tree, and its result was broadcast, which is two trips over the network. In a swap round every member
@@ -49,7 +49,7 @@ fold in the wrong order and a trusted value from a lost source, must be caught.
 ## On 32 separate machines
 These were virtual machines of one core with one block each, as [before](merge-cost-model.md#on-32-separate-machines). Their traffic goes through tunnels that
 use the same core, and their speeds vary by up to a factor of two. The code was that of f14f969, and `merge_bench` checked every answer. The figures are ms for
-one merge of 64 bytes, as the median (and the worst) of three runs ([raw figures](../bench/engine/separate-machines.csv)).
+one merge of 64 bytes, as the median (and the worst) of three runs ([raw figures](../bench/figures/all-reduce-on-separate-machines.csv)).
 
 | network | the best tree | `auto` | its choice |
 | --- | --- | --- | --- |

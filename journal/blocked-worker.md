@@ -1,6 +1,8 @@
 # A worker that is blocked outside any callback
 
-2027-01-05. `WorkerWatchdog` is now [part of `WorkerWatch`](standing.md).
+2027-01-05
+
+> **Replaced in part.** `WorkerWatchdog` is now [part of `WorkerWatch`](standing.md).
 
 ## The problem, and how we knew
 

@@ -2,6 +2,9 @@
 
 2027-01-04
 
+> **Replaced in part.** The census now goes by [windows](windows.md), with a commit between them, and [a death is noticed sooner](failure-detection.md) than after 1.5 s.
+> Chunks are [inflated once](chunk-cache.md), and not by every survivor.
+
 ## The problem
 The figure that matters most is the time of a census in which a machine dies. The target is that a death adds at most 3 s plus a
 fifth of the undisturbed time. One early run missed that, and we had timed only one decomposition of the grid into blocks.
@@ -100,7 +103,7 @@ guess, which we did not tune.
 
 ## Wrong guesses
 **We blamed our own code for the worst runs, and they were probably the host's.** In
-[the first series](results.md#the-first-series), each worst run took 2.5 to 2.8 s longer than its median. We suspected a timeout,
+[the first series](first-results.md#the-first-series), each worst run took 2.5 to 2.8 s longer than its median. We suspected a timeout,
 a long callback or a move. So we ran b8d941b again, recording its events and each worker's processor time, on the 4.3 GB input
 with `--smooth 292`:
 

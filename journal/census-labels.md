@@ -37,7 +37,7 @@ slower.
 
 ## What the labels cost
 These are runs on the 4.3 GB input with 16 workers, on an idle AMD EPYC of 32 cores. They give the median seconds, and the worst in brackets
-([raw figures](../bench/model_grids/timings.csv)):
+([raw figures](../bench/figures/model-grids.csv)):
 
 | commit | blocks | without | with `--labels` to Zarr | added |
 | --- | --- | --- | --- | --- |
@@ -59,7 +59,7 @@ several threads, while the analysis goes on.
 ## Compressing straight from the runs
 The census then became quicker, and the labels added 70%. A compressor spends its time looking for repeats, and the runs already say
 where those are: a cell repeats the one above it, or the one before it. So we find the matches from the runs, and never make the cells.
-These are the medians of three runs on the same input, on an idle host ([raw figures](../bench/model_grids/trials.csv)).
+These are the medians of three runs on the same input, on an idle host ([raw figures](../bench/figures/model-grids-trials.csv)).
 
 | option | MB | blocks left to the census; 0.42 s without labels | 16,1,8,8; 0.59 s without |
 | --- | --- | --- | --- |

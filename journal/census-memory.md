@@ -1,6 +1,8 @@
 # The census keeps no copy of its input
 
-2027-01-04. Reading has since moved into the library: see [chunk-cache](chunk-cache.md).
+2027-01-04
+
+> **Replaced in part.** Reading has moved into the library, where a machine's workers share [one cache of chunks](chunk-cache.md). [Windows](windows.md) now bound the census's memory.
 
 ## The problem
 The first version (822bab4, "Add the eddy census, its synthetic ocean and its catalog writers") read each block into memory. We

@@ -1,6 +1,9 @@
 # The census in four exchanges and two merges
 
-2027-01-04. The plan has since changed in several ways: see [windows](windows.md) and [output](output.md).
+2027-01-04
+
+> **Replaced in part.** The plan now repeats for each of its [windows](windows.md), which also changed how sigma is summed and tracks are found. The labelling is [the library's](labelling.md),
+> and the catalog is [printed by the blocks](output.md). Each snapshot still has one collector.
 
 ## The problem
 An eddy may cross any number of blocks, and a track may run through 1,024 snapshots, so the parts that different blocks find have

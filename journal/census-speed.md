@@ -96,7 +96,7 @@ columns are aligned (c784781), and the smoothing asks for the next step's input 
 row at once stalled the processor (7ac704e). No bit of a catalog changed, and a test compares all instruction sets.
 
 The figures of the single steps were not kept. From 239ffc1 to 7ac704e, which also spans other work, the standard input went from 0.48
-to 0.40 s and from 5.5 to 4.6 s of processor time, on an idle host with AVX2 ([raw figures](../bench/windows/reshaping.csv)).
+to 0.40 s and from 5.5 to 4.6 s of processor time, on an idle host with AVX2 ([raw figures](../bench/figures/census-reshaping.csv)).
 [The page on windows' length](window-length.md#processor-time-for-a-cell) says where the time goes now.
 
 We made two mistakes on the way:

@@ -8,7 +8,7 @@ split the chunks inflated them four to eight times or more, and took up to 18 ti
 chunk once, on 16 threads ([`read_floor.cpp`](../bench/input/read_floor.cpp)). Mapping and unmapping pages took 43 to 70% of the
 processor. After a death, every survivor read the whole of the lost snapshot.
 
-The raw figures are in [`bench/input/`](../bench/input). Unless a table says otherwise it has the median of three runs, and the
+The raw figures are those of [the trials](../bench/figures/chunk-cache-trials.csv), [the page cache](../bench/figures/chunk-cache-page-cache.csv) and [slow storage](../bench/figures/chunk-cache-slow-storage.csv). Unless a table says otherwise it has the median of three runs, and the
 worst in brackets, of `census --smooth 8` with 16 workers on an idle AMD EPYC of 32 cores, with the input in the page cache.
 *Wide* is 4 x 21 x 2400 x 3600 cells (5.8 GB), and *long* is 228 x 6 x 536 x 800 (4.7 GB). The options that lost are in dac4a30 and 39b72f2,
 where `BLOCKWORK_TRIAL` selects them. They were timed just before those commits were rebased.
@@ -155,3 +155,15 @@ Where chunks are deep, a batch is a large part of the input, so the computing of
 
 A machine that hangs at 80% of the run, with 125 MB/s for each machine, adds 3.5 s (5.5 at worst; 4.7 allowed) to the wide input,
 which is one window, and 1.7 s (2.2 at worst; 2.04 allowed) to the long one. They read 22% and 12% of the input again.
+
+## Under the simulator
+
+Fetching was the one exchange between machines that no simulator covered. `ChunkFetcher` and `ChunkServer` read the clock, and called the worker and the cache
+directly. They now know the world only through `FetchHost`, and have a small world of their own in `tests/simulation/fetching/`.
+
+We did not add them to the main simulator, where a block's callback takes no time and cannot wait in its middle, as one that reads does. Nor does the real cache run there, since it is
+made of threads and a lock in shared memory. A model takes each chunk through the same states, and the real table asserts its own transitions.
+
+The checkers catch five planted bugs, each within 50 seeds. One of them is a server that answers a dead worker's request after its machine has come back, so that the new worker takes the
+cells for its own request of the same number. The real code passed its first 20,000 seeds, so the simulator found nothing new. Taking the arrays out of the fetcher did close one
+gap: fetched cells were decoded by the scale and offset of the view that had first asked for them, and not of the view that read them.

@@ -25,7 +25,7 @@ nothing of the protocol. In the table, c is the estimated cost of one checkpoint
 | after three with no commit between | half as long for each further one | A wrong guess at c must not keep a checkpoint from ever fitting between two failures. |
 
 **The estimate of c** is twice the time that the second replica took, for each byte that was really saved, and the better of the last two
-timings counts. A checkpoint under 4 MB is not timed: it spends its time waiting for disks while the blocks run on. Until one has been timed,
+timings counts. A checkpoint under 4 MB ([now 16](spare-machines.md#a-late-death-replayed-up-to-three-windows)) is not timed: it spends its time waiting for disks while the blocks run on. Until one has been timed,
 the once-a-minute rule takes the speed to be 200 MB/s. So any job with up to about a gigabyte on each machine gets a checkpoint in its first
 minute, and with it a measured cost. With 12 GB it still waits nine minutes.
 

@@ -14,7 +14,7 @@ In a profile on an idle host, the kernel had 54% of the time, the cipher 16%, co
 
 **`O_DIRECT`** was the trial that the last page proposed. We padded each large blob so that its place in the file is aligned like its memory, and wrote it with no copy. The first
 replica is read back at once to be sent, so we tried it for the second replica alone, and for both with direct reads too. These are single runs at 676229c, with 4 machines of 4
-workers on an idle host of 32 cores. The drill has 8 rounds with 512 states of 1 MiB, and `--commit every` ([raw figures](../bench/engine/trials.csv)).
+workers on an idle host of 32 cores. The drill has 8 rounds with 512 states of 1 MiB, and `--commit every` ([raw figures](../bench/figures/drill-trials.csv)).
 
 | | seconds | processor seconds |
 | --- | --- | --- |

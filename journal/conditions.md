@@ -23,7 +23,7 @@ roll back to the last commit. A commit holds any decision that has been broadcas
 
 ## What it costs
 The table gives microseconds for each iteration of a Python job of 8 blocks on 4 local machines, in three runs on a busy shared host, at a262ea8.
-[costs.py](../bench/api/costs.py) is the job, and [figures.txt](../bench/api/figures.txt) has the raw figures.
+[costs.py](../bench/api/costs.py) is the job, and [`api-costs.txt`](../bench/figures/api-costs.txt) has the raw figures.
 
 | the loop holds | with no decision | with one |
 | --- | --- | --- |

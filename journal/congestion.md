@@ -1,6 +1,8 @@
 # A congested link is not a dead machine
 
-2027-01-04. Since then, liveness has moved from heartbeats to [probes over UDP](failure-detection.md). Congestion still lengthens every timeout as described here.
+2027-01-04
+
+> **Replaced in part.** Liveness has moved from heartbeats to [probes over UDP](failure-detection.md). Congestion still lengthens every timeout as described here.
 
 ## The problem
 On 32 separate machines with links of 100 Mbit/s, 31 machines sent 2 MiB each to one. The receiver was evicted within 4 s, so was

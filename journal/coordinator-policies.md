@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** The seed that this page leaves failing [was mended](saving.md#a-result-that-no-store-can-hold). Heartbeats no longer decide who is alive: see [failure-detection](failure-detection.md).
+
 ## The problem, and how we knew
 
 A maintainer read the code at 19c4ca3 and found a sound design that was hard to take over.
@@ -44,7 +46,7 @@ Ten are asserted on every record before it is proposed (06fafb4), so a coordinat
 
 The simulator's *digest* is a hash of the time and order of every event in a run. [`bench/digests.sh`](../bench/digests.sh) builds the
 simulator at each commit that it is given, and runs 1,000 seeds of each of six families. All six digests were the same before and after each
-step. This table shows the first family's, and [`bench/digests.csv`](../bench/digests.csv) has them all.
+step. This table shows the first family's, and [`simulator-digests.csv`](../bench/figures/simulator-digests.csv) has them all.
 
 | step | before | after | digest of both |
 | --- | --- | --- | --- |

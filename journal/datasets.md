@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** We now [read HDF5's newer indexes of chunks ourselves](input-deadline.md#hdf5-110s-indexes), and files are [compared before they are joined](joining-files.md).
+
 ## The problem
 
 The census had a fast reader of its own, but an analyst's job had none of it, it knew no Zarr, and it left zstd to an HDF5 plug-in.
@@ -9,7 +11,7 @@ Its workers called the HDF5 library, which allows no threads, so nothing could r
 NetCDF library and again through HDF5. The [chunk cache](chunk-cache.md) needed the opposite: a chunk as a range of bytes and a pure function that decodes it.
 
 All figures here are processor seconds on one thread of a busy shared host (load 45 to 65), as the least and the greatest of three runs.
-[`chunk_bench.cpp`](../bench/input/chunk_bench.cpp) made them at 5f0c430, and [`chunks.csv`](../bench/input/chunks.csv) has every run. The field is `u` of
+[`chunk_bench.cpp`](../bench/input/chunk_bench.cpp) made them at 5f0c430, and [`chunk-decoding.csv`](../bench/figures/chunk-decoding.csv) has every run. The field is `u` of
 `blockwork synth 2,8,2400,3600`, 553 MB, shuffled and deflated at level 1.
 
 ## Finding a chunk of a NetCDF-4 file

@@ -1,7 +1,8 @@
 # Electing a coordinator
 
 2027-01-04, with changes on 2027-01-05. This page was written on 2027-01-05, from the code, its history and the other pages.
-**The votes and turns described here have been replaced**, by [successors that probe the coordinator](failure-detection.md#the-election). Safety still rests on the compare-and-swap.
+
+> **Replaced in part.** The votes and turns have given way to [successors that probe the coordinator](failure-detection.md#the-election). Safety still rests on the compare-and-swap.
 
 ## The problem
 One node, the coordinator, decides which machines are members, where blocks go and when to commit. Its machine can die like any
@@ -41,7 +42,7 @@ later, then two more, then four. A node that was the coordinator before it resta
 ## What was measured
 Only the result was measured. On one host, the coordinator's death was noticed at most 0.2 s later than another machine's
 ([census-death](census-death.md)). It added 2.4 s to the long census, where another machine's death added 2.6 and 2.8 s
-([results](results.md)). On 256 separate machines it added at most 3.7 s ([scale](scale.md)). The 200 ms and the five candidates were
+([the first results](first-results.md)). On 256 separate machines it added at most 3.7 s ([scale](scale.md)). The 200 ms and the five candidates were
 never tuned.
 
 ## Wrong guesses

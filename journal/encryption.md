@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** The workers of one machine now use [shared memory](shared-memory.md), and not Unix sockets.
+
 ## The problem
 A connection used to prove the job's secret when it opened, and then carried frames in the clear, with checksums. A reviewer with
 an ordinary account took the port of a dead node, waited for that node to come back, and passed a peer's handshake on to it. He
@@ -28,7 +30,7 @@ byte, and frames wait for it. Opening takes two round trips after TCP's, where i
 ## Cipher, key exchange and buffers
 We ran `tls_bench` at 5b0cc58, which has a switch for each option. The figures are processor time on a busy shared host (Xeon,
 OpenSSL 3.0), as the median of three alternating runs. Times for frames cover both ends, without sockets.
-[Raw figures](../bench/transport/tls_bench.txt).
+[Raw figures](../bench/figures/encryption-tls.txt).
 
 | | handshake, dialer + listener | memory of an idle end | a frame of 256 bytes | 1 GB in frames of 1 MiB |
 | --- | --- | --- | --- | --- |
@@ -50,7 +52,7 @@ OpenSSL 3.0), as the median of three alternating runs. Times for frames cover bo
 We ran 5b0cc58 alternately with the commit before it, 2c59a21, on an idle host of 32 cores (EPYC), with 4 local machines of 4
 workers unless said. The figures are seconds, as the median (and the worst). Every answer and catalog was the same under both
 commits. The change also drops the checksums of frames, so this is its net cost. [The jobs](../bench/transport/jobs.sh), and
-[raw figures](../bench/transport/jobs.csv).
+[raw figures](../bench/figures/encryption-jobs.csv).
 
 | job | runs | before | under TLS | cost |
 | --- | --- | --- | --- | --- |

@@ -52,7 +52,7 @@ Votes are gone. They came from every node to the same five members, and [overwhe
 
 ## The rival
 The rival (87f7d40) is closer to Rapid: six fixed observers, of which four must be sure, and no witnesses. The ring is b55bf5a. The simulated times are the ranges
-over ten seeds, or five for a rack, of the stories `Detection.*`. [The raw figures](../bench/detection_runs.txt) have each.
+over ten seeds, or five for a rack, of the stories `Detection.*`. [The raw figures](../bench/figures/failure-detection.txt) have each.
 
 | seconds from the death to the replay | the ring | six observers |
 | --- | --- | --- |

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** The second holder no longer writes the output after a fixed wait, as in the first finding. It [claims that role in the ledger](publishing.md).
+
 ## The problem
 The simulator runs the protocol, but it does not run the sockets, the launcher, etcd, or the files around the store. A reviewer
 who had written none of those set out to break them. Six of the seven defects below lay in that part of the system. None gave a

@@ -30,8 +30,26 @@ A variable that does differ between machines now gets the job refused. That is r
 `leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so a start time is left out too. Our first rule for that was any time within a month of the present,
 in a function that used a name such as `time`. A reviewer saw that it would drop a cutoff date beside `ds.time`. Now the function must call the clock itself, and the value must lie within the life of the process.
 
+## Generators, writable arrays and order
+[A second review](reviews/input-search.md) left three things that a resume did not notice: the seed of Python's `random`, arrays on disk that are open for writing, and the order of dicts inside libraries' objects.
+Each had been left out because it may differ between the machines of one launch.
+
+| option | outcome |
+| --- | --- |
+| two grades: a loose fingerprint that machines agree on, and a strict one that each keeps for its own resume | Not built. A machine that comes back with an empty disk has no strict one to compare, and the ledger can hold only one. And a node that restarts runs the script again, so an unseeded generator would keep it out of its own job. |
+| refuse to resume whatever names a generator or a writable array | Not built. A pause of `random.random()` seconds would cost a job its resume. |
+| **count everything, but for what is shown not to matter** | An error in the showing is then a refusal, and not an old answer. It needed no change to the engine, and removed the walk's notion of whose value it is in, and its second pass. |
+
+- **`random`.** We had believed that it cannot tell whether it was seeded. But seeding can be undone: a script's key is a few words that repeat, and the system's is 624 words. That works only before the first draw,
+  so the state is noted when Blockwork is imported and before each job, and followed forward for 2.5 million words. Any other state counts. NumPy's global generator counts for every function of the analyst's, since SciPy draws from it unseen.
+- **Writable arrays** are input unless callbacks only assign to them. One that is both read and assigned to is refused before the job starts, since a replay would apply `a[i] += 1` twice, with or without a resume.
+- **Order** counts for every dict and Dataset that is not merely looked up in. We feared that Dask's graphs would then differ between interpreters, but none in the test does. One that we tried does, for another reason:
+  `weighted`, because Dask's `einsum` takes its letters from a set. The review also had it wrong that machines refuse each other over a dict from a set: nodes have always had one `PYTHONHASHSEED`. Only the resume of
+  a script that was started by hand is refused, and there the order really has changed.
+
 ## What it cannot see
-- Files that a callback opens itself and that are not declared re-readable, arrays that are open for writing, and the environment.
+- Files that a callback opens itself and that are not declared re-readable, and the environment.
+- A seed of NumPy from 2<sup>64</sup> up, or a generator that was `jumped` or given a `state`: it looks as if the system had seeded it.
 - The contents of another library's objects, such as a fitted model; and the attributes of a DataArray that are not numbers.
 - The variables that a C++ lambda captures.
 

@@ -2,10 +2,12 @@
 
 2027-01-05
 
+> **Older figures.** [A later series](main-job-on-256.md) repeats the runs on 256 machines and those with repeated deaths, and [another](folding.md#on-separate-machines) the rehearsal.
+
 This page records measurements and not a decision. It shows together what [the placement](roles-count-as-work.md), [the windows](windows-by-cores.md),
 [the probes](failure-detection.md), [the relays](relays.md) and [joining through peers](joining-through-peers.md) give. The machines are virtual, have one core each,
 and differ in speed by up to a factor of two. Their traffic goes through tunnels that use the same core, and *busy* counts those too.
-[The raw figures](../bench/scale/timings-roles-and-probes.csv) name every run.
+[The raw figures](../bench/figures/scale-roles-and-probes.csv) name every run.
 
 ## The main job
 This is the 3 TB census on 256 machines of 16 workers, to one CSV of 5.7 GB on one machine's disk. One machine is stopped silently, at a different round in each run.
@@ -58,7 +60,7 @@ The time of the member's death was not logged at that commit, so that wait is no
 
 ## On one idle host
 This is the standard input in `--blocks 16,1,8,8`, on 8 local machines of 2 workers. Figures are the median (and the worst) of three alternating runs, and all catalogs
-were the same. [The raw figures](../bench/short_death_timings.csv) are kept.
+were the same. [The raw figures](../bench/figures/short-death.csv) are kept.
 
 | seconds | 8436f47 | cabdc904 |
 | --- | --- | --- |
@@ -74,5 +76,5 @@ were the same. [The raw figures](../bench/short_death_timings.csv) are kept.
 **Replay stays.** The failure timeout used to hide its gain. Now a death costs a third as much with replay as with rollback, and two thirds as much where the windows are short.
 
 The census of 537 MB in `--blocks 1,1,8,8`, on 2 machines of 1 worker, took 0.43 (0.58) s at 8e203bc and 0.43 (0.60) s at 8436f47, beside 23.4 s for one run of the
-reference ([raw figures](../bench/two_machines_timings.csv)). That is 27 times for each worker, and **20 in the worst run, where 30 are wanted.** Nothing that we changed bears on it.
+reference ([raw figures](../bench/figures/two-machines.csv)). That is 27 times for each worker, and **20 in the worst run, where 30 are wanted.** Nothing that we changed bears on it.
 Longer windows, other batches and no commits gained nothing. The job needs 0.8 s of processor time, where the census's own blocks need 0.55 s.

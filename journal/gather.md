@@ -1,6 +1,8 @@
 # The catalog is gathered, not merged
 
-2027-01-04. The census has since moved on to writing its catalog as a table: see [output](output.md). **Replaced:** a gathered list now [travels in the output log](one-way-out.md) too.
+2027-01-04
+
+> **Replaced.** The census writes its catalog as [a table](output.md), and a gathered list [travels in the output log](one-way-out.md) too.
 
 ## The problem
 The *catalog* is the census's output, with a row for each eddy. On [256 machines](scale.md), a census spent 4.1 of its 8.9 s after
@@ -31,7 +33,7 @@ The disks take 388 MB in 0.13 to 0.6 s.
 
 **Why there is no mode in which all machines write.** A single file has to work without a shared file system, so such a mode would
 be a second path beside this one, and we had no parallel file system to time it on. The most that it could gain is shown by the
-column `to_pieces` of [the timings](../bench/scale/README.md), which is the moment at which the last chunk exists.
+column `to_pieces` of [the timings](../bench/figures/scale.csv), which is the moment at which the last chunk exists.
 
 ## The choice
 `job.gather` takes a chunk of the list from each block. When all of a machine's blocks have finished, the machine syncs their

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** With `--peers`, most machines get the index and the resources [from a peer](joining-through-peers.md), and a part of the work is claimed by [the one lease](one-lease.md).
+
 ## The problem
 
 Under `blockwork node` every machine runs the whole program, so every launcher inspected every file. Then every worker called `stat` on every file, and opened

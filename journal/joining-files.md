@@ -31,6 +31,32 @@ otherwise the size and the last 32 KiB of three chunks. A deflated chunk ends in
 with another compression or precision are still joined. The price is that a large map which differs only in cells outside the sample goes unnoticed.
 *[A later review](reviews/input-search.md#what-was-done) removed the sample: maps are now compared whole.*
 
+### Whole maps, without reading them first
+
+Comparing them whole meant that the inspection read every uncompressed map: 276 MB for each file of POP, or 283 GB for 1,024, on at most 16 machines while the rest waited.
+
+| option | outcome |
+| --- | --- |
+| share the inspection among all machines | Not built. The job would still wait for all of it, and read each file on two machines. |
+| each worker compares the whole maps of the files that it reads | Not built. Every worker and machine that has a piece of a file would read all of its maps. |
+| **compare a band of rows when a cell on it is first read** | The work falls where the file is read, and is as finely divided. A table in shared memory tells a machine's workers which bands have passed. |
+
+A band passes if its stored bytes have the digest of a band that has passed, and otherwise by its values. The comparison is part of the read, so no cell reaches a callback before it, and the protocol needs
+nothing new: a machine that takes over a block compares again. Rows that nobody reads are not compared, and bear on no answer. A map of at most 16 MiB over all files is still compared at once, which refuses sooner.
+
+These are bytes for 32 files with POP's four maps (2400 by 3600, float64, uncompressed, hard links of one file). The first row is the same code without the limit of 16 MiB. Both gave the same catalog.
+
+| | before the job (`rchar`) | in the job (`bytes_read`) |
+| --- | --- | --- |
+| all at once, 4 workers | 8,874 MB | 165 MB |
+| by bands, 1 worker | 27 MB | 9,012 MB |
+| by bands, 4 workers | 27 MB | 12,409 MB |
+
+So the maps are still read once, since nothing less is exact, and here they are four times the fields. Workers that come to a band together both compare it, which cost 38% here; we chose that over
+a lock that a stopped worker could hold. We have not timed it on separate machines. One cell that was changed in the 21st file ended the job with status 2 and no catalog.
+
+The old comparison kept only the first and the latest version, so a blank between two contradicting files hid them. A cell that the first file leaves blank is now compared with the nearest earlier file that has it.
+
 ## Values outside `valid_range`
 
 A sample at the start would miss the rare values that the warning is for. A test inside the smoothing's loop would cost every census. So a block scans its stored cells
@@ -39,7 +65,7 @@ in a pass of its own, and only if the file gives a range. The count rides on the
 ## What it costs
 
 Processor time of a whole census in seconds, before (d295b7f) and after (006a341), run alternately on a busy host. The first four have 33 million cells, `--smooth 8`
-and nine runs each; the last has five. The catalogs were identical. [The raw figures](../bench/input/joining.csv) have the worst runs too.
+and nine runs each; the last has five. The catalogs were identical. [The raw figures](../bench/figures/joining-files.csv) have the worst runs too.
 
 | input | least, before | least, after | median, before | median, after |
 | --- | --- | --- | --- | --- |

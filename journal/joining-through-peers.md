@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** A job without `--peers` now [finds its peers in the ledger](folding.md).
+
 ## The problem
 [Joining cost each member of etcd 7 ms for every machine](large-jobs.md#the-cause-of-the-slow-join). A census made two TLS handshakes and about five requests before its node
 had a record, and its launcher made a third handshake to poll the ledger while the job ran. If a thousand machines came at once, all timed out and began again, so we had spread

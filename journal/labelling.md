@@ -21,7 +21,7 @@ The algorithm sees a measure only as a table of bytes, with a function that comb
 **How to join the components.** Passing the lowest label between neighbors until nothing changes, as [the example](../examples/connected_regions.py) does, takes
 a round for each block that a region winds through. We ruled it out for that, and did not time it. The other choice is how many groups meet at a collector, where
 4,096 means that one block joins everything. The input is 384^3 cells of noise, with 3.0 million regions that just span the cube, in 4,096 blocks on 8 workers.
-These are medians of three on a busy shared host (load 48 to 61), at fd176ec. [Raw figures](../bench/algorithms/labelling-ways.csv).
+These are medians of three on a busy shared host (load 48 to 61), at fd176ec. [Raw figures](../bench/figures/labelling-ways.csv).
 
 | groups at a collector | rounds of labelling | seconds | processor seconds | largest process |
 | --- | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ The times do not differ by more than the noise. One collector holds every open c
 
 **The census on its own code, or on the library.** These are processor seconds for a synthetic census of 16 x 4 x 2048 x 2048 cells on 4 workers, as the median
 (and the worst) of seven alternating runs on the same busy host. The own code is 693bb72, and the library is 40e3e09 with 9615fd3 applied. The catalogs were the
-same to the byte. [Raw figures](../bench/algorithms/census-on-the-library.csv).
+same to the byte. [Raw figures](../bench/figures/labelling-in-the-census.csv).
 
 | blocks | own code | **library** | costs | target: 5% |
 | --- | --- | --- | --- | --- |
@@ -48,7 +48,7 @@ between the steps. The blocks of the 3 TB run have millions of cells, so we kept
 
 ## Against the targets
 `bench/run.py label` finds the 47,623 regions of 1,024 snapshots of 720 x 1440 cells (4.2 GB), with their statistics, on 16 cores of an idle host, at 06ace60.
-Times are those of whole processes, as the median (and the worst) of three alternating runs, and all answers agreed. [Raw figures](../bench/algorithms/labelling.csv).
+Times are those of whole processes, as the median (and the worst) of three alternating runs, and all answers agreed. [Raw figures](../bench/figures/labelling.csv).
 
 | seconds | deflated NetCDF | Zarr | target |
 | --- | --- | --- | --- |

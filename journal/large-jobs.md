@@ -1,12 +1,15 @@
 # Joining, heartbeats and first packets in a job of 1,000 machines
 
-2027-01-05. The spreading of joins has been replaced by [joining through peers](joining-through-peers.md), the star of heartbeats by [relays](relays.md), and the longer failure timeout by [observers](failure-detection.md).
+2027-01-05
+
+> **Replaced in part.** The spreading of joins has given way to [joining through peers](joining-through-peers.md), the star of heartbeats to [relays](relays.md), and the longer failure timeout
+> and the votes to [observers](failure-detection.md). The sections on first packets and on a partition that heals still hold.
 
 ## The problem
 The simulator passed at 1,000 machines, but its messages and its ledger cost no processor time. So before taking 1,000 real machines
 we ran 997 nodes of 4 workers on 64 virtual machines of one core, with etcd on three more. The coordinator and the output's writer had a
 machine each. The job was a census of one level, in the 65,536 blocks of the full size. That loads etcd and the coordinator as the real job does,
-while all other nodes are 16 times slower. **The job did not even start.** [The raw figures](../bench/scale/timings-output.csv) name each batch.
+while all other nodes are 16 times slower. **The job did not even start.** [The raw figures](../bench/figures/scale-output.csv) name each batch.
 
 ## What was in the way
 Each row is one run, and includes the changes above it.

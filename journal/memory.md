@@ -2,7 +2,7 @@
 
 2027-01-05. All figures are from a busy shared host, so peaks and counts mean more than times. A peak is the largest sum of
 the proportional set sizes (PSS) of one machine's processes, sampled from outside. The raw figures are in
-[`bench/memory_runs.txt`](../bench/memory_runs.txt), except for the first table and the column "before" of the second, whose runs were not kept.
+[`memory.txt`](../bench/figures/memory.txt), except for the first table and the column "before" of the second, whose runs were not kept.
 [docs/memory.md](../docs/memory.md) says what users see.
 
 ## The problem
@@ -96,7 +96,7 @@ eddies than the estimate allows for, and for jobs that have no long axis.
 
 ## The targets, measured again (2b966d8)
 
-These runs were on an idle host, with 16 workers and `--blocks 40,1,8,8` ([raw figures](../bench/windows/targets.txt)).
+These runs were on an idle host, with 16 workers and `--blocks 40,1,8,8` ([raw figures](../bench/figures/window-targets.txt)).
 
 | a census of 20 times `--memory`: 10 GB in 512M | peak | seconds (worst) | with no limit | ratio; 1.25 is wanted |
 | --- | --- | --- | --- | --- |

@@ -66,7 +66,7 @@ We made three runs of the model at 660fd93. Each run takes the median of 9 to 96
 only 2 or 3 for the unsplit rivals at 2 MiB, and at 64 KiB on the capped network.) The table's times are the medians of those
 runs, in ms. A ratio is the time of `auto` over that of the same run's best fixed schedule, given as the median / the worst, and
 its target is 1.1. "Before" is that ratio for an earlier version of the model, and "if none may split" is that ratio when no
-schedule may split. We left out rivals that earlier runs had shown to be far behind. [`timings.csv`](../bench/merges/timings.csv)
+schedule may split. We left out rivals that earlier runs had shown to be far behind. [`merge-cost-model.csv`](../bench/figures/merge-cost-model.csv)
 has every run.
 
 | | value | auto | best fixed | ratio | before | if none may split | pairwise | one receiver |
@@ -99,7 +99,7 @@ no recovery.
 **Added on 2027-01-05.** Three fresh runs on 32 such machines, with the code of f14f969 and so under TLS, confirm that correction. For 2 MiB on the plain
 network `auto` chose 8,4 split each time, and took 46.7, 42.2 and 43.0 ms. That is 1.00, 1.10 and 0.98 times the best of six fixed split schedules, so **the
 target is met, once with nothing to spare.** That best was 4,8 in all three runs, by 3 to 7% over 8,4, so the two are about as good as each other
-([raw figures](../bench/engine/separate-machines.csv)). Small merges may now end in [swap rounds](all-reduce.md).
+([raw figures](../bench/figures/all-reduce-on-separate-machines.csv)). Small merges may now end in [swap rounds](all-reduce.md).
 
 ### The model's errors
 ![predicted against measured](merge-cost-model.png)
@@ -118,7 +118,17 @@ The four points far above the line all come from one job, of the twelve on the f
 many.
 
 ### On one idle host
-On 16 local machines, `auto` is within 7% of the best fixed schedule in each of three runs: see [results](results.md). It
+These are medians in ms on 16 local machines of an idle host, at c5b9c3f. There were three runs, with 1,196, 476 and 44 merges for
+each schedule at the three sizes. The schedule is in brackets, and the ratio is the time of `auto` divided by that of the best
+fixed schedule.
+
+| value | `auto` | best fixed | ratio, median / worst | if none may split | pairwise | one receiver | target 1.1 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64 B | 0.25 (4,4) | 0.25 (4,4) | 0.99 / 1.04 | 0.99 / 1.03 | 0.30 | 0.28 | met |
+| 64 KiB | 0.50 (4,4) | 0.51 (4,4) | 0.98 / 1.03 | 0.99 / 0.99 | 0.60 | 0.55 | met |
+| 2 MiB | 5.99 (4,4 split) | 5.79 (8,2 split) | 1.00 / 1.07 | 0.97 / 0.97 | 6.68 | 12.47 | met |
+
+So `auto` is within 7% of the best fixed schedule in each of three runs. It
 predicted 0.32, 0.56 and 4.2 ms for 64 B, 64 KiB and 2 MiB, and they took 0.25, 0.50 and 6.0 ms. For the first of these it had
 earlier been 15% behind.
 

@@ -21,7 +21,7 @@ That takes one round, and two more for each factor of eight in the number of blo
 
 ## The options
 Seconds for 384^3 cells in memory, 16 blocks and 8 workers, on a busy shared host (load 45 to 63). The chosen design ran before and after the
-others. [Raw figures](../bench/algorithms/merge-tree-designs.csv).
+others. [Raw figures](../bench/figures/merge-tree-designs.csv).
 
 | design | smooth, 601 pairs | noisy, 3.8 million pairs |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ three passes for a float, and it made the worst case easy to bound.
 
 ## Against the target
 `bench/run.py persistence` takes 512^3 cells from a file to a DataFrame, on 16 cores of an idle host, at 06ace60. Times are seconds, as the median (and the
-worst) of three, without Python's start-up. [Raw figures](../bench/algorithms/persistence.csv).
+worst) of three, without Python's start-up. [Raw figures](../bench/figures/persistence.csv).
 
 | field | pairs | deflated NetCDF | Zarr | target |
 | --- | --- | --- | --- | --- |

@@ -46,7 +46,7 @@ The host's load moved these by a tenth or more between runs, so only the large s
 candidates for an eddy's core (d6cda10) was no faster than prefetching below each run, and was undone.
 
 These are whole runs on the 4.3 GB input, with 16 workers on an idle AMD EPYC of 32 cores. They give the median seconds, and the worst in brackets
-([raw figures](../bench/model_grids/timings.csv)). e49c6d3 has neither ff66248 nor 38cd83f.
+([raw figures](../bench/figures/model-grids.csv)). e49c6d3 has neither ff66248 nor 38cd83f.
 
 | commit | blocks | rectilinear | curvilinear C-grid | ratio |
 | --- | --- | --- | --- | --- |
@@ -67,7 +67,7 @@ went to the moments of the eddy-core cells, and 0.8 s to rotating. Small pages f
 ### A second try
 The kernels were then [written with Highway](census-speed.md#the-kernels-in-highway), which helped the rectilinear grid more. We also tried another
 design: blocks so small that their geometry stays in the processor's cache, with all levels in one batch. These are two runs of each on one
-machine, at b0ea0f5 ([raw figures](../bench/model_grids/trials.csv)).
+machine, at b0ea0f5 ([raw figures](../bench/figures/model-grids-trials.csv)).
 
 | blocks | 1 level in a batch | 4 | 16 | rectilinear |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,10 @@
 # Blocks move rarely, and as part of a commit
 
-2027-01-04. [A later page](slow-machines.md) makes this quicker for slow machines, and [another](roles-count-as-work.md) replaces it for jobs with windows.
+2027-01-04
+
+> **Replaced in part.** The rule for when to move has given way to [one rule for moves](one-rule-for-moves.md).
+
+> **Replaced in part.** [Slow machines](slow-machines.md) are found sooner, and a job with windows is [placed anew by its machines' speeds](roles-count-as-work.md) instead.
 
 ## The problem
 Three things leave some workers waiting for others: blocks that stay *hot* (much more costly than the rest), a slow machine, and

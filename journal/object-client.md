@@ -14,7 +14,7 @@ processes that fork.
 | a library | libcurl, which the wheel has for etcd, and our own signing | AWS's SDK is larger than Blockwork, and its threads do not survive a fork. curl 7.88 signs queries and unusual keys wrongly |
 | many requests at once | one thread drives up to 32 through libcurl's multi interface | A blocking handle for each would need a thousand threads on a host of 32 workers, and a blocked thread cannot compare itself with its peers |
 | connections | a pool for the process, which a forked child abandons | Handles that belong to threads would die with the short-lived threads that list and inspect |
-| a straggler | it is cancelled once it has taken four times as long as nine tenths of its latest 32 peers, and half a second at least. Each repeat gets twice the time, and at most one request in ten is repeated so soon | A second request beside the first would need a second buffer, and doubles the load just when the link is full |
+| a straggler | it is cancelled once it has taken four times as long as nine tenths of its latest 32 peers, and half a second at least. Each repeat gets twice the time, and at most one request in ten is repeated so soon. [A large upload is not](stores-at-scale.md#what-a-busy-server-showed) | A second request beside the first would need a second buffer, and doubles the load just when the link is full |
 | a broken range | the repeat asks only for the bytes that are missing, of the same ETag | Starting again wastes a slow link, and might never finish on one |
 | giving up | [the deadline of all input](input-deadline.md), counted from the first failure without progress | A number of tries means seconds for a refused connection, and hours for a stall |
 | chains of roles, and single sign-on | we run `aws configure export-credentials` | They need a browser or a cache that only that program keeps up |
@@ -31,6 +31,21 @@ chunk or an empty ledger. Only the code `NoSuchKey` now means absence, and a HEA
 At first every late request was repeated. On a busy host a test then saw 702 requests for 600 chunks: the server had paused, so all were late together, and each repeat
 opened a new connection to it. Hence the limit of one in ten.
 
+One machine of three was once refused at its start, with status 409. Each writes and deletes a marker, to learn whether it may write. versitygw keeps keys as files, removes a folder along with its last key, and calls the
+PUT that loses this race a conflict. Four threads showed that within a second, in eight runs of eight. Such a refusal is now believed only after eight repeats.
+
 ## Not tried
 
 The tests use versitygw. Nothing has run against AWS or Google, so these follow the documents only: buckets in the host's name, redirects between regions, and Google's header for a conditional write.
+
+## Presigned URLs
+
+A path ends up in messages, the ledger's record of a failure, `job.json`, the report and an output's attributes, and the query of a presigned URL is a key.
+
+| option | verdict |
+| --- | --- |
+| Refuse such a URL, as we do one with a password | Simple, but it is how many people are given data. |
+| Hide the query wherever text is written | Each new message would be a new chance to forget it. |
+| **Take the signature off when the file is opened, and put it back only on the request** | Chosen. Nothing above the client ever has it. Only the command line had to be treated apart, in `job.json` and in the job's fingerprint. |
+
+The name does not depend on the signature, so a job can be resumed with a new one, from `BLOCKWORK_SIGNED_URLS`. A plain token may be all that says which file is meant, so a digest of it stays in the name.

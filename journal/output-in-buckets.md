@@ -18,6 +18,12 @@ a scan numbers the *bytes* of the text, and a redistribution brings each range o
 The checksum of a staged part is its MD5 here, since that is what the reply to a copy gives. So the writer checks each part without downloading it. If the reply differs, as it does
 on a store that encrypts with its own keys, the writer reads the part and checks it itself.
 
+A store joins at most 10,000 parts, so ranges of 8 MB limited a CSV to 83 GB, and the job found that out only at its end. The length of the file is not known while the first ranges are cut. They now double
+after each thousand, which reaches the store's own limit of 5 TiB. Joining groups of ranges first would have kept them small, at the price of one more copy.
+
+The lease of the writer lapses if it gets no further for 10 s, and a store may take longer than that to join gigabytes. A proxy that held that one request for 14 s made the two holders take the role
+from each other, and the file was joined three times. The wait now counts as progress, for one second with each part.
+
 ## A Zarr store
 The chunks are copied to their keys only once the job is done, then each array's metadata, and the root's last. One listing checks all the staged pieces before anything is touched.
 
@@ -38,4 +44,4 @@ HDF5 needs a file, so one machine builds it on its own disk and sends it at the 
 There is only one rough run, of 4 million rows from 8 machines on a busy host (`bench/output.py`). The CSV was complete 1.9 s later than the analysis of a run into a folder had ended, and a plain upload of as many bytes took 1.1 s.
 So the target of 1.25 times a plain upload is probably missed, as one would expect while the server copies every part once more.
 
-Nothing here has run against AWS or Google, or on separate machines.
+[A later page](stores-at-scale.md) has the figures of separate machines. Nothing here has run against AWS or Google.

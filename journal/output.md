@@ -2,7 +2,8 @@
 
 2027-01-05
 
-[Staged pieces](staged-pieces.md) replace what this page says about shared folders.
+> **Replaced in part.** Where storage is shared, [pieces are staged](staged-pieces.md) and do not pass through the replicas. Writers are [fenced](publishing.md),
+> and the replicas of a large job [get no blocks](roles-count-as-work.md).
 
 ## The problem
 The census's catalog used to be a [gathered list](gather.md): two machines fetched it after the analysis, and one then printed it. At the full size
@@ -50,9 +51,9 @@ each, which share one host's disk. The options that lost are switches in add8794
 | Zarr, chunks by one writer | 8 | 2.92 (3.10) | 6.94 (7.61) | 9.77 (10.71) | 0.22 (0.22) | 0.07 (0.08) |
 
 The targets were 2 s for a CSV, 1 s for Zarr and 1 s to the last exit. "Analysis" now includes formatting and compressing, so compare the column "both".
-Noise makes rows faster than any ocean, and its Zarr compresses better than a real catalog's. [The raw figures](../bench/output_timings.csv) are kept.
+Noise makes rows faster than any ocean, and its Zarr compresses better than a real catalog's. [The raw figures](../bench/figures/output.csv) are kept.
 
-**CSV text travels compressed.** That costs the workers time, but it leaves about 36% of the bytes for the links and for the replicas' stores. It won on one
+**CSV text travels compressed,** until [numerals](one-writer.md) replaced that. That costs the workers time, but it leaves about 36% of the bytes for the links and for the replicas' stores. It won on one
 machine and on eight.
 
 **A CSV has one writer, also on a shared path.** All machines could write at their offsets, but we judged that unsafe: a paused
@@ -70,7 +71,7 @@ and is not compressed, keeps the first, and so takes no round.
 
 ## On separate machines
 These are virtual machines of one core, whose traffic goes through tunnels that use the same core. The census has one level and one window, so all of its rows come at the end. After each run the
-writer timed plain TCP for as many bytes as it had fetched, and its disk for the whole file. [The raw figures](../bench/scale/timings-output.csv) are kept.
+writer timed plain TCP for as many bytes as it had fetched, and its disk for the whole file. [The raw figures](../bench/figures/scale-output.csv) are kept.
 
 | seconds from the end of the analysis to the CSV | batches | runs | the link alone | the disk alone |
 | --- | --- | --- | --- | --- |

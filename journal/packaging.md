@@ -50,7 +50,7 @@ dependency, which must have a wheel for the user's Python. An ordinary `pip inst
 ## Measured
 
 These are processor seconds, as the median and the worst of nine alternating runs, or seven for Python, on a busy shared host. The source was 66aeccc with
-the wheel's build added. The catalogs were equal to the byte. [`wheel_runs.txt`](../bench/wheel_runs.txt) has every run.
+the wheel's build added. The catalogs were equal to the byte. [`wheel.txt`](../bench/figures/wheel.txt) has every run.
 
 | | wheel | ordinary build | ratio |
 | --- | --- | --- | --- |

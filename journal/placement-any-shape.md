@@ -15,7 +15,7 @@ On ten random shapes a worker got one to eight ranges, so one or two workers hel
    would send 1.5 to nearly 4 times as many between machines, which an even job on a real network would pay for.
 
 These are single runs of 25 rounds of the drill named *hot fixed*, at 676229c, in seconds, on an idle host of 32 cores with 4 machines of 4 workers
-([raw figures](../bench/engine/trials.csv)). [Against MPI](against-mpi.md) has all ten shapes at full length.
+([raw figures](../bench/figures/drill-trials.csv)). [Against MPI](against-mpi.md) has all ten shapes at full length.
 
 | shape | MPI | inside each machine | **also round the machines** |
 | --- | --- | --- | --- |

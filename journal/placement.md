@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** Ranges now [fit a grid of any shape](placement-any-shape.md), and a machine's share depends on [its roles and its speed](roles-count-as-work.md).
+
 ## The problem
 A placement says which worker holds each block, as a list of *ranges* of consecutive block ids. It has three aims. It should keep
 linked blocks on the same worker. It should spread a hot (costly) region over many workers, even if the job did not announce that

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** [One watcher](standing.md) now judges whether a worker has stopped, and a worker [inherits nothing live](inheriting.md), not even the offset of a file that is written.
+
 ## The problem
 A job has a *launcher*, which the user starts, a *node* daemon on each machine, and *workers* under each node. These processes
 must start in a fraction of a second, behave the same on local and on real machines, notice a worker that has stopped, and leave

@@ -53,4 +53,4 @@ The first then saw that draft, and let the script go on while the claim was open
 - A writer cannot be fenced on a disk that its successor does not see. It then publishes a second, correct copy there at worst.
 - A program's own `finish` cannot be fenced, and runs on both holders if the first stalls inside it.
 - `bw.census` runs its job in a process of its own, to which rule 6 does not reach. If such a script is resumed with that job published but its result unsaved,
-  a holder that stalls could write the catalog again after a later job had replaced it.
+  a holder that stalls could write the catalog again after a later job had replaced it. (It [now refuses](seals.md#resumes).)

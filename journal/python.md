@@ -2,6 +2,9 @@
 
 2027-01-04
 
+> **Replaced in part.** Fields are now written by [the library's output](output.md#fields), the fingerprint covers [all that a callback can reach](fingerprint.md),
+> and [the launcher limits the threads](threads.md) for both languages.
+
 ## The problem
 Analysts write Python. Their jobs should run on the same engine at little extra cost, from a script or a notebook, and should be as right after
 a machine's death as a C++ job is. Each section below is one decision, with its options and its wrong guesses.
@@ -35,7 +38,7 @@ last series, everything else (the launch, loading, copying ghosts and the librar
 bare loop also pays for the loading and the copies. After the first series we gave both sides an allocator that keeps freed memory, so that page
 faults on temporary arrays could not hide our cost.
 
-**On an idle host the target was missed** (12d327c, on machine B of [results](results.md)). In three pairs of runs the job took 4.30 s (worst 4.90)
+**On an idle host the target was missed** (12d327c, on machine B of [the first results](first-results.md)). In three pairs of runs the job took 4.30 s (worst 4.90)
 and the bare loop 3.68 s (worst 4.91), which is +16.9%. The time outside the stencil was 13.7% of the time inside it, and 14.4% at worst. The stencil is
 about twice as fast on that host, so the same overhead weighs more; we have not profiled it. On an idle Intel host (3b19ade) the target was later met,
 at +5.6%.

@@ -1,6 +1,8 @@
 # One bad machine costs time, never the job
 
-2027-01-05. [A later page](standing.md) joins these rules with those for links and disks, and excuses silences.
+2027-01-05
+
+> **Replaced in part.** [One standing for each machine](standing.md) joins these rules with those for links and disks, and excuses silences.
 
 ## The problem
 Trials from outside showed three ways in which one machine of several ruined a job at 19c4ca3.

@@ -68,7 +68,7 @@ mistake cannot be made to refusing the program, and refusing it to a warning. Th
 | A `combine` that builds its result in `later` | The result was the first block's value. | refused, except as noted below |
 | C++: a `fill` that misses a few cells | It got whatever was in the buffer. | right: the array starts at zero |
 
-The costs below are processor time on a busy shared host, from three to five alternating runs. The raw figures are in [figures.txt](../bench/api/figures.txt).
+The costs below are processor time on a busy shared host, from three to five alternating runs. The raw figures are in [`api-costs.txt`](../bench/figures/api-costs.txt).
 
 **The names of the axes.** Requiring `dims=` would be simplest, but would refuse most existing programs. So a job that is not
 given the names takes them from its first input, or from the first variable that it reads. A worker that only restores blocks has

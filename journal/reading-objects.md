@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** [A later page](fresh-pages.md#a-mean-over-time) has newer figures, and the causes that this one guesses at.
+
 ## The problem
 
 Much of the field's data is in S3, and `blockwork census s3://...` said "No such file". A store differs from a file system in three ways that matter. Each request takes about 30 ms, each
@@ -28,7 +30,7 @@ what is being read, and a small one that needs its own request counts as 2 MB, w
 ## The figures
 
 [bench/objects.py](../bench/objects.py) at 6d521b75, on an idle host of 32 cores, of which the job has 16 workers. The server and the proxy share the host, with 30 ms for each request and 50 MB/s for each stream.
-The census reads 4.3 GB of cells, and the mean half of that. Ours is the worst of three runs, and the others are medians. [The raw figures](../bench/input/objects.csv) have every run.
+The census reads 4.3 GB of cells, and the mean half of that. Ours is the worst of three runs, and the others are medians. [The raw figures](../bench/figures/reading-objects.csv) have every run.
 
 | the census of | from S3 | local | a plain download | over the slower; 1.3 was wanted |
 | --- | --- | --- | --- | --- |

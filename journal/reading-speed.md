@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** Deflated chunks in the page cache are now [mapped, and less is read ahead](fresh-pages.md).
+
 ## The problem
 With [the chunk cache](chunk-cache.md) each chunk was inflated once, but the census of deflated input still took 2.3 to 3.5 times the
 *floor*, which is the time to read and inflate each chunk once on 16 threads. The targets are 1.5 times with the default blocks, and 2
@@ -11,7 +13,7 @@ with blocks that split the chunks. A worker either inflated or computed, so thei
 Unless a table says otherwise it has the median seconds of three runs, and the worst in brackets, with 16 workers on an idle virtual machine
 of 32 AMD EPYC hardware threads, and the input in the page cache. *Slices* and *default chunks* are of 4 x 21 x 2400 x 3600 cells (5.8 GB), and
 *deep chunks* are 57 x 1 x 134 x 200 of 228 x 6 x 536 x 800 (4.7 GB). *Across* means `--blocks T,1,8,8`. The runs of the trials are in
-[`speed-trials.csv`](../bench/input/speed-trials.csv). They were timed just before their commits were rebased, and in those commits
+[`reading-speed-trials.csv`](../bench/figures/reading-speed-trials.csv). They were timed just before their commits were rebased, and in those commits
 variables named `BLOCKWORK_TRIAL_*` choose the rivals.
 
 ## Who inflates
@@ -86,7 +88,7 @@ The opens came from finding a chunk before there was room for it, again and agai
 reader can be slow enough to be given up on.
 
 ## Where it stands
-These are from the functions of [`reading.py`](../bench/reading.py) at f971458, with every answer checked, and [`speed.csv`](../bench/input/speed.csv) has each run.
+These are from the functions of [`reading.py`](../bench/reading.py) at f971458, with every answer checked, and [`reading-speed.csv`](../bench/figures/reading-speed.csv) has each run.
 A cell is the whole process's time over the floor's, and is bold if its worst run misses the target. *C++* and *Python* are
 [an analyst's job](../bench/input/fast_cells.cpp) that gives no hints. The *Zarr* store has the 228 snapshots in 464 deflated chunks of 8 x 3 x 268 x 400.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** Relays now [fold progress](folding.md) and repair records, and heartbeats no longer grow rarer with the job.
+
 ## The problem
 Among 256 machines of one core, the coordinator needed over half of its core, and among 997 all of it. [Rarer heartbeats](large-jobs.md) had already capped their number at 1,500
 a second, and as many replies. But a packet costs about 110 µs on such a machine, mostly in the kernel and the tunnel, while a kilobyte more in a packet costs 30 µs.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Older figures.** The rule still holds, and [a later run](full-size-on-256.md#on-64-machines) came nearer to the target.
+
 ## The problem
 We ran a census of two minutes on 64 separate machines of one core, and stopped another machine every 10 s. The third was the coordinator and the sixth the
 output's writer, and none came back. The target was 1.3 times the undisturbed time. **The job made no commit in 190 s.** So every replay began at the input, and each was longer than the last.
@@ -10,7 +12,7 @@ A window takes 5 to 9 s there, and its checkpoint is committed 2 to 5 s after it
 new one was asked for until the replay was over, and by then some blocks had begun the next window. So the new checkpoint was at the end of that one, which the next death came before.
 
 ## The options
-Each row is one run, and includes the changes above it. The batches are in [the raw figures](../bench/scale/timings-output.csv), except the first, which we stopped.
+Each row is one run, and includes the changes above it. The batches are in [the raw figures](../bench/figures/scale-output.csv), except the first, which we stopped.
 
 | change | workers of a machine | snapshots | what happened |
 | --- | --- | --- | --- |

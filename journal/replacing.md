@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** [Seals](seals.md) have replaced the marks, and no link is followed any more.
+
 ## The problem
 Outside trials of 8436f47 lost data with status 0 in three ways. `write_field` replaced the job's own input, a library call replaced a NetCDF file that no job had written,
 and a reduction to one number replaced any Zarr store. The cause was four rules in four places: the census compared paths, the library's calls compared other paths,

@@ -20,16 +20,19 @@ and so going back meant starting again. A death late in the run would then nearl
 | **Replay that is verified, with rollback whenever it cannot be trusted.** | It is as fast as replay, and as safe as rollback. | There are two paths to test, and the logs take memory. | Built, in c428cf8. |
 
 Both paths were in the first version of the protocol. So the design was chosen by argument, and measured only afterwards.
-These figures are from [results](results.md#recovery-and-commits-d), at 1d62e9b on an idle host. They are seconds, as the median
+These figures are from machine D of [the first results](first-results.md#how-we-measured), at 1d62e9b on an idle host. They are seconds, as the median
 of three runs, with the worst in brackets. The long census has 8 machines, and PLAIN is [a drill](../bench/README.md#the-drills).
 
-| | undisturbed | a death adds, with replay | a death adds, with rollback |
-| --- | --- | --- | --- |
-| the long census; a machine hangs at 80% | 16.97 (18.06) | 2.8 (3.0) | 17.5 (19.9) |
-| PLAIN; a machine hangs halfway | 2.69 (2.73) | 2.9 (3.6) | 4.2 (5.1) |
+| | `--recovery` | undisturbed | with the death | adds |
+| --- | --- | --- | --- | --- |
+| long census, m3 hangs at 80% | `replay` | 16.97 (18.06) | 19.79 (19.99) | 2.8 (3.0) |
+| | `rollback` | not run separately | 34.48 (36.91) | 17.5 (19.9) |
+| PLAIN, m2 hangs halfway | `replay` | 2.69 (2.73) | 5.55 (6.26) | 2.9 (3.6) |
+| | `rollback` | 2.66 (2.72) | 6.89 (7.74) | 4.2 (5.1) |
 
 Without a failure, PLAIN took 2.66 (2.72) s with no replay log, so the log cost it nothing that we could measure. Frequent
 checkpoints did cost: 4.06 (4.60) s with `--commit 10` and 11.64 (11.91) s with `--commit every`, against 2.85 (3.65) s with `auto`.
+So committing after every round cost 0.09 s for each round.
 
 ## The choice
 Each worker keeps a *replay log* since the last commit. It holds the envelopes that the worker sent to other machines, and a hash
@@ -64,5 +67,5 @@ two paths affordable. `--recovery rollback` turns the log off.
 
 ## What was never measured
 No other way of logging was built: neither logging at the receiver, nor logging to disk, nor [logging inside a
-machine](unit-of-failure.md). The census has since gained [windows](windows.md), with a cheap commit after each, so a rollback should
-now cost it much less than in the table. The comparison above has not been repeated since.
+machine](unit-of-failure.md). The census has since gained [windows](windows.md), with a cheap commit after each, so a rollback
+costs it much less than in the table. [The comparison was repeated](full-size-on-256.md#on-one-idle-host), and a death still cost a third to two thirds as much with replay.

@@ -42,3 +42,15 @@ is 0.5 MB, and is written in 44 ms. Chromium starts, draws it and exits in 2.3 s
   isolated blocks.
 - The report at first said that a machine with no profile must have its logs elsewhere. The Slurm test showed that to be false,
   when it killed a machine 0.3 s after it had started, before its first profile was written.
+
+## Which machine did the others wait for?
+On separate machines each log is on its own disk. To learn that [the full size waits for its writer](full-size-on-256.md), we had to gather 256 logs and measure every machine's processor from outside.
+The writer has no blocks, so even the whole report would have shown it as the idlest machine of all.
+
+| option | for and against |
+| --- | --- |
+| Name the machine with the lowest round. | It needs nothing new. But a machine that waits for an envelope is in the same round as the one that owes it. |
+| Send every profile to one machine at the end. | It gives the whole page, but a thousand profiles would delay the end, and a dead machine sends none. |
+| **The coordinator samples who works while the others are idle.** | A heartbeat gains the step that its workers are in, and the status gains eight short entries, which the outcome and a new coordinator take over. |
+
+Only the last was built. It sees no finer than the heartbeats, which come every 0.2 s, or every 0.7 s among 1,000 machines.

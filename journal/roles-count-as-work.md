@@ -2,6 +2,8 @@
 
 2027-01-05. This page adds to those on [placement](placement.md) and on [moving blocks](moving-blocks.md).
 
+> **Replaced in part.** The measuring of speeds has given way to [one rule for moves](one-rule-for-moves.md).
+
 ## The problem, and how we knew
 On 256 separate machines of one core, the 3 TB census took 91 to 99 s at 8436f47, while the median machine was busy for 27 s. The coordinator and the output's three replicas had full shares of blocks
 besides their roles, and all others waited for them. With four cores on just those four, it took 42 s. The machines also differ in speed by up to twice, and lost blocks were placed without regard to that.
@@ -38,7 +40,7 @@ On 64 separate machines of one core, with 256 snapshots. Each is one run, with t
 The second row also has the other changes between those commits. The replicas were busy for 5 to 9 s, and the coordinator was the busiest machine in every run, at 25 to 30 s against a median of 19.
 Three shed blocks cost a machine six times their work, where we had assumed four times.
 
-On one idle host, with 30 nodes that each have one core (`bench/roles.py`; [all runs](../bench/roles_timings.csv)). Every catalog was the same.
+On one idle host, with 30 nodes that each have one core (`bench/roles.py`; [all runs](../bench/figures/roles.csv)). Every catalog was the same.
 
 | seconds | before (e46b614) | the first version (e172723) |
 | --- | --- | --- |

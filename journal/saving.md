@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** States go through the socket again, and large buffers are freed at once: see [simplifying](simplifying.md).
+
 ## The problem
 Slurm sends SIGTERM shortly before a job's time limit, and the job then has 18 s to commit. A reviewer found that with 200 MB on a machine and
 callbacks of 1 s it saved nothing. A worker has one thread. It queued a block's state for its node and went on to the next callback, so the
@@ -48,7 +50,7 @@ a busy shared host (load 70). The merge's two or three commits are charged to th
 
 To see what the changes cost elsewhere, we switched them off in 5b845ea by four one-line edits (no shared memory, no emptying of the queue, no
 turn after a save, no early answer), and ran the two builds in turn on the same busy host. These are processor seconds of the whole drill;
-[bench/saving.txt](../bench/saving.txt) has every run.
+[`saving.txt`](../bench/figures/saving.txt) has every run.
 
 | drill | off | on |
 | --- | --- | --- |

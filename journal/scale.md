@@ -2,6 +2,9 @@
 
 2027-01-04
 
+> **Older figures.** The catalog's [way out](output.md), the [detection of deaths](failure-detection.md) and [the start](joining-through-peers.md) have all been replaced since.
+> [A later page](full-size-on-256.md) has the full size.
+
 ## The problem
 Our users' run has 65,536 blocks on 4,096 processes, and one host cannot show what goes wrong at that size. So we ran it on
 separate machines, in three series, and after each we removed [what was in the way](#what-was-in-the-way).
@@ -10,7 +13,7 @@ separate machines, in three series, and after each we removed [what was in the w
 **The machines** were virtual machines of one core and 4 GiB, with 16 workers each, and three more for etcd, with client
 certificates. Their traffic goes through tunnels that use the same core. Their processors differ by up to a factor of two, and the
 same run varies by a second or more. Each machine has 256 blocks and 1 GiB of synthetic input, which it makes itself, so **nothing
-here measures reading**. The scripts and every recorded run are in [bench/scale](../bench/scale), where the last series is the
+here measures reading**. The scripts are in [bench/scale](../bench/scale/README.md), and every recorded run is in [`scale.csv`](../bench/figures/scale.csv), where the last series is the
 batches whose names begin with z. Each size had one run first, to open the tunnels (the batches "warm", which took 9.5 s and 81 ms
 on 256 machines).
 
@@ -122,6 +125,6 @@ reading. Both catalogs had 39,558,295 eddies in 5.7 GB, with a SHA-256 that begi
 The estimate for 256 machines of one core had been 68 s of analysis and 30 s for the catalog. The analysis is now about twice as quick as that, and the catalog of all but the last window
 leaves meanwhile.
 
-The other runs on 16 and 64 machines are in [timings-output.csv](../bench/scale/timings-output.csv). They are described with [the output](output.md#on-separate-machines),
+The other runs on 16 and 64 machines are in [`scale-output.csv`](../bench/figures/scale-output.csv). They are described with [the output](output.md#on-separate-machines),
 [stragglers](stragglers.md), [repeated deaths](repeated-deaths.md), and [the rehearsal for 1,000 machines](large-jobs.md), which also explains the slow join and the evictions when a
 partition heals. Those pages name each change as it was finally committed; most runs were made before it was merged with other work of the same hour.

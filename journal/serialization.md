@@ -29,7 +29,7 @@ It had these limits when it was written:
 
 ## Boost.PFR, tried on 2027-01-05
 A reviewer asked why we find a struct's fields by hand, when Boost.PFR does that for up to 100 fields. We tried it (1c79998). It compiled three of our
-files in 3 to 5% more processor time ([raw figures](../bench/api/struct-fields.csv)), which is no real cost. But it refuses a struct with a C
+files in 3 to 5% more processor time ([raw figures](../bench/figures/struct-fields.csv)), which is no real cost. But it refuses a struct with a C
 array, such as `double corner[3]`, which is what analysts coming from C and MPI write. And Debian 12 has it only in Boost 1.81, whose package
 removes the Boost 1.74 that GUDHI needs, so its 4,900 lines would have had to be copied into our public headers.
 

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** Records no longer go down a tree with a fan-out of 16, as in the section on full scale, but through [relays](relays.md). Heartbeats do too.
+
 ## The problem
 The promises must hold under faults that coincide within a few milliseconds. Tests on real processes give only a few runs a
 second, and cannot repeat a run. So a simulator runs the real protocol on simulated machines, and one number, the *seed*, decides

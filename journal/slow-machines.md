@@ -1,6 +1,10 @@
 # Slow machines: do not wait for one to hand over its blocks
 
-2027-01-05. [A later page](stragglers.md) changes how a starved machine is found, and measures the third option.
+2027-01-05
+
+> **Replaced in part.** The rule for when to act has given way to [one rule for moves](one-rule-for-moves.md).
+
+> **Replaced in part.** [The operating system's figures](stragglers.md) now say which machine is starved. That page also measures the third option.
 
 ## The problem
 One machine of 8 at a quarter of its speed made a census take 2.3 times as long at 19c4ca3. The target is 1.33, in a job of ten

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** The machine that goes on between two jobs now holds [a lease](one-lease.md), and a saved result counts only once its job is [published](publishing.md).
+
 ## The problem
 Analysts reach their cluster through Slurm, and a job should need only one `sbatch`. Two things that Slurm does work against us. `srun` can abort
 a step that spans several nodes when one of them dies. And a job that reaches its time limit is continued on other nodes, or on the same nodes

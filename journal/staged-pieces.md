@@ -21,7 +21,7 @@ since those files are copies of their pieces, and the pieces must not be what ke
 
 ## Four ways to bring a CSV to a shared folder
 `bench/output.py` makes 30 million rows on 8 machines of two cores, which share one idle host and its disk. The first three rows are switches in 9956f3e. The others are 473fa46, which
-also has the placement that counts roles as work, so a part of its gain may come from that. [The raw figures](../bench/output_timings.csv) are kept.
+also has the placement that counts roles as work, so a part of its gain may come from that. [The raw figures](../bench/figures/output.csv) are kept.
 
 | seconds: median (worst) of three | analysis | from the last row to the catalog | both | the disk alone | to the last exit |
 | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,8 @@ would have to copy after all. The file system here has no reflinks, so those wer
 - One machine reads every chunk of a Zarr store to check it. For a field of terabytes that will set the pace, and the check should then be spread over the machines.
 
 ## The writer's processor
+> **Replaced in part.** An unshared CSV now travels [as numerals](one-writer.md).
+
 In a profile of the writer, decompressing was over half of its time. These are nanoseconds for a byte of text, on 3 MB of a census's catalog in pieces of 90 KB, as the least of 15 runs.
 
 | codec | ratio | compressing | decompressing |

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** In Python, `map_overlap` is now a form of [`apply`](apply.md), which chooses its blocks and its output's chunks itself.
+
 ## The problem
 An oceanographer's time mean needed messages routed by hand, and a filter took 26 lines where Dask took 7. On compressed files Dask was often quicker too.
 `bw.reduce`, `bw.quantile` and `bw.map_overlap` were to be twice as fast as xarray with Dask distributed and flox, whatever the chunks, in less memory.
@@ -25,7 +27,7 @@ starts its workers within its time. Dask has no exact quantile of a large array,
 library takes one statement for each analysis, and Dask one for `mean` and four for `fronts`.
 
 These are medians of three alternating runs at 73e4611, with the worst in brackets. To save time, NetCDF ran on one half of an otherwise idle host of 32 cores
-while Zarr ran on the other, so both systems shared the disk and the memory bus with another run. [The raw figures](../bench/algorithms/statistics_timings.csv) are kept.
+while Zarr ran on the other, so both systems shared the disk and the memory bus with another run. [The raw figures](../bench/figures/statistics.csv) are kept.
 
 | analysis | input | seconds | Dask's | ratio | ratio with start-up | peak GB | Dask's |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -62,7 +64,7 @@ shuffled bytes together. On one core, with the result of `fronts`:
 
 LZ4 was not taken, because it made rounded temperatures twice as large (38% against 19%) and integers 2.7 times. The benchmark gives Dask the new blocks too.
 
-**The blocks of a reduction.** Two changes were tried together in c07a920, in five alternating runs on a busy host ([raw figures](../bench/algorithms/reduction_blocks.csv)).
+**The blocks of a reduction.** Two changes were tried together in c07a920, in five alternating runs on a busy host ([raw figures](../bench/figures/statistics-blocks.csv)).
 
 | change | mean of | before, s | after, s | |
 | --- | --- | --- | --- | --- |

@@ -2,6 +2,10 @@
 
 2027-01-05
 
+> **Replaced in part.** The class that judged stragglers has given way to [one rule for moves](one-rule-for-moves.md).
+
+> **Replaced in part.** Lost blocks are now [placed by the machines' speeds](roles-count-as-work.md), and [one slow machine of 64](full-size-on-256.md#on-64-machines) has since met its target.
+
 ## The problem
 [An earlier page](slow-machines.md) evicts a machine that is starved of processor time, and replays its blocks. It took a machine for starved when its
 workers used little processor time. That is also true of callbacks that wait, and of any machine with more workers than cores, so
@@ -27,8 +31,8 @@ Running twice gains nothing that the noise does not hide. The copies catch up so
 envelopes count. So we removed it (66aeccc).
 
 ## The targets
-Times are until the catalog is written, and each ratio is the worst run over the undisturbed median. [The figures of one host](../bench/slow_machine_timings.csv) and
-[of separate machines](../bench/scale/timings-output.csv) (batch r) are kept.
+Times are until the catalog is written, and each ratio is the worst run over the undisturbed median. [The figures of one host](../bench/figures/slow-machine.csv) and
+[of separate machines](../bench/figures/scale-output.csv) (batch r) are kept.
 
 | | undisturbed | one machine slow | times as long | target |
 | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ only because they were held to one thread, and C++ jobs had no limit, so that ea
 ## The options
 [fork_openmp.cpp](../bench/api/fork_openmp.cpp) (60f4b10) runs a region of four threads, forks in each way, and runs it again in the child.
 It was run three times on a busy shared host, on the library of GCC 12 and on the older one in the wheel of scikit-learn 1.5.2.
-The raw figures are in [figures.txt](../bench/api/figures.txt).
+The raw figures are in [`api-costs.txt`](../bench/figures/api-costs.txt).
 
 | option | GCC 12 | the older library | |
 | --- | --- | --- | --- |

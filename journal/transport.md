@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** The handshake and the checksums have given way to [TLS](encryption.md), and Unix sockets to [shared memory](shared-memory.md).
+
 ## The problem
 A worker runs its callbacks and its sockets on one thread, so that a message never has to be handed from one thread to another.
 The price is that a healthy peer may read nothing for minutes, while it is inside a callback. That must not be mistaken for a

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Replaced in part.** In a job of more than 32 machines, heartbeats and records now go through [relays](relays.md). The main decision stands.
+
 ## The problem
 A worker can die alone, a whole machine can die, and a connection can break between two machines that are both alive. Each
 of these could lose the messages between blocks in a different way, and so each could need a recovery procedure of its own.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** Windows and batches are now [sized by cores](windows-by-cores.md), and idle survivors [no longer sit out the failure timeout](failure-detection.md).
+
 ## The problem
 With [windows](windows.md#beside-19c4ca3) the census was up to a quarter slower than at 19c4ca3 on input that fits in memory, and slower
 through a silent death too, which is the figure that matters most. It also took 8 to 20 ns of the processor for a cell, where 7 are
@@ -9,7 +11,7 @@ wanted. Profiles did not show why, since the workers were mostly waiting. So we 
 step, and added up the time that it spent idle before each.
 
 Unless we say otherwise, the figures are seconds on an idle AMD EPYC of 32 virtual cores without AVX-512, with 16 workers and
-`--smooth 8`. A trial is one or two runs ([raw figures](../bench/windows/window-length.csv)). The trials that are listed there under
+`--smooth 8`. A trial is one or two runs ([raw figures](../bench/figures/window-length.csv)). The trials that are listed there under
 384bd2c chose their windows and stripes by environment variables, which were never committed; `--window` repeats the windows.
 
 ## What was in the way
@@ -65,7 +67,7 @@ The longer window has a price. It needs more memory: 740 MB against 543 for the 
 And more must be read again after a death, which counts where uncompressed input lies on slow storage. We did not time that case.
 
 ## Where the targets stand
-[`targets.txt`](../bench/windows/targets.txt) has every run. Figures are medians of three, with the worst in brackets.
+[`window-targets.txt`](../bench/figures/window-targets.txt) has every run. Figures are medians of three, with the worst in brackets.
 
 ### From launch to the catalog, through a silent death
 Each commit's m2 is stopped at a quarter, a half and three quarters of its own undisturbed time, one run each. The first four rows
@@ -119,7 +121,7 @@ finding land 0.8, and the cores and their labels 1.3. The operating system takes
 On that host two workers were 64 times as quick as the reference, or 32 times for each, where 30 are wanted. Their worst run was only 19 times for each.
 
 ### The library's labelling, and the reshaping
-Neither cost anything. These are five runs of each commit in turn, on the standard input ([raw figures](../bench/windows/reshaping.csv)).
+Neither cost anything. These are five runs of each commit in turn, on the standard input ([raw figures](../bench/figures/census-reshaping.csv)).
 
 | commit | what it follows | blocks left to the census | 16,1,8,8 on 4 machines |
 | --- | --- | --- | --- |

@@ -2,13 +2,15 @@
 
 2027-01-05
 
+> **Replaced in part.** A window may now [leave machines spare](spare-machines.md), and that page also says why there were so few commits.
+
 ## The problem
 On 256 machines of one core with 16 workers each, the full 3 TB was a single window. No row left and no commit was made before the end, the kernel took
 37 to 49% of the processor, and the 32 rounds after round 15 took half of the analysis. Nobody knew what those rounds were.
 
 We gave 16 separate machines the same share each (four snapshots of 42 x 2400 x 3600 cells) and profiled one of them. These are virtual machines whose
 traffic goes through tunnels that use the same core, and whose speeds differ by up to a factor of two. *Busy* counts everything that runs on the machine.
-Every figure is from one run, and every catalog had the right digest. [The raw figures](../bench/scale/timings-windows-by-cores.csv) are kept.
+Every figure is from one run, and every catalog had the right digest. [The raw figures](../bench/figures/scale-windows-by-cores.csv) are kept.
 
 ## What we found
 - **The 32 rounds are the analysis itself.** The levels are read in batches, and each batch takes three rounds: the swap of ghosts, and the merge of sigma

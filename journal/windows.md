@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** The rules for the size of a window and of a batch were changed [on one host](window-length.md) and [on machines of few cores](windows-by-cores.md).
+
 ## The problem
 At 19c4ca3 the census needed 0.17 to 1.2 times its input in memory, or about 500 GB for the full 3 TB. It never
 committed under `--commit auto` either, because its state was always too large to be worth saving. Trials from outside found
@@ -49,7 +51,7 @@ At 1f3eea4, after the changes below, it took 203 s, with the same peak and the s
 
 ### How large a window and a batch should be
 These runs had contiguous input of 11 GB (16 x 10 x 2400 x 3600), `--blocks 16,1,8,8`, 16 workers on an idle host, at 576c9f5. Each cell has the
-seconds of two runs. [`sizes.csv`](../bench/windows/sizes.csv) has a second shape, and the processor's time.
+seconds of two runs. [`window-sizes.csv`](../bench/figures/window-sizes.csv) has a second shape, and the processor's time.
 
 | snapshots in a window | 1 level in a batch | 2 | 5 |
 | --- | --- | --- | --- |
@@ -70,7 +72,7 @@ That brought it to 3.0 s, and the rest is discussed [below](#what-else-the-batch
   mean load. Placing the heaviest blocks first brought that to 1.15 (7876759; one run each on a busy shared host).
 - **Workers spun while they waited.** They no longer do after a long callback (b5ec3fd). That saved about 1 s of 20 s of processor
   time, and changed neither the census's wall time nor that of the drills beyond their noise
-  ([`spinning.csv`](../bench/windows/spinning.csv)).
+  ([`windows-spinning.csv`](../bench/figures/windows-spinning.csv)).
 - **Joining the rows of several chunks** before the sweep took 8% of the processor. The sweep now reads each where it lies (f1d3a4b).
 - **Copying uncompressed input** into the shared chunk cache made the first version slower than 19c4ca3: 1.64 to 1.82 s against
   1.24 to 1.41 s with the default decomposition. Input that is in the page cache is now mapped again (752f61a).
@@ -80,7 +82,7 @@ That brought it to 3.0 s, and the rest is discussed [below](#what-else-the-batch
 ### Beside 19c4ca3
 These runs had uncompressed input in the page cache, `--smooth 8`, and 16 workers unless we say otherwise, on an idle host of 32
 cores. The two commits ran in turn, three times each, and all catalogs had the same bytes. Seconds are medians, with the worst run
-in brackets ([raw figures](../bench/windows/against-19c4ca3.csv)).
+in brackets ([raw figures](../bench/figures/windows-against-19c4ca3.csv)).
 
 | | 19c4ca3, s | 1f3eea4, s | 19c4ca3, processor ns for a cell | 1f3eea4 |
 | --- | --- | --- | --- | --- |

@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> **Older figures.** [Against MPI](against-mpi.md) has later ones. The time for which a worker polls has [changed again](all-reduce.md).
+
 ## The problem
 The engine should run the drill as fast as `reference/drill_mpi.cpp` does over TCP. At 153a436 it took 1.3 times as long on large
 blocks (the drill HEAVY), and over 3 times as long on 65,536 small ones (FINE). [bench/](../bench/README.md#the-drills) describes
@@ -18,7 +20,7 @@ A worker runs its blocks in Morton order, up to 16 rounds deep, so that they sta
 messages to another in one round.)
 
 **With these changes all four targets were met in the series below, but FINE missed its target in the next series,** at 1.73: see
-[results](results.md). These are the medians (and the worst) of three alternating runs, with every answer checked. "Now" is
+[the first results](first-results.md). These are the medians (and the worst) of three alternating runs, with every answer checked. "Now" is
 dbe8375, without a few later commits elsewhere, and "before" is 70e96b4.
 
 | | before | now | MPI | ratio of medians | our worst to MPI's median | target |
@@ -141,7 +143,7 @@ HEAVY ran at one of two speeds, and we do not know why. On another host, nearly 
 against MPI's 3.3-3.4. About 70% of HEAVY is the drill's own sweep, and the slow speed also appears with the old order of blocks
 (9.2-9.6 at e6385ad). In the build above, the sweep's loop of 30 bytes straddles two cache lines, so our next trial was to be
 `-falign-loops=32` for both programs. Against that guess, e6385ad once ran in 7.3 s with only the order of blocks changed. (The
-flag is now on, and HEAVY takes 7.6-8.9 s: see [results](results.md).)
+flag is now on, and HEAVY takes 7.6-8.9 s: see [the first results](first-results.md).)
 
 ## The cost of an envelope
 FINE still took 2.2 times as long as MPI. These machines have no hardware counters, so we counted instructions with Callgrind. For

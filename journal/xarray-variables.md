@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Replaced in part.** The translation is now used [only with versions that we have tested](one-route.md#versions-of-xarray-dask-and-zarr).
+
 ## The problem
 
 Analysts open files with xarray, and `block.read` used to index their variable. Where blocks split compressed chunks, each

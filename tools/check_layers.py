@@ -22,9 +22,10 @@ PRIVATE_HEADERS_ALLOWED = [(name, name) for name in LIBRARIES] + [("grids", "io"
 
 # The simulator drives these from a seed, so they touch no socket, file, thread or real randomness.
 PURE_LAYERS = ["layout", "protocol"]
+PURE_FOLDER = "libs/io/fetching"
 IMPURE = re.compile(
     r"asio.*|curl/.*|objects/.*|sys/.*|(unistd|fcntl|pthread)\.h"
-    r"|base/(deadline|fd|fork_guard|shared_memory|task_pool|threads)\.hpp"
+    r"|base/(deadline|fd|fork_guard|random|shared_memory|task_pool|threads)\.hpp"
     r"|filesystem|fstream|iostream|cstdio|ctime|thread|mutex|future|condition_variable"
 )
 
@@ -45,6 +46,8 @@ def objection(path, header):
         return f"{folder} comes before {used}"
     if top == "src" and folder in PURE_LAYERS and IMPURE.fullmatch(header):
         return f"{folder} does no I/O"
+    if path.is_relative_to(PURE_FOLDER) and (IMPURE.fullmatch(header) or re.match("io/(?!fetching/)", header)):
+        return "the fetching of chunks does no I/O"
     if top == "libs" and folder == BASE and used in ["blockwork", OBJECTS] + LIBRARIES:
         return "the base library uses nothing else of Blockwork"
     if top == "libs" and folder == OBJECTS and used == "blockwork" and header != "blockwork/errors.hpp":

@@ -35,7 +35,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
       ->required();
   app.add_option(
       "--peers", texts.peers,
-      "HOST[:PORT],... of a few machines, through which the others join (all ask the ledger)");
+      "HOST[:PORT],... of a few machines, through which the others join (found in the ledger)");
   app.add_option("--job", texts.job,
                  "its name in etcd or the object store (derived from the secret)");
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
@@ -91,7 +91,7 @@ bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
                         .private_key = whole_path(texts.private_key)};
   if (bw::objects::is_s3(texts.ledger)) {
     place.endpoints = {texts.ledger};
-  } else if (bw::is_url(texts.ledger)) {
+  } else if (bw::objects::is_web(texts.ledger)) {
     place.endpoints = bw::split(texts.ledger, ',');
   } else {
     place.dir = whole_path(texts.ledger);

@@ -137,8 +137,7 @@ struct Request {
             "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     const auto normal = [](const std::string& path) {
-      return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) /
-             "";
+      return std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "";
     };
     require(!labels || normal(*labels) != normal(catalog),
             "--labels and the catalog need different paths");
@@ -180,22 +179,21 @@ int main(bw::RunOptions options) {
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
-  const CensusConfig config{
-      *source, request.criteria,
-      choose_layout(*source, request.criteria, request.layout, options.resources()), request.labels,
-      request.provenance(input)};
+  CensusConfig config{*source, request.criteria,
+                      choose_layout(*source, request.criteria, request.layout, options.resources()),
+                      request.labels, request.provenance(input)};
   const Layout& layout = config.layout;
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
-  std::optional<bw::WholeFile> map;
+  std::optional<bw::WholeFile>& map = config.map;
   if (request.map) map.emplace(*request.map, config.provenance);
   run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
     if (map && python) {
       const std::string png =
           draw_map(*python, request.catalog, *source, request.criteria.zero_is_land,
-                   map->attributes().at("blockwork").text);
+                   map->attributes().at("blockwork_settings").text);
       map->write([&](const std::string& path) {
         if (std::ofstream(path, std::ios::binary) << png << std::flush) return;
         throw bw::JobFailed(fmt::format("cannot write {}: {}", *request.map, std::strerror(errno)));

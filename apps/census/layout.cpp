@@ -161,7 +161,8 @@ class Chooser {
     while (memory_.is_too_large(portion) && halve(portion.row_snapshots, 1)) continue;
   }
 
-  // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
+  // A somewhat longer window may divide the rows, the machines or the chunks more evenly. Over a
+  // network a shorter one may too, since leaving some machines spare costs less than cutting rows.
   std::int64_t best_rows(Portion portion) const {
     const std::vector<std::int64_t> edges = edges_along(grid_, time_axis, portion.row_snapshots);
     const std::int64_t all_rows = std::ssize(edges) - 1;
@@ -170,21 +171,26 @@ class Chooser {
     // A window never has more blocks than were asked for, since --schedule is for those.
     const std::int64_t most = std::min(request_.blocks ? grid_.blocks[time_axis] : all_rows,
                                        fewest + std::max(fewest, chunk_[time_axis]));
+    const bool may_spare = resources_.over_network && chunk_[time_axis] == 1;
     const auto cost_of = [&](std::int64_t rows) {
       double split_chunks = 0;
       for (std::int64_t row = rows; chunk_[time_axis] > 1 && row < all_rows; row += rows) {
         split_chunks += std::ranges::binary_search(chunk_starts_, edges[row]) ? 0 : 1;
       }
       const bool divides_rows = wants_whole_rows() && rows % resources_.machines != 0;
+      const double time = may_spare
+                              ? share_rows(rows, resources_.machines).time() * resources_.machines
+                              : static_cast<double>(rows);
       constexpr double cost_of_doubling = 0.1;  // in memory
-      return static_cast<double>(round_up(all_rows, rows)) / static_cast<double>(all_rows) +
+      return time * static_cast<double>(divide_up(all_rows, rows)) / static_cast<double>(all_rows) +
              split_chunks / static_cast<double>(chunk_starts_.size() + 1) +
-             (divides_rows ? cost_of_divided_rows : 0) +
+             (divides_rows && !may_spare ? cost_of_divided_rows : 0) +
              cost_of_doubling * static_cast<double>(rows) / static_cast<double>(fewest);
     };
     std::pair best(cost_of(fewest), fewest);
-    for (portion.rows = fewest + 1; portion.rows <= most && memory_.fits(portion); ++portion.rows) {
-      best = std::min(best, {cost_of(portion.rows), portion.rows});
+    for (portion.rows = may_spare ? divide_up(2 * fewest, 3) : fewest; portion.rows <= most;
+         ++portion.rows) {
+      if (memory_.fits(portion)) best = std::min(best, {cost_of(portion.rows), portion.rows});
     }
     return best.second;
   }
@@ -193,7 +199,8 @@ class Chooser {
   std::int64_t best_levels(Portion portion, std::int64_t block_levels) const {
     const std::int64_t unit = portion.levels;
     const std::int64_t worker_cells = !resources_.over_network ? batch_cells_per_worker
-                                      : portion.rows % resources_.machines == 0
+                                      : portion.rows % resources_.machines == 0 ||
+                                              share_rows(portion.rows, resources_.machines).is_whole
                                           ? batch_cells_per_networked_worker
                                           : batch_cells_across_machines;
     const std::int64_t computed = source_.computes_cells() ? computed_batch_cells_per_worker : 0;

@@ -59,6 +59,7 @@ class Plan {
   void run(const bw::TableOutput<Row>& catalog, const std::function<void(bw::Result&)>& finish) {
     for (const auto& [name, value] : config_.provenance.settings) job_.record_setting(name, value);
     for (const std::string& file : config_.provenance.inputs) job_.record_input(file);
+    if (config_.map) job_.declare_output(*config_.map);
     load();
     job_.each_window([&] {
       job_.repeat(layout_.batches, [&] {

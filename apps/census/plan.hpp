@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/io/table.hpp>
+#include <blockwork/io/whole_file.hpp>
 #include <blockwork/options.hpp>
 #include <blockwork/result.hpp>
 #include <functional>
@@ -17,6 +18,7 @@ struct CensusConfig {
   Layout layout;
   std::optional<std::string> labels{};  // the path of --labels
   bw::Provenance provenance{};          // the settings and the inputs
+  std::optional<bw::WholeFile> map{};   // which `finish` writes
 };
 
 // Runs the census, and calls `finish` once the catalog has been written.

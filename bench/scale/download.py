@@ -17,5 +17,5 @@ with subprocess.Popen([program, *options, *["inflate", "8"][len(options):], *sha
                       stdout=subprocess.PIPE, text=True) as floor:
     floor.stdout.readline()
     time.sleep(max(barrier.wait(ledger, name, int(machines)) - time.time(), 0))
-    print(floor.communicate("\n")[0], end="")
+    print(name, floor.communicate("\n")[0], end="")
 sys.exit(floor.returncode)

@@ -5,6 +5,7 @@
     writer@3s       the same for the machine that is to write the catalog; or `coordinator@3s`
     deaths          every 10 s another machine stops so: the coordinator third, the writer sixth, others at random
     m7-throttled    machine 7 is stopped for 16 ms of every 20
+    m7-slowed       the same for 3 ms of every 8, which makes it as slow as the worst of 256 virtual machines was
     m7-overloaded   other programs leave the workers of machine 7 a fifth of its core
     cold            the first packets between two machines, or after 30 s of quiet, are lost for 2 to 6 s
     m4-m7-cut       machines 4 to 7 are cut off from all others and from the ledger, from 12 s to 27 s after the start
@@ -20,7 +21,7 @@ import sys
 import threading
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 from slow_first_packets import rules_for_slow_first_packets  # noqa: E402
 
 SECONDS_BETWEEN_DEATHS = 10
@@ -66,6 +67,8 @@ class Faults:
             return self.in_background(self.die_after, float(timed[2]), timed[1])
         if cut := re.fullmatch(r"m(\d+)-m(\d+)-cut", name):
             return self.in_background(self.cut_off, range(int(cut[1]), int(cut[2]) + 1))
+        if name == f"{me}-slowed":
+            return self.in_background(self.throttle, 0.005, 0.003)
         others = {"deaths": self.die_in_turn, f"{me}-throttled": self.throttle, f"{me}-overloaded": self.overload}
         return self.in_background(others[name]) if name in others else None
 
@@ -80,7 +83,7 @@ class Faults:
 
     def is_machine(self, name):
         """Whether it has that name, or has been given that role at some time."""
-        events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-with-votes"]}
+        events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-from-live"]}
         if name not in events:
             return name == f"m{self.options.index}"
         return any(f'"event":"{event}"' in self.log.read_text() for event in events[name])
@@ -105,10 +108,10 @@ class Faults:
             if self.is_machine(victim):
                 return self.die()
 
-    def throttle(self):
-        while not self.ended.wait(0.004):
+    def throttle(self, running=0.004, stopped=0.016):
+        while not self.ended.wait(running):
             self.send(signal.SIGSTOP)
-            self.ended.wait(0.016)
+            self.ended.wait(stopped)
             self.send(signal.SIGCONT)
 
     def overload(self):

@@ -24,9 +24,13 @@ def rows(snapshots):
     return f"census --synthetic {snapshots},1,2400,3600 --seed 91 -o catalog.csv"
 
 
+def stored_key(shape, day):
+    return f"bucket/{shape.replace(',', 'x')}/day{day:04}.nc"
+
+
 def stored_urls(shape, servers):
     """One file for each snapshot, dealt out to the servers on which store.py runs."""
-    return [f"http://{servers[day % len(servers)]}:{STORE_PORT}/bucket/day{day:04}.nc"
+    return [f"http://{servers[day % len(servers)]}:{STORE_PORT}/{stored_key(shape, day)}"
             for day in range(int(shape.split(",")[0]))]
 
 
@@ -63,6 +67,8 @@ def command(load, machines, servers=()):
         "census-tree": f"{census} --blocks {snapshots},1,32,32 --schedule 4,64,16,{snapshots // 4}",
         "census-commits": f"{census} --blocks {snapshots},1,32,32 --commit 2",
         "merge": f"{drill} --rounds 40 --merge-every 1 --ghost-bytes 0 --state-bytes 8",
+        # All wait for a merge in every round, so the survivors of a death are idle at once.
+        "lockstep": f"drill --blocks {machines},2,2 --rounds 60 --merge-every 1 --ghost-bytes 0 --state-bytes 8",
         "drill": f"{drill} --rounds 40 --hot moving --commit 10",
         "drill-long": f"{drill} --rounds 200 --hot moving --commit 10",
         "tiny": "census --synthetic 4,2,256,512 --blocks 4,1,8,8 -o catalog.csv",

@@ -2,7 +2,7 @@
 
 A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine that has written
 the catalog then times its own disk and link. The machine named by --founder starts before the others, and so is the
-first coordinator.
+first coordinator. With `+csv` or `+zarr` the catalog goes to an object store, where it stays until the next such run.
 """
 import argparse
 import gzip
@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import barrier
+import buckets
 import faults
 import loads
 from disk_floor import disk_floor
@@ -35,6 +36,7 @@ def parse_options():
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         help="HOST,HOST,...: the name by which each machine is reached")
     parser.add_argument("--servers", type=lambda text: text.split(","), help="HOST,HOST,... on which store.py runs")
+    parser.add_argument("--output-server", help="the HOST of a store.py, for the runs with `+csv` or `+zarr`")
     parser.add_argument("--index", type=int, required=True, help="of this machine among those, from 0")
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
     parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
@@ -51,18 +53,27 @@ def parse_options():
     return options
 
 
+def stored_catalog(job):
+    """Its URL, if the run writes it to an object store."""
+    endings = [word for word in job.split("+") if word in ("csv", "zarr")]
+    return f"{buckets.OUTPUTS}{job.partition('+')[0]}.{endings[0]}" if endings else None
+
+
 def node_command(options, job, load, store):
     blockwork, keys = options.bundle / "bin/blockwork", options.keys
     ledger = ",".join(f"https://{host}:2379" for host in options.ledger)
     # Of several machines on one host, the first to start is the peer.
     peers = list(dict.fromkeys([options.hosts[options.founder % options.machines], *options.hosts]))[:options.peers]
     optional = {"--processes": options.processes, "--ports": options.ports, "--peers": ",".join(peers)}
+    words = loads.command(load, options.machines, options.servers)
+    if catalog := stored_catalog(job):
+        words[words.index("-o") + 1] = catalog
     return [str(word) for word in [
         blockwork, "node", "--name", f"m{options.index}", "--listen", options.host, "--store", store,
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
         "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
         *(f"{name}={value}" for name, value in optional.items() if value),
-        "--", blockwork, *loads.command(load, options.machines, options.servers), *options.job_options, "--json"]]
+        "--", blockwork, *words, *options.job_options, "--json"]]
 
 
 def processor_seconds():
@@ -101,6 +112,8 @@ def examine_catalog(options, job, folder, note):
     if options.keep_snapshots:
         rows = rows_of_snapshots(catalog, *map(int, options.keep_snapshots.split(":")))
         (options.scratch / f"{job}.csv.gz").write_bytes(gzip.compress(rows, 1))
+    report = [options.bundle / "bin/blockwork", "report", folder / "store", "-o", folder / "report.html"]
+    note("waited-for", detail=subprocess.run(report, capture_output=True, text=True).stdout)
     stored = sum(path.stat().st_size for path in folder.glob("store/*/pack-*"))
     shutil.rmtree(folder)
     os.sync()
@@ -131,6 +144,8 @@ def take_part(options, job, run, folder):
     load, *fault_names = run.split("+")
     command = ["timeout", "--signal=KILL", str(options.timeout), *node_command(options, job, load, folder / "store"),
                *faults.freeze_options(fault_names)]
+    if stored_catalog(job) and options.index == 0:
+        buckets.remove_outputs(buckets.client(options.output_server))
     begins_at = barrier.wait(options.ledger[0], job, options.machines)
     with faults.network_for(fault_names, options):
         founders_head_start = 1
@@ -152,6 +167,10 @@ def take_part(options, job, run, folder):
     events += notes_in((folder / "store/logs").glob("*.jsonl"))
     if (folder / "catalog.csv").exists():
         examine_catalog(options, job, folder, note)
+    if stored_catalog(job) and any(event["event"] == "delivered" for event in events):
+        note("catalog", **buckets.describe_output(buckets.client(options.output_server), stored_catalog(job)))
+    if stored_catalog(job):  # so that it is not removed before that
+        barrier.wait(options.ledger[0], f"{job}-ended", options.machines)
     return events
 
 
@@ -161,6 +180,8 @@ def main():
         return
     (options.keys / "secret").chmod(0o600)
     options.out.mkdir(parents=True, exist_ok=True)
+    if options.output_server:
+        os.environ |= buckets.client(options.output_server).environment
     folder = options.scratch / "job"
     for number, run in enumerate(options.runs):
         job = f"{options.batch}.{number:02}.{run}"

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 # Counted in the column "events". A run in which nothing goes wrong has none of them.
-WARNINGS = ["takeover", "takeover-with-votes", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
+WARNINGS = ["takeover", "takeover-from-live", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
             "transfer-timeout", "ledger-unreachable", "cas-unknown", "log-over-budget", "quarantine", "piece-lost",
             "output-damaged", "store-stalled", "move", "move-by-replay", "congestion", "connection-broke", "died"]
 
@@ -38,6 +38,18 @@ def seconds_to_replay(events):
     recoveries = [event["time"] for event in events if event["event"] in ("replay", "rollback")]
     return [next((round(time - death, 2) for time in recoveries if time > death), "never")
             for death in sorted(deaths.values())]
+
+
+def seconds_idle_at_replay(events):
+    """For each recovery, how long the last survivor and the median one had run no callback when they learned of it."""
+    recoveries = [event["time"] for event in events if event["event"] in ("replay", "rollback")]
+    found = []
+    for time, next_time in zip(recoveries, [*recoveries[1:], float("inf")]):
+        since = [event["time"] - int(event["detail"].split()[0]) / 1000
+                 for event in named(events, "idle-before-recovery") if time - 0.1 < event["time"] < next_time - 0.1]
+        if since:
+            found.append("/".join(f"{max(time - pick(since), 0):.2f}" for pick in (max, statistics.median)))
+    return found
 
 
 def row_of(job, events):
@@ -70,6 +82,7 @@ def row_of(job, events):
         "disk_floor": " ".join(str(event["seconds"]) for event in named(events, "disk-floor")),
         "link_floor": " ".join(str(event["seconds"]) for event in named(events, "link-floor")),
         "to_replay": " ".join(map(str, seconds_to_replay(events))),
+        "idle_to_replay": " ".join(seconds_idle_at_replay(events)),
         "catalog_bytes": " ".join({str(event["bytes"]) for event in named(events, "catalog")}),
     }
 

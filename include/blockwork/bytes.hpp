@@ -19,9 +19,6 @@ class Bytes {
   // These make a new buffer, and throw std::bad_alloc if there is no memory for it.
   static Bytes copy_of(std::string_view text);
   static Bytes joined(std::span<const Bytes> parts);  // a lone part is not copied
-  // A view of memory that someone else owns. `release` runs when the last copy is dropped, on the
-  // thread that drops it, and must not throw.
-  static Bytes adopt(std::span<std::byte> memory, std::function<void()> release);
 
   Bytes(const Bytes& other) : buffer_(other.buffer_), data_(other.data_), size_(other.size_) {
     if (buffer_ != nullptr) buffer_->users.fetch_add(1, std::memory_order_relaxed);
@@ -69,7 +66,6 @@ class Bytes {
     std::uint32_t shelf;  // in the cache of buffers
     std::size_t capacity;
   };
-  struct Adopted;
   void allocate(std::size_t size);
   std::byte* lengthen(std::size_t more);
   static void release(Buffer* buffer);

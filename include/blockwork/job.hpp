@@ -225,6 +225,10 @@ class Job {
     detail::add_table_steps(plan_, table.output(), encode, row_numbers);
   }
 
+  // Says that `finish` writes this WholeFile (io/whole_file.hpp), so that a resume does not mistake
+  // a later job's file for it.
+  void declare_output(const auto& file) { plan_.add_output(file.output()); }
+
   // Writes `Array<T> cells_of(State&)` of every block that has cells to a field (io/field.hpp); for
   // several variables it returns a tuple, such as std::tie makes. The arrays may have ghosts, or
   // be SparseArrays. Each cell is written once, so this may stand in no loop but that over

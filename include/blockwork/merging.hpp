@@ -33,6 +33,9 @@ struct GroupMergeOptions {
   // How many values are combined in one place in each round: a power of two, which changes no bit
   // of the result. Small values go faster with more, and large ones with fewer.
   std::uint32_t ways = 8;
+  // For a value that has several forms of one meaning, such as sums about any origin. --check then
+  // does not compare the results of other groupings, which would seem to differ.
+  bool has_several_forms = false;
 };
 
 // How one merge of the plan was run.

@@ -132,10 +132,9 @@ class Output {
   virtual void set_summary(const Bytes& /*summary*/) {}
   // Whether the file that now has the output's name is the one that this summary describes.
   virtual bool is_published(const Bytes& /*summary*/) const { return false; }
+  // Tells whatever has the output's name now from any other file that has had it. Empty if none
+  // has.
+  virtual std::string occupant() const { return ""; }
 };
-
-// The file that `path` names. A rename would replace a symbolic link, and leave the old output in
-// the file behind it, so the user's own links are followed. Throws BadInput for another account's.
-std::string behind_links(const std::string& path);
 
 }  // namespace bw

@@ -403,3 +403,92 @@ so these two changes have not been checked by this review.
 | --- | --- | --- |
 | The fault `reset_connections` of the cluster's soaks | Its one firewall rule now named UDP too, and nft refuses to reset a datagram. So the fault always threw, and no test of `make test` used it. | One rule resets TCP as before, and another drops UDP. `test_two_followers_lose_each_other` now also runs with resets, and passes. |
 | The partitions of `tests/audit/self_faults.py` | They had not been changed, so they let the probes through and no longer cut the whole network. | They drop UDP on the same ports. nft accepts such a rule, but the reviewer did not run the series. |
+
+## The end of that round, from c3405dae (2027-01-05)
+
+A reviewer who wrote none of the changes read the difference in every existing test from c3405dae to e8a00301, and each commit that changed a test which was itself new.
+**Two tests had been deleted wrongly, one had been loosened after a failure, and three cases had been lost.** All are restored. One check that was missing from the simulator found a bug.
+
+| test | was the old test wrong? | what was done |
+| --- | --- | --- |
+| `BlobChecker.*` and `Bytes.AHugeBufferIsFreedOnAnotherThread` (3a171a9b) | No. Where datagrams are blocked, the node's own thread still answers the probes. | With a block of 1.5 GB and a failure timeout of 0.25 s, healthy machines were lost in three runs of five. The mechanisms are back with their tests, and none was lost in three runs ([the details](../simplifying.md)). |
+| `Objects.ALargeUploadIsNotBegunAgainBecauseItIsSlowerThanItsPeers` got a link twice as fast (28e74401). | No. The client was mended five minutes later (9dabdffa), but the test stayed loose. | It has 4 MB/s again. It passed 20 runs of 20 at a load of 37, and fails if a large upload may be repeated like a small request. |
+| Two rows of `StragglerDetector.EvictsOnly...` came back with fewer blocks and fewer machines. | No. | Both are back with their old times, 12.5 s and 1.8 s. |
+| The seed of `np.random.normal()` left the fingerprint's values. | Its place was wrong, but the new test did not have the case. | It is a case of `test_the_seed_of_a_global_generator_counts`. |
+| The simulator never resumed a script whose later job had used a path again. | | Its seeds of publishing now end with that, under faults, and four planted bugs are caught. Five seeds of 30,000 then failed: a resume refused the job's own file, after a death between a rename and its record. [The publisher is mended](../seals.md#resumes), and a test on real processes fails without the fix. |
+
+**These changes stand, though they give something up.**
+
+| test | verdict |
+| --- | --- |
+| `Rebalancer.*`, now in `move_planner_test.cpp` | They stated the old design. The new ones are stricter in form, since they pin the time of each remedy. The rule itself differs: a hot worker is believed after 0.6 s and not 2 s, however few its iterations, and a slow machine after 0.6 s and not 0.2 s. `SpeedMeter` had no test of its own, and its story passes unchanged. **No test, old or new, has a slow processor with many workers on a core**, which [is now found later or never](../one-rule-for-moves.md#what-it-gives-up). That costs time only. |
+| `StagingOfAFile.NobodyElseCanChangeADraft...` | It is stricter where a file can have no name. Elsewhere, as on NFS, the draft is only read-only. With such files refused, the test passes for a process that must obey modes, and **fails for root, whose write to a draft is published**. The old test saw that write. |
+
+**These are as strict as before.**
+
+| test | why |
+| --- | --- |
+| `Scale.*`, and three other stories that set `Timeouts::for_job` | No bound, seed or workload changed. The setting only spaced the heartbeats, which the protocol now does by itself. |
+| The tests of links, of edited outputs and of a CSV with the job's header | They stated the old design. Each now demands a refusal, and the old messages are still demanded by other routes. A store that has lost a chunk must now be removed by hand. |
+| The tests of a resumed script that uses a path twice | The statuses are the same, and there are four more cases. |
+| `StagingArea.*`, `Bytes.AdoptedMemory...` and two tests of `LogPool` | Their subjects are gone. The third test of `LogPool` has the same sizes and answers in `memory_test.cpp`. |
+| Two rows of `ReplySender` | `Relay` now sends those records, and its tests demand them. The outcome goes straight only to relays and to the result's holders. |
+| The planted bug `swap-two-values-of-a-group` | It is the same swap, in the code that now folds groups. |
+| Two long stories that were split into cases | The seeds, victims and bounds are the same. |
+| The stages of `make test` | Every old command is still run, and a stage that did not run fails the whole. ctest lists all 113 stories. |
+| Renamed events, helpers and fixtures; the order of a dict in a fingerprint | No expectation changed but the last, which had stated a wrong answer. |
+
+### Later changes, up to 0bc250c4
+
+The same reviewer read these. One test had lost cases.
+
+| test | why it changed | verdict |
+| --- | --- | --- |
+| `test_the_job_reads_its_input_once` lost five of its eight cases (2f73f666). | Two of them now take two jobs, and the outcome counts only the chunks of the second. | The other three had no reason to go, and are back. Those two are back in a test that counts Dask's calls, and so sees both jobs. All pass. |
+| Two refusals of `bw.reduce`: a median, and groups that vary along a kept dimension | Both are now computed. | They stated the old design. Their values are compared with xarray's. |
+| Medians of an input larger than memory | The test was merged with that of sums. | It has more input, and the same limit. |
+| Two counts of inflated chunks in `test_reduce.py` | They included what earlier tests had read. | The exact figures are the same. |
+| The audit's fault for the machine that writes the output | It looked for a draft under a name that drafts no longer have. | It now finds the writer by its log. The audit also gained a check for leftovers. No limit or seed changed. The reviewer read this, and did not run it. |
+| Fixtures, a renamed method of a fake worker, and a limit of memory that is now spelled with its unit | | No expectation changed. |
+
+### The reviewers' own changes, up to 00b18df0
+
+A third reviewer, who wrote none of them, read the changes that the two reviewers had made themselves. Since 0bc250c4 only 71e63859 has changed an existing test.
+**No limit, seed or assertion was loosened. The publisher's fix leaves one gap, and the audit's faults for the writer have two.** None of the three is mended.
+
+| the change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The simulator of publishing (a5a4bf04) | It was incomplete: its launchers never set `may_be_superseded`, as the real ones do. | It is stricter. The new phase comes after all old checks, and only there is a refusal excused or `may_have_gone_on` switched off. The seeds of scripts draw differently, since the check is a call that may stall. |
+| The slow upload, two rows of `MovePlanner` and a fingerprint's case (b10ad95a) | Yes. They had been loosened or lost. | Yes. The rate and the times, 12.5 s and 1.8 s, are the original ones. |
+| `test_the_job_reads_its_input_once` (71e63859) | Yes. It had lost five cases. | Yes, all eight are there again. Two of them count Dask's calls exactly, and not inflated chunks, so they would miss a read that went around Dask. |
+| The audit's faults for the writer (a1eb661f) | Yes. They waited for a name that drafts no longer have, and so never fired. | Nearly. The slots, kinds and draws are the same, but see below. |
+| The audit's ports, and its search for staging areas (a1eb661f) | Yes. No machine could be a peer, and nothing looked for leftovers. | It is stricter. Partitions still cover a lane's whole range, and the pattern matches the real name of a staging area. On machines with 48 cores or more there are again no peers, and nothing would say so. |
+| The helper of `link_monitor_test.cpp` (43548326) | No. It gained a field. | Yes. The field is empty in the old cases. |
+
+**The publisher's fix (a5a4bf04) is sound for deaths alone.** The check comes before the claim, a claim fails if another came first, and a refusal counts only if nobody has claimed meanwhile.
+But `Publisher::look` now skips the check whenever the last entry is a claim that is not done, however old. We showed the gap with real processes on one machine:
+
+1. Two jobs of a script write `scratch.nc`, and the script ends. The user moves that file away.
+2. A resume writes the first job's file again, and dies before it has recorded that.
+3. The user moves the second job's file back, and resumes.
+
+That resume **writes the first job's file over the second's**, and then fails with status 1 at the second job. Without step 2 it refuses at once, and the file stays. The old code checked after every claim.
+No wrong answer is given, and a file that the user wrote is still refused for lack of a seal. What is lost is a job's output, which `--from-start` computes again.
+The simulator cannot see this, since its files never come back. To close the gap, the ledger would need a draft's stamp before the rename.
+
+**The eviction of a stranded machine (43548326) is sound.** It changes only which end of a confirmed broken link goes, so it cannot affect an answer. The holders are sorted, as `includes` needs,
+and a heartbeat is read only where there is one. Partitions that have healed still count, so a machine may be taken for stranded when it is not, which costs time only.
+The unit test supplies `sources` by hand, so only the story tests how `MembershipPolicy` fills them. That story is a bare seed with no planted bug, and its guard, a `transfer-timeout`, does not show that the situation was reached.
+It may one day pass without the fix, as [the story of seed 524514 did](#changes-from-b8d941b-to-2da63b1).
+
+**What the audit's faults for the writer miss.**
+
+- They stop once either output has appeared. So none begins between the renames of `catalog.csv` and `labels.nc`, when the old condition still held.
+- With `--bucket`, every lane waits for a writer in each third slot, even `cells` and `more-cells`, which have no output. Those lanes then lose a third of their extra faults for moves. Series without a bucket are not affected.
+
+**What was run.** The four new planted bugs were caught. `LinkMonitor.*`, the table of `MovePlanner` with the restored rows, and the two stories of unreachable holders passed. The rest was read and not run.
+
+## Three fixtures that the whole suite found at fault
+Another reviewer read these, and found each as strict as before. The S3 fixture took any listener on its port for its own server, which may explain two errors in setting up. The transport's rig had a class with the name of
+the protocol's `Relay`. The planner's rig took members out of a view, which the protocol never does. That reviewer also noticed that a new file can get a deleted one's inode, so the engine's own descriptors are now
+[never reopened](../test-time.md#what-the-first-whole-run-found).

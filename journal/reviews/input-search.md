@@ -64,7 +64,7 @@ Nor is what xarray itself joins without a word, such as files in m/s and cm/s: t
 A second crash, which we first counted, was in the search's own comparison.
 
 ## What was done
-A first pass fixed 19 of the wrong answers, the hang, the crash and five refusals. A second took up 2, 6, 13 and 22. Each fix has a test, and the limits of each are [below](#what-remains).
+A first pass fixed 19 of the wrong answers, the hang, the crash and five refusals. A second took up 2, 6, 13 and 22. A third took up what those had left. Each fix has a test, and the limits of each are [below](#what-remains).
 
 - **Which file plays which part (1).** The fingerprint had the sizes and times of all files, sorted by path, and the formula without its files. Each array now
   counts by the name, size and time of its files where it stands. Its folder still does not count, since each machine may have a copy.
@@ -81,19 +81,38 @@ A first pass fixed 19 of the wrong answers, the hang, the crash and five refusal
 - **Coordinates of text (13)** get a digest when the header is read. Zarr's many encodings of text are not decoded: the stored chunks are compared, which can only err toward a refusal.
 - **Large maps**, which were known to be compared by a sample. The first pass compared them whole up to 256 MiB over all files, and a deflated chunk by the checksum at its end.
   The second removed that limit, since beyond it the answer could be quietly wrong. The price, which we have not timed, is that 1,024 uncompressed files with POP's four maps
-  read 283 GB before the job starts. Having each worker compare the maps of the files that it reads would spread that over all machines.
+  read 283 GB before the job starts. The third pass [moved that into the job's own reads](../joining-files.md#whole-maps-without-reading-them-first).
 - **HDF5 2.0.** Its filtered files were called damaged. They are still not read by an older HDF5, but the refusal now names the format and the remedy.
 - **Remote input** that its own library reads, also known. The check of all chunks is now the plan's last step, after a merge, so it comes before any output is published and needs nothing new in the
   protocol. The header that the script saw is compared with the one that a fresh process sees, which opens each remote file once more.
 
+The third pass turned the fingerprint's rule around, so that [all counts which is not shown not to matter](../fingerprint.md#generators-writable-arrays-and-order), and took up two more:
+
+- **A remote Zarr store that was packed anew (22).** We had listed this only for `.values`. The test showed that a job too gave 238 for 119: it listed the chunks as it began, but kept the metadata from `bw.open`.
+  The documents from which an array was described are now among the inputs that a job checks, and a read outside a job asks for them again, at one request for a consolidated store.
+- **Datasets without sources, and files that xarray wrote (18).** We had said that these leave no trace. Most do. On a C-grid `u` and `v` have different coasts, in a pattern that no other grid has; NEMO's names survive a merge;
+  and packed land is one value with a sharp edge. The recognition of grids looks for these, so the command and the library refuse them too. We do not infer the stagger, since the merge may have kept either field's coordinates.
+  We first refused every file with `u`, `v` and `nav_lon` on the same axes, but one of our own tests has such a file, and the definition says that it is on the cells.
+  `bw.open` returns no Dataset of xarray, so it has nowhere to put a mark that would travel.
+
 ## What remains
+These can still give a wrong answer with status 0. The guides say so where an analyst would meet them.
+
 | | why |
 | --- | --- |
-| 2, a dict inside a library's object, such as an argument in a graph of Dask; and a Dataset that a function only passes on | Their order does not count, since libraries build both in orders that differ between machines. |
-| 2, a dict that is built from a set and is looped over, passed on, or kept in an object or another dict | Machines refuse each other, even if the order would not have mattered. The message says to sort the set. |
-| 6, the seed of Python's `random.Random` | It does not remember whether it was seeded. |
-| a Zarr array that callbacks both read and assign to, or a memory map that is open for writing | The job's own writes cannot be told from another's. |
-| 22, outside a job, for a remote store | `.values` does not ask the server again. |
-| refusal 6, for a file that is newer than the process | That cannot be told from a replacement. The message now gives the remedy. |
-| a remote file with the same header and new cells, since it was opened | The answer is that for the new cells, as xarray's is. |
-| a Dataset in memory that has lost all its sources, or a file that xarray wrote from a merged one | A lost stagger or packed land [leaves no trace](../../docs/model-grids.md#from-python): the same numbers could be a valid input. |
+| a resume after a change to a seed of NumPy from 2<sup>64</sup> up, to a generator that was `jumped` or given a `state`, or to a seed of `random` of over 2 kB, if the change is outside the script and its arguments | It cannot be told from a seed of the system's, and refusing those would cost every unseeded script its machines. |
+| a resume after a change to another library's object, such as a fitted model; to the environment; or to a file that a callback opens itself and that is not declared | [The fingerprint cannot see them](../fingerprint.md#what-it-cannot-see). `add_to_fingerprint` covers them. |
+| an array on disk that a callback updates in place through an object or a helper's argument | Only assignments to a variable are seen. It counts as input, so a resume is refused; but a replay within a job that does not watch its input applies the update twice. |
+| a merged C-grid with no coast in its first plane, and no name of NEMO's (in a file, none but `nav_lon` or `glamt`); land that has become 0, or was smoothed into the sea | [The same numbers are a valid input](../../docs/model-grids.md#from-python). |
+| a file with `u` and `v` on the same 1-D axes that were staggered; a file, not of ROMS, whose land holds a value | The definition takes such files as they are. |
+| a remote file or store with the same header and new cells, since it was opened | The answer is that for the new cells, as xarray's is. |
+
+These are refused although they may be right. Each message gives the remedy.
+
+| | why |
+| --- | --- |
+| the resume of a script that was started by hand, if a set decided the order of a dict or a graph | Its `PYTHONHASHSEED` was random, and cannot be given to the resume. |
+| a Dataset from an unconsolidated Zarr store that a callback passes on or loops over | Zarr lists its arrays in another order each time. |
+| an unseeded `random.Random()` that both the script and its callbacks draw from | After a draw it looks like a seeded one. |
+| velocities that were put on NEMO's cells, and kept its names | They look like merged files. |
+| refusal 6, for a file that is newer than the process | That cannot be told from a replacement. |

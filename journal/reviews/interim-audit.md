@@ -96,7 +96,7 @@ returned it wrote the right one and removed its temporary files.
 
 Seconds from the last machine's launch to the catalog, as the range of three runs. The two versions alternated, but for the column add8794, which ran earlier
 (19c4ca3 was then 10 to 20% faster than here). The death is a hang, in round 2, or in round 20 for `deflated-window-2`.
-[`timings-windows.csv`](../../bench/scale/timings-windows.csv) has all 98 runs: the batches `old*` and `earlier*` are of 19c4ca3,
+[`scale-windows.csv`](../../bench/figures/scale-windows.csv) has all 98 runs: the batches `old*` and `earlier*` are of 19c4ca3,
 `later*` and `huge*` of 0a0df51, and the rest of add8794. [`loads.py`](../../bench/scale/loads.py) has the commands.
 
 | load | input | 19c4ca3 | add8794 | 0a0df51 | with a death: 19c4ca3 | 0a0df51 |
@@ -155,7 +155,7 @@ them named a machine other than the one that the job had made slow: 7 in the new
 kind of eviction did not exist when the old lanes last ran. We take it for the case noted above, of hot blocks that wait, and did
 not confirm that. It changed no answer, and the checker does not look for it.
 
-The timings are in seconds, taken as above. The versions alternated, three runs each. The table has every run; they are not in `timings-windows.csv`.
+The timings are in seconds, taken as above. The versions alternated, three runs each. The table has every run; they are not in `scale-windows.csv`.
 
 | load | 19c4ca3 | 165842d | with a death: 19c4ca3 | 165842d |
 | --- | --- | --- | --- | --- |

@@ -64,14 +64,26 @@ A nineteenth was seen when the trials on three nodes were repeated: a machine th
 | 7, 8 in a bucket | A file without the metadata that a job gives it is refused. Editing an object means sending it again, which drops that. |
 | 19 | The map is drawn into a file without a name, and only then is its staging area made. |
 
+That left parts of 2, 4, 6, 7, 8, 15 and 19 open. A third pass [replaced the marks, labels, notes and the watch](../seals.md).
+
+| | remedy |
+| --- | --- |
+| 6, 7, 8 | An output is sealed by a checksum in its modification time. Any edit or derivation breaks that, in every format and without extended attributes. |
+| 4 | The draft of a CSV or a NetCDF file has no name until it is finished. On NFS it is read-only. |
+| 2, 15 | A published job's outputs are checked against the ledger before a resume writes them again or goes past them. That covers every spelling, a death after the rename, `bw.census`, maps and small reductions. |
+| 19 | The next writer of a path removes the staging area that a death in a map or a small reduction has left. |
+| | The user's own link under an output's name is refused too. |
+
 ## What is left
-- **2 and 15, in part.** Such a script still needs `resume --from-start`. The check misses a path that two jobs spell differently, a machine that dies between a job's rename and its note,
-  and `bw.census` on separate machines, which runs its job in a process of its own. On one machine it needs the script's `--dir`. A machine that stalls or comes late in such a script now fails, if it reaches the earlier job after the later one has published.
-- **4, in part.** Not noticed are a write from another machine, one through a descriptor that is still open at the end, a truncation by name, and any write where inotify is not to be had.
-  Nor is the moment between the check and the rename covered. To notice all but the last, the writer would have to read the whole output back.
-- **6 and 7, in part.** In a folder without extended attributes an edited file cannot be told from an output, and with them an edit that keeps the size cannot. Nor can changed cells of a Zarr store,
-  an addition to a small Zarr reduction, which xarray writes, or an object that was sent again together with its metadata.
-- **8, in a folder, and for Zarr.** A derived file with the output's name is still replaced. A mark that depended on the folder would refuse every output whose folder has been moved, or is mounted elsewhere on another machine,
-  and asking for the extended attribute would refuse every folder that `cp -r` or `rsync` has copied. The guide no longer promises it.
-- **17.** The refusal names the remedy, and the changelog says so. Accepting the old outputs would accept any file again.
-- **19, in part.** A death while the finished picture is being written and synced still leaves the area, as it does for a small reduction. The folder may be deleted.
+[The guide](../../docs/output.md#what-an-output-may-replace) states all of these.
+
+These can still lose data or give a wrong answer:
+- **4, on purpose.** The owner or root can write to a draft through `/proc`, by overriding its mode on NFS, or in the instant before it is sealed. Only reading the whole output back would show that.
+- **6 and 7, by forging the seal or by chance.** An edit is not seen if it keeps the size and the old time is put back, if a single object is sent again with its old metadata, or once in a million times.
+  Where times are whole seconds, nor is an edit of a Zarr chunk that keeps its size, within the second in which it was written.
+- **2, in the script's own code.** A machine that stalls between a job and the script's own `open` of its output may read a later job's file. And a holder that stalls inside `finish` may write a map or a small reduction over a later job's.
+
+These only refuse, or leave a folder:
+- **15.** A script that uses a path twice needs `resume --from-start`, since the earlier file is gone.
+- **17.** Outputs of earlier builds have no seal, and nor has a copy with new times. They must be removed by hand.
+- **19.** A staging area stays until its job is resumed or, for a map or a small reduction in a folder, until any job writes that path.

@@ -9,6 +9,12 @@ namespace {
 // cost of a call into Python.
 constexpr std::int64_t max_batch_cells = 1 << 18;
 
+// Reading ahead lets workers that share chunks decode different ones, and hides the storage's
+// latency. It is limited because a box may be larger than memory. A store is fast only if much is
+// asked of it at once.
+constexpr std::size_t local_batches_ahead = 16;
+constexpr std::size_t remote_batches_ahead = 64;
+
 bool contains(const Box& box, const Box& part) {
   return box.lower.size() == part.lower.size() && box.intersect(part) == part;
 }
@@ -17,7 +23,8 @@ template <class T>
 Field field_of(const Variable& variable) {
   return Field(variable.shape(), data_type_of<T>(),
                {.read = [variable](const Box& box) { return Values::of(variable.read<T>(box)); },
-                .prefetch = [variable](const Box& box) { variable.prefetch(box); }});
+                .prefetch = [variable](const Box& box) { variable.prefetch(box); },
+                .is_remote = [variable] { return variable.is_remote(); }});
 }
 
 bool fits_float(DataType type) {
@@ -69,13 +76,12 @@ Values Field::read(const Box& box) const {
 }
 
 void Field::for_each_batch(const Box& box, const std::function<void(const Values&)>& visit) const {
-  // Reading ahead lets workers that share chunks decode different ones, and hides the storage's
-  // latency. It is limited because the box may be larger than memory.
-  constexpr std::size_t batches_ahead = 16;
-
   if (box.cells() == 0) return;
   std::vector<Box> batches;
   divide(box, 0, batches);
+  const bool goes_far =
+      batches.size() > local_batches_ahead && reader_->is_remote && reader_->is_remote();
+  const std::size_t batches_ahead = goes_far ? remote_batches_ahead : local_batches_ahead;
   std::size_t prefetched = 1;
   for (std::size_t i = 0; i < batches.size(); ++i) {
     const std::size_t end = reader_->prefetch ? std::min(i + batches_ahead, batches.size()) : 0;

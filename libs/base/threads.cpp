@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <condition_variable>
 #include <fstream>
 #include <future>
 #include <vector>
@@ -41,6 +42,13 @@ void in_parallel(std::size_t count, std::size_t max_threads,
   }
   take_turns();
   for (std::future<void>& other : others) other.get();
+}
+
+bool sleep_unless_stopped(const std::stop_token& stop, std::chrono::duration<double> time) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop, time,
+                                                 [&] { return stop.stop_requested(); });
 }
 
 }  // namespace bw

@@ -8,13 +8,12 @@
 #include <iterator>
 #include <sstream>
 
+#include "io/units.hpp"
+
 namespace bw::grids {
 namespace {
 
-std::string lowered(std::string text) {
-  std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
-  return text;
-}
+using io::lowered;
 
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
 bool is_map_of(const FileVariable& candidate, const FileVariable& field) {

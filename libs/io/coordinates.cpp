@@ -38,14 +38,6 @@ bool varies_in_time(const FileIndex& file, const VariableInfo& variable) {
          });
 }
 
-Variable without_single_axes(const Variable& variable) {
-  std::vector<int> kept;
-  for (int axis = 0; axis < variable.shape().size(); ++axis) {
-    if (variable.shape()[axis] != 1) kept.push_back(axis);
-  }
-  return variable.with_axes(kept.empty() ? std::vector{0} : kept);
-}
-
 // Models leave out the tiles that are all land, and write a fill value or a run of 0 or -1 for
 // their positions. Which tiles those are changes whenever a run is restarted on other processors.
 bool is_left_out(std::span<const double> values, std::size_t i) {
@@ -53,6 +45,15 @@ bool is_left_out(std::span<const double> values, std::size_t i) {
   return std::isnan(value) ||
          ((value == 0 || value == -1) &&
           ((i > 0 && values[i - 1] == value) || (i + 1 < values.size() && values[i + 1] == value)));
+}
+
+// How much of a chunk's end tells it from any other. That of a deflated one is a checksum of it
+// all.
+std::int64_t telling_bytes(const Storage& storage) {
+  constexpr std::int64_t tail_bytes = 32 << 10;  // a smaller read takes as long
+  const bool is_deflated =
+      !storage.codecs.empty() && storage.codecs.back().kind == Codec::Kind::zlib;
+  return is_deflated ? tail_bytes : INT64_MAX;
 }
 
 bool holds_whole_numbers(const Variable& variable) {
@@ -126,35 +127,43 @@ bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable
          is_named_as_coordinate(file, variable.name);
 }
 
-std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
-                        std::size_t files) try {
+std::uint64_t digest_of_chunks(const StoredArray& array, std::span<const std::int64_t> chunks) {
   constexpr std::int64_t max_read_bytes = 8 << 20;
-  constexpr std::int64_t tail_bytes = 32 << 10;  // a smaller read takes as long
-
-  const StoredArray array(file, variable);
+  const Storage& storage = array.file().storage[array.variable()];
   const Bytes header = to_bytes(array.encoding(), array.shape(), array.chunk_shape());
   std::uint64_t digest = XXH3_64bits(header.data(), header.size());
   const auto add = [&](std::string_view bytes, std::int64_t number) {
     digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest + number);
   };
-  if (const auto* memory = std::get_if<InMemory>(&file->storage[variable].chunks)) {
+  if (const auto* memory = std::get_if<InMemory>(&storage.chunks)) {
     add(memory->cells.text(), 0);
     return digest;
   }
-  if (files == 1 || varies_in_time(*file, file->variables[variable])) return 0;
-  // The end of a deflated chunk is a checksum of all of it.
-  const std::vector<Codec>& codecs = file->storage[variable].codecs;
-  const bool is_deflated = !codecs.empty() && codecs.back().kind == Codec::Kind::zlib;
-  for (std::int64_t i = 0; i < array.chunk_counts().product(); ++i) {
+  for (const std::int64_t i : chunks) {
     const ChunkLocation chunk = array.locate(i);
-    if (!chunk.file) add("absent" + file->storage[variable].fill, i);
-    std::int64_t at = is_deflated ? std::max<std::int64_t>(chunk.bytes - tail_bytes, 0) : 0;
+    if (!chunk.file) add("absent" + storage.fill, i);
+    std::int64_t at = chunk.bytes - std::min(chunk.bytes, telling_bytes(storage));
     for (; chunk.file && at < chunk.bytes; at += max_read_bytes) {
       add(chunk.file->read(chunk.offset + at, std::min(chunk.bytes - at, max_read_bytes)),
           chunk.bytes);
     }
   }
   return digest;
+}
+
+std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
+                        std::size_t files) try {
+  const StoredArray array(file, variable);
+  if (array.is_in_memory()) return digest_of_chunks(array, {});
+  if (files == 1 || varies_in_time(*file, file->variables[variable])) return 0;
+  const std::int64_t count = array.chunk_counts().product();
+  const std::int64_t bytes =
+      std::min(array.decoded_bytes(), telling_bytes(file->storage[variable]));
+  if (array.shape().size() > 1 && count * bytes > max_bytes_of_early_map / std::int64_t(files))
+    return 0;
+  std::vector<std::int64_t> chunks(count);
+  std::iota(chunks.begin(), chunks.end(), 0);
+  return digest_of_chunks(array, chunks);
 } catch (const BadInput&) {  // which is an error only if someone goes on to use it
   return 0;
 }
@@ -197,36 +206,37 @@ std::uint64_t digest_of_stored_labels(const FileIndex& file, std::size_t variabl
   return 0;
 }
 
-bool same_values(const Variable& a, const Variable& b) {
-  const Variable first = without_single_axes(a);
-  const Variable second = without_single_axes(b);
-  if (first.shape() != second.shape()) return false;
-  if (first.box().cells() == 0) return true;
-  const bool is_map = first.shape().size() > 1;
-  const bool wraps = is_map && angle_of(a.info()) == Angle::longitude;
-  const double precision = holds_whole_numbers(a) && holds_whole_numbers(b) ? 0 : 0x1p-22;
-  const std::int64_t step =
-      is_map ? std::max(first.chunk_shape()[0], second.chunk_shape()[0]) : first.shape()[0];
-  for (Box slab = first.box(); slab.lower[0] < first.shape()[0]; slab.lower[0] += step) {
-    slab.upper[0] = std::min(slab.lower[0] + step, first.shape()[0]);
-    const Array<double> ours = first.sample<double>(slab);
-    const Array<double> theirs = second.sample<double>(slab);
-    const std::span<const double> p = ours.values();
-    const std::span<const double> q = theirs.values();
-    constexpr double least_fill = 1e10;  // some files have a fill value that they do not declare
-    double largest = 0;
-    for (const double value : p) {
-      if (std::abs(value) < least_fill) largest = std::max(largest, std::abs(value));
-    }
-    for (std::size_t i = 0; i < p.size(); ++i) {
-      const double magnitude = std::max(largest, std::min(std::abs(p[i]), std::abs(q[i])));
-      if (p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * magnitude) continue;
-      if (wraps && std::abs(std::abs(p[i] - q[i]) - 360) <= precision * 360) continue;
-      if (is_map ? is_left_out(p, i) || is_left_out(q, i) : std::isnan(p[i]) && std::isnan(q[i])) {
-        continue;
-      }
-      return false;
-    }
+Variable without_single_axes(const Variable& variable) {
+  std::vector<int> kept;
+  for (int axis = 0; axis < variable.shape().size(); ++axis) {
+    if (variable.shape()[axis] != 1) kept.push_back(axis);
+  }
+  return variable.with_axes(kept.empty() ? std::vector{0} : kept);
+}
+
+bool same_values(const Variable& earlier, const Variable& later, const Box& box,
+                 std::vector<bool>& undecided) {
+  const bool is_map = earlier.shape().size() > 1;
+  const bool wraps = is_map && angle_of(earlier.info()) == Angle::longitude;
+  const double precision = holds_whole_numbers(earlier) && holds_whole_numbers(later) ? 0 : 0x1p-22;
+  const Array<double> ours = earlier.sample<double>(box);
+  const Array<double> theirs = later.sample<double>(box);
+  const std::span<const double> p = ours.values();
+  const std::span<const double> q = theirs.values();
+  constexpr double least_fill = 1e10;  // some files have a fill value that they do not declare
+  double largest = 0;
+  for (const double value : p) {
+    if (std::abs(value) < least_fill) largest = std::max(largest, std::abs(value));
+  }
+  const auto agree = [&](std::size_t i) {
+    const double magnitude = std::max(largest, std::min(std::abs(p[i]), std::abs(q[i])));
+    return p[i] == q[i] || std::abs(p[i] - q[i]) <= precision * magnitude ||
+           (wraps && std::abs(std::abs(p[i] - q[i]) - 360) <= precision * 360) ||
+           (is_map ? is_left_out(q, i) : std::isnan(p[i]) && std::isnan(q[i]));
+  };
+  for (std::size_t i = 0; i < p.size(); ++i) {
+    undecided[i] = undecided[i] && !agree(i);
+    if (undecided[i] && !(is_map && is_left_out(p, i))) return false;
   }
   return true;
 }

@@ -5,6 +5,7 @@
 #include <blockwork/io/dataset.hpp>
 
 #include "io/file_index.hpp"
+#include "io/stored_array.hpp"
 #include "io/units.hpp"
 
 namespace bw::io {
@@ -26,8 +27,14 @@ std::optional<Angle> angle_of(const VariableInfo& variable);
 // Whether a variable says where cells are, although it is not named after a dimension.
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable);
 
-// For Storage::digest, in one of so many files. It decodes nothing, and covers all the stored
-// bytes. 0 if they cannot be read, vary in time, or there is no other file.
+// At most this much of one map, over all files, is read before a job. See map_comparison.hpp.
+inline constexpr std::int64_t max_bytes_of_early_map = 16 << 20;
+
+// It decodes nothing, and covers all their stored bytes.
+std::uint64_t digest_of_chunks(const StoredArray& array, std::span<const std::int64_t> chunks);
+
+// For Storage::digest: that of all its chunks, in one of so many files. 0 if they cannot be read,
+// vary in time, are too much to read now, or there is no other file.
 std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
                         std::size_t files);
 
@@ -41,8 +48,12 @@ std::uint64_t digest_of_labels(std::string_view cells, std::size_t width);
 // stored.
 std::uint64_t digest_of_stored_labels(const FileIndex& file, std::size_t variable);
 
-// Whether two whole variables have the same values, to the precision of float32. Axes of length 1
-// do not count, nor does a whole turn in a map of longitudes.
-bool same_values(const Variable& a, const Variable& b);
+Variable without_single_axes(const Variable& variable);
+
+// Whether two variables of one shape have the same values in the `undecided` cells of a box, to the
+// precision of float32. A whole turn in a map of longitudes does not count. The cells that only the
+// earlier map leaves blank stay undecided.
+bool same_values(const Variable& earlier, const Variable& later, const Box& box,
+                 std::vector<bool>& undecided);
 
 }  // namespace bw::io

@@ -84,8 +84,8 @@ struct Storage {
   // equal without being read. It is 0 for other variables.
   bool is_auxiliary_coordinate = false;
   std::uint64_t digest = 0;
-  // A local Zarr array's own document, as it was when the above was read.
-  std::optional<std::pair<std::string, FileStamp>> metadata;
+  // The documents that describe a Zarr array, as they were when the above was read.
+  std::vector<std::pair<std::string, FileStamp>> metadata;
 };
 
 // All that inspecting a file finds. Its size does not depend on the number of chunks, whose index

@@ -27,7 +27,8 @@ void gather(const std::byte* first, std::int64_t stride, std::int64_t count, std
 
 // A buffer that is being overwritten from its start, while its old bytes are still being taken, in
 // any order. They are kept in pages, and a page that is in the way moves to the place of one that
-// has been taken.
+// has been taken. It copies with memmove, since GCC makes a slower string instruction of a memcpy
+// whose size it can bound.
 class OverwrittenBuffer {
  public:
   static constexpr std::size_t page_bytes = 4096;
@@ -46,7 +47,7 @@ class OverwrittenBuffer {
     while (!out.empty()) {
       Page& page = pages_[offset / page_bytes];
       const std::size_t count = std::min(out.size(), page_bytes - offset % page_bytes);
-      std::memcpy(out.data(), address_of(page.place) + offset % page_bytes, count);
+      std::memmove(out.data(), address_of(page.place) + offset % page_bytes, count);
       offset += count;
       out = out.subspan(count);
       page.bytes_left -= count;
@@ -81,8 +82,8 @@ class OverwrittenBuffer {
     const std::size_t page = std::exchange(occupants_[place], nobody);
     if (page == nobody) return;
     const std::size_t target = take_free_place();
-    std::memcpy(address_of(target), address_of(place),
-                std::min(page_bytes, bytes_.size() - page * page_bytes));
+    std::memmove(address_of(target), address_of(place),
+                 std::min(page_bytes, bytes_.size() - page * page_bytes));
     occupants_[target] = page;
     pages_[page].place = target;
   }

@@ -10,11 +10,12 @@ namespace bw::io {
 
 void InputList::add(const FileIndex& file, std::size_t variable) {
   const std::string& directory = file.storage[variable].directory;
+  const auto& metadata = file.storage[variable].metadata;
+  files_.insert(metadata.begin(), metadata.end());
   if (objects::is_url(directory)) {
     remote_arrays_[directory] = {&file, &file.storage[variable]};
   } else if (!directory.empty()) {
     directories_.insert(directory);
-    if (const auto& metadata = file.storage[variable].metadata) files_.insert(*metadata);
   } else {
     files_[file.path] = file.version.stamp;
   }

@@ -87,36 +87,60 @@ class Meaning {
   bool is_date_ = false;
 };
 
-// One coordinate, by the first file that has it.
+// The versions of one coordinate, which are compared with that of the first file that has it.
 class Coordinate {
  public:
-  void compare(const DataFile& file, const VariableInfo& info) {
+  void add(std::size_t part, const DataFile& file, const VariableInfo& info) {
     const io::Storage& storage = storage_of(file, info);
     if (!storage.unreadable.empty()) return;
     const Variable variable = file.variable(info.name);
-    const std::string what = info.name + " coordinate";
-    const Variable values = io::converted(variable, meaning_.compare(variable, what));
-    // Reading the 2-D coordinates of every file would take as long as a census. So they are read
-    // only if they are stored otherwise than in every earlier file.
-    const bool is_known =
-        storage.digest != 0 && !seen_.emplace(storage.digest, units_of(variable).units).second;
-    if (is_known) return;
-    for (const Variable& earlier : earlier_) {
-      if (io::same_values(earlier, values)) continue;
-      refuse(variable, earlier,
-             fmt::format("its {} has other values; give files on the same grid, with each axis "
-                         "running the same way",
-                         what));
+    const Variable values = io::without_single_axes(
+        io::converted(variable, meaning_.compare(variable, info.name + " coordinate")));
+    // Those that are stored as an earlier one is need not be read.
+    const std::uint64_t key =
+        storage.digest != 0 ? storage.digest : variable.layout().segments[0].array->id();
+    const auto [version, is_new] =
+        numbers_.try_emplace({key, units_of(variable).units}, versions_.size());
+    if (version->second > 0) users_.emplace_back(part, version->second);
+    if (!is_new) return;
+    versions_.push_back(values);
+    if (version->second == 0) return;
+    std::vector<bool> undecided(is_map() ? 0 : values.box().cells(), true);
+    if (values.shape() != versions_[0].shape() ||
+        (!undecided.empty() && !io::same_values(versions_[0], values, values.box(), undecided))) {
+      io::refuse_other_values(values, versions_[0]);
     }
-    if (earlier_.size() == 2) earlier_.pop_back();
-    earlier_.push_back(values);
+  }
+
+  // Compares small maps now, and leaves large ones to whoever reads each part.
+  void compare_maps(std::vector<io::VariableLayout>& parts) const {
+    if (users_.empty() || !is_map() || versions_[0].box().cells() == 0) return;
+    const auto comparison = io::MapComparison::of(versions_);
+    const bool is_small =
+        versions_[0].box().cells() * 8 * std::ssize(versions_) <= io::max_bytes_of_early_map;
+    for (const auto& [part, version] : users_) {
+      if (is_small) {
+        comparison->check(version, 0, versions_[0].shape()[0]);
+      } else {
+        parts[part].segments[0].comparisons.push_back(
+            {comparison, version, row_axis(*parts[part].info, versions_[version])});
+      }
+    }
   }
 
  private:
+  bool is_map() const { return versions_[0].shape().size() > 1; }
+
+  static std::optional<int> row_axis(const VariableInfo& field, const Variable& map) {
+    const std::string& rows = map.dimensions()[0];
+    if (rows.empty() || std::ranges::count(field.dimensions, rows) != 1) return std::nullopt;
+    return std::ranges::find(field.dimensions, rows) - field.dimensions.begin();
+  }
+
   Meaning meaning_;
-  // The first version, and the latest, which may have tiles that the first left out.
-  std::vector<Variable> earlier_;
-  std::set<std::pair<std::uint64_t, std::string>> seen_;  // digests, with their units
+  std::vector<Variable> versions_;
+  std::map<std::pair<std::uint64_t, std::string>, std::size_t> numbers_;  // by digest and units
+  std::vector<std::pair<std::size_t, std::size_t>> users_;  // parts, with versions after the first
 };
 
 class Coordinates {
@@ -124,12 +148,12 @@ class Coordinates {
   Coordinates(int time_axis, const JoinOptions& options)
       : time_axis_(time_axis), options_(options) {}
 
-  void compare(const Variable& part) {
+  void compare(std::size_t number, const Variable& part) {
     const DataFile file = file_of(part);
     std::vector<std::string> axes = part.dimensions();
     std::map<io::Angle, std::vector<std::pair<Coordinate*, const VariableInfo*>>> angles;
     const auto compare = [&](Coordinate& coordinate, const VariableInfo& info) {
-      coordinate.compare(file, info);
+      coordinate.add(number, file, info);
       if (const auto angle = io::angle_of(info)) angles[*angle].emplace_back(&coordinate, &info);
     };
     for (int axis = part.shape().size() - 1; axis >= 0; --axis) {
@@ -164,11 +188,15 @@ class Coordinates {
         return std::ranges::count(known, each.first) > 0;
       };
       if (!known.empty() && std::ranges::none_of(own, is_known))
-        known[0]->compare(file, *own[0].second);
+        known[0]->add(number, file, *own[0].second);
       for (const auto& each : own) {
         if (!is_known(each)) known.push_back(each.first);
       }
     }
+  }
+
+  void compare_maps(std::vector<io::VariableLayout>& parts) const {
+    for (const auto& [name, coordinate] : others_) coordinate.compare_maps(parts);
   }
 
  private:
@@ -196,14 +224,20 @@ Variable compare_and_join(const std::vector<Variable>& parts, int axis,
   }
   Coordinates coordinates(axis, options);
   Meaning meaning;
-  std::vector<Variable> converted;
+  std::vector<io::VariableLayout> layouts;
   for (const Variable& part : parts) {
     if (part.layout().segments.size() != 1) {
       throw std::invalid_argument("each part of a Series must come from one file");
     }
     check_same_axes(parts[0], part, axis);
-    coordinates.compare(part);
-    converted.push_back(io::converted(part, meaning.compare(part, "'" + part.info().name + "'")));
+    coordinates.compare(layouts.size(), part);
+    layouts.push_back(
+        io::converted(part, meaning.compare(part, "'" + part.info().name + "'")).layout());
+  }
+  coordinates.compare_maps(layouts);
+  std::vector<Variable> converted;
+  for (io::VariableLayout& layout : layouts) {
+    converted.emplace_back(std::make_shared<const io::VariableLayout>(std::move(layout)));
   }
   return Variable::join(converted, axis);
 }

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.hpp"
 #include "io/file_index.hpp"
+#include "io/file_mapping.hpp"
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/hdf5_new_indexes.hpp"
 #include "io/formats/zarr_chunks.hpp"
@@ -89,7 +90,18 @@ bool StoredArray::is_remote() const { return !is_in_memory() && objects::is_url(
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
 void StoredArray::check_unchanged() const {
-  if (is_in_memory() || !storage_.directory.empty()) return;
+  if (is_in_memory()) return;
+  const detail::WorkerContext* worker = detail::WorkerContext::current();
+  for (const auto& [path, stamp] : storage_.metadata) {
+    // Each costs a request, which is spared if the job makes the same one before it answers.
+    const FileStamp* checked = worker != nullptr ? worker->checked_stamp(path) : nullptr;
+    if (checked != nullptr && *checked == stamp) continue;
+    const auto document = InputFile::open_if_present(path);
+    if (!document || document->stamp() != stamp) {
+      refuse(file_->path, "has changed since it was opened; open it again");
+    }
+  }
+  if (!storage_.directory.empty()) return;
   InputFile::open_cached(file_->path, file_->version, file_->opening)->check_unchanged();
 }
 
@@ -217,6 +229,26 @@ void StoredArray::decode(std::int64_t chunk, std::span<const std::byte> stored,
   fill_beyond_extent(chunk, out);
 }
 
+// A mapped file may change under the decoder. That can only make libdeflate fail or give wrong
+// cells, which the job's check of the file catches, but other codecs may read a length twice.
+bool StoredArray::inflates_from_page_cache(const ChunkLocation& location) const {
+  constexpr std::int64_t min_bytes = 256 << 10;  // Copying less is cheaper than the system calls.
+  const auto is_safe = [](const Codec& codec) {
+    using enum Codec::Kind;
+    return codec.kind == zlib || codec.kind == shuffle || codec.kind == fletcher32;
+  };
+  const detail::WorkerContext* worker = detail::WorkerContext::current();
+  if (location.bytes < min_bytes || worker == nullptr || !is_compressed() || !is_in_one_file() ||
+      !std::ranges::all_of(storage_.codecs, is_safe)) {
+    return false;
+  }
+  const InputFile& file = *location.file;
+  const FileStamp* checked = worker->checked_stamp(file.path());
+  return checked != nullptr && *checked == file.stamp() && !file.is_on_shared_file_system() &&
+         !file.may_be_a_copy() && file.is_cached(location.offset) &&
+         file.is_cached(location.offset + location.bytes - 1);
+}
+
 void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
   if (const auto* memory = std::get_if<InMemory>(&storage_.chunks)) {
     std::memcpy(out.data(), memory->cells.data(), memory->cells.size());
@@ -224,6 +256,13 @@ void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
   }
   thread_local Scratch scratch;
   const ChunkLocation location = locate(chunk);
+  if (inflates_from_page_cache(location)) {
+    const auto mapping = FileMapping::map(location.file, location.offset, location.bytes);
+    if (mapping && mapping->prepare(0, location.bytes)) {
+      const std::span stored(mapping->data(), location.bytes);
+      return decode(chunk, stored, location.skipped_codecs, out);
+    }
+  }
   const std::span stored =
       is_compressed() ? scratch.take(location.bytes) : out.first(location.bytes);
   read(location, stored);

@@ -62,8 +62,11 @@ class StoredArray {
   bool is_in_one_file() const;
   // Whether it is known that all machines read it from the same server. It may open the file.
   bool is_on_shared_file_system() const noexcept;
+  // Whether load() would inflate this chunk where the system has it in memory, without a copy.
+  bool inflates_from_page_cache(const ChunkLocation& location) const;
 
-  // Throws if its file has changed. It does not look at the chunks of a Zarr array.
+  // Throws if its file has changed. Of a Zarr array, it looks at the metadata and not at the
+  // chunks.
   void check_unchanged() const;
 
   // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().

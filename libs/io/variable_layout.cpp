@@ -95,4 +95,12 @@ std::vector<ChunkPart> VariableLayout::chunks_in(const Box& box) const {
   return parts;
 }
 
+void VariableLayout::check_maps(const Box& box) const {
+  for (const Segment& segment : segments_in(box)) {
+    for (const LateComparison& comparison : segment.comparisons) {
+      comparison.check(segment.to_array(box.intersect(segment.box)));
+    }
+  }
+}
+
 }  // namespace bw::io

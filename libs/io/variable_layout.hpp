@@ -2,6 +2,7 @@
 
 #include <blockwork/io/variable.hpp>
 
+#include "io/map_comparison.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
@@ -12,6 +13,7 @@ struct Segment {
   Box box;        // in the variable's coordinates
   Coords origin;  // the array's cell that lies at `box.lower`
   Coords axes;    // for each axis of the variable, the array's, or Variable::new_axis
+  std::vector<LateComparison> comparisons{};  // of its file's maps with those of earlier files
 
   // Between the two systems of coordinates. The second cuts the result off at `box`.
   Box to_array(const Box& part) const;
@@ -48,6 +50,8 @@ struct VariableLayout {
   void check_contains(const Box& box) const;
   std::span<const Segment> segments_in(const Box& box) const;
   std::vector<ChunkPart> chunks_in(const Box& box) const;
+  // Call before cells are given out. Throws BadInput if their file has them at other coordinates.
+  void check_maps(const Box& box) const;
 };
 
 // A view of one file's variable, whose values are converted as they are unpacked.

@@ -37,13 +37,22 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
     throw std::out_of_range("the box to be read is not within the array that is to hold it");
   }
-  io::ChunkReader::of_this_process().for_each_view(
-      variable.layout(), box, io::ChunkReader::Afterwards::release,
-      [&](std::size_t, const ChunkView& view) { convert_rows(view, values, convert); });
-  if (detail::running_job != 0) return;  // which checks its input before it gives an answer
-  for (const io::Segment& segment : variable.layout().segments_in(box)) {
-    segment.array->check_unchanged();
+  const auto check_unchanged = [&] {
+    if (detail::running_job != 0) return;  // which checks its input before it gives an answer
+    for (const io::Segment& segment : variable.layout().segments_in(box)) {
+      segment.array->check_unchanged();
+    }
+  };
+  try {
+    variable.layout().check_maps(box);
+    io::ChunkReader::of_this_process().for_each_view(
+        variable.layout(), box, io::ChunkReader::Afterwards::release,
+        [&](std::size_t, const ChunkView& view) { convert_rows(view, values, convert); });
+  } catch (const BadInput&) {  // a chunk of a new array looks damaged
+    check_unchanged();
+    throw;
   }
+  check_unchanged();
 }
 
 template <class Real>

@@ -5,6 +5,7 @@ namespace bw {
 using io::ChunkReader;
 
 std::vector<ChunkView> Variable::view(const Box& box) const {
+  layout_->check_maps(box);
   std::vector<ChunkView> views;
   const auto keep = [&](std::size_t position, ChunkView view) {
     if (position >= views.size()) views.resize(position + 1);

@@ -63,7 +63,7 @@ Access find_access(const std::string& bucket) {
       first_of({settings["endpoint"], variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
                 profile["s3.endpoint_url"], profile["endpoint_url"]});
   if (access.endpoint.ends_with('/')) access.endpoint.pop_back();
-  if (!access.endpoint.empty() && (!is_url(access.endpoint) || is_s3(access.endpoint))) {
+  if (!access.endpoint.empty() && !is_web(access.endpoint)) {
     throw BadInput(
         "the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "objects/shared.hpp"
+#include "objects/signed_urls.hpp"
 #include "objects/signing.hpp"
 #include "objects/text.hpp"
 #include "objects/url.hpp"
@@ -27,11 +28,15 @@ Attempts::Time wait_after(int failures) {
          std::uniform_real_distribution(0.25, 1.0)(random);
 }
 
-bool is_passing_trouble(const Reply& reply) {
+// A server that keeps keys as files says that a key is a directory also when a DELETE has just
+// removed the folder above it. So that refusal is believed only if it persists.
+bool is_passing_trouble(const Reply& reply, int failures) {
+  constexpr int max_lost_races = 8;
   const std::string code = reply.is_ok() ? "" : xml_text(reply.body, "Code");
   return (reply.status >= 500 && reply.status != 501) || reply.status == 429 ||
          reply.status == 408 || code == "RequestTimeout" || code == "IncompleteBody" ||
-         code == "ConditionalRequestConflict" || code == "OperationAborted";
+         code == "ConditionalRequestConflict" || code == "OperationAborted" ||
+         (code == "ExistingObjectIsDirectory" && failures < max_lost_races);
 }
 
 }  // namespace
@@ -71,6 +76,7 @@ void Attempts::begin(Transfers& transfers, Time now) {
     address_and_sign(transfer_, request_.query, *access_);
   } else {
     transfer_.is_of_web = !request_.is_for_keys;
+    if (transfer_.is_of_web) transfer_.url = with_signature(request_.url);
     if (const char* bundle = std::getenv("AWS_CA_BUNDLE")) transfer_.ca_bundle = bundle;
   }
   const std::string host = host_of(transfer_.url);
@@ -148,8 +154,14 @@ bool Attempts::may_repeat(Time now) {
   constexpr int times_longer_without_leave = 6;
   constexpr Time until_it_asks_again{0.1};
   const Time first_limit = (overdue_at_ - began_at_) / std::exp2(straggles_);
-  if (now - began_at_ >= times_longer_without_leave * first_limit) return true;
-  if (Shared<Paces>::with([&](Paces& paces) { return paces[kind_].take_repeat(); })) return true;
+  const std::int64_t lost_bytes = std::ssize(request_.body);
+  const Time waited = now - (lost_bytes > 0 ? moved_at_ : began_at_);
+  // Megabytes may wait unseen in the sockets, so quick peers do not shorten an upload's time.
+  if (waited >= std::max(times_longer_without_leave * first_limit, Pace().limit(lost_bytes)))
+    return true;
+  if (now - moved_at_ >= patience_.timeout / 2) return true;  // while there is time for another try
+  if (Shared<Paces>::with([&](Paces& paces) { return paces[kind_].take_repeat(lost_bytes); }))
+    return true;
   overdue_at_ = now + until_it_asks_again;
   return false;
 }
@@ -174,7 +186,7 @@ bool Attempts::has_last_reply(Time now) {
   if (asked_bytes_ > 0 && missing_bytes_ == 0) transfer_.state = State::done;
   if (transfer_.state == State::broken && !has_stopped_body_) {
     fail(transfer_.error, now);
-  } else if (is_passing_trouble(reply) || (reply.is_ok() && missing_bytes_ > 0)) {
+  } else if (is_passing_trouble(reply, failures_) || (reply.is_ok() && missing_bytes_ > 0)) {
     fail(fmt::format("status {} {}", reply.status, xml_text(reply.body, "Code")), now);
   } else if (reply.is_ok() || !has_learned_from_refusal()) {
     const std::int64_t bytes = asked_bytes_ + std::ssize(reply.body) + std::ssize(request_.body);

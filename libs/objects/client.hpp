@@ -74,7 +74,7 @@ struct Part {
 // Unreachable, a write may have taken effect, or may yet. No message has a key in it.
 class Client {
  public:
-  explicit Client(Patience patience = {}) : patience_(patience) {}
+  explicit Client(Patience patience = {}) : patience_(std::move(patience)) {}
 
   // These three give nothing if there is no such object.
   std::optional<Object> head(const std::string& url) const;

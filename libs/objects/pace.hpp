@@ -33,9 +33,11 @@ class Pace {
 
   // Whether a straggler may be repeated, which at most one request in ten may. When a link or a
   // server pauses, all requests are late together, and repeating them would only add to its load.
-  bool take_repeat() {
-    if (repeats_ < 1) return false;
-    --repeats_;
+  // An upload begins again from its first byte, so it counts for more, and a large one gets no
+  // leave.
+  bool take_repeat(std::int64_t lost_bytes) {
+    if (repeats_ < weight_of(lost_bytes)) return false;
+    repeats_ -= weight_of(lost_bytes);
     return true;
   }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <blockwork/errors.hpp>
 #include <exception>
+#include <functional>
 #include <span>
 
 #include "base/deadline.hpp"
@@ -32,6 +33,7 @@ struct Patience {
   // For how long a request may fail, or make no progress. A pause of this process does not count.
   std::chrono::milliseconds timeout = input_timeout();
   const std::atomic<bool>* is_abandoned = nullptr;  // Another thread may end the wait with this.
+  std::function<void()> while_waiting{};            // called many times a second
 };
 
 struct Request {

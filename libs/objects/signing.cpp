@@ -21,11 +21,24 @@ std::string hex(std::string_view bytes) {
   return text;
 }
 
-std::string digest_in_hex(const EVP_MD* kind, std::string_view bytes) {
+std::string digest_of(const EVP_MD* kind, std::string_view bytes) {
   Digest digest{};
   unsigned size = 0;
   EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, kind, nullptr);
-  return hex({reinterpret_cast<const char*>(digest.data()), size});
+  return {reinterpret_cast<const char*>(digest.data()), size};
+}
+
+std::string digest_in_hex(const EVP_MD* kind, std::string_view bytes) {
+  return hex(digest_of(kind, bytes));
+}
+
+std::string md5_in_base64(std::string_view bytes) {
+  const std::string digest = digest_of(EVP_md5(), bytes);
+  Digest text{};
+  const int size =
+      EVP_EncodeBlock(text.data(), reinterpret_cast<const unsigned char*>(digest.data()),
+                      static_cast<int>(digest.size()));
+  return {reinterpret_cast<const char*>(text.data()), static_cast<std::size_t>(size)};
 }
 
 std::string hmac(const std::string& key, std::string_view text) {
@@ -35,6 +48,8 @@ std::string hmac(const std::string& key, std::string_view text) {
        reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(), &size);
   return {reinterpret_cast<const char*>(digest.data()), size};
 }
+
+constexpr std::size_t max_hashed_bytes = 1 << 20;  // More would slow an upload down.
 
 // Google's store has its own header for a conditional write, and wants that signed under its own
 // names for the same algorithm.
@@ -49,7 +64,6 @@ constexpr Dialect google{"GOOG4", "x-goog", "storage", "goog4_request"};
 
 void sign(Transfer& transfer, const std::string& path, const std::string& query,
           const Access& access, const Dialect& dialect) {
-  constexpr std::size_t max_hashed_bytes = 1 << 20;  // More would slow an upload down.
   const ForkGuard guard;
   const std::string time =
       fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr) + access.clock_offset_s));
@@ -107,6 +121,11 @@ void address_and_sign(Transfer& transfer, const std::map<std::string, std::strin
   transfer.url =
       endpoint.substr(0, scheme_size) + host + path + (encoded.empty() ? "" : "?") + encoded;
   transfer.ca_bundle = access.ca_bundle;
+  // Some servers would otherwise keep as much of a broken upload as they have got.
+  if (transfer.body.size() > (access.keys.id.empty() ? 0 : max_hashed_bytes)) {
+    const ForkGuard guard;
+    transfer.headers["content-md5"] = md5_in_base64(transfer.body);
+  }
 
   const bool is_googles_condition =
       host.ends_with("storage.googleapis.com") && transfer.headers.erase("if-none-match") > 0;

@@ -1,13 +1,16 @@
 """Block-parallel analysis that survives dead machines. Start reading at `Job`."""
 
+from ._apply import apply
 from ._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._census import census
+from ._compute import compute
 from ._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Windows
 from ._job import Job
 from ._label import label
+from ._label_tables import link, measure
 from ._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._options import arguments
 from ._outputs import Table
@@ -19,8 +22,9 @@ from ._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
+    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "compute",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
-    "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
+    "link", "measure",
+    "advect", "apply", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

@@ -1,4 +1,4 @@
-"""Labelling, merge trees and particles as steps of an analyst's own plan."""
+"""Labels, merge trees and particles as steps of an analyst's own plan."""
 
 import os
 from collections.abc import Callable, Hashable, Mapping
@@ -9,6 +9,7 @@ from ._block import Answer
 from ._errors import BadInput
 from ._grid import Grid
 from ._label_step import LabelStep, checked_measure
+from ._label_table_steps import checked_fields, declare_link, declare_measure
 
 
 class AlgorithmSteps:
@@ -71,6 +72,53 @@ class AlgorithmSteps:
             return step.gather_regions()
         step.receive_regions(receive_regions)
         return None
+
+    def measure(self, labels: Any, fields: Mapping[str, Any], weights: Any = None, *,
+                receive: Callable[..., Any] | None = None) -> Answer | None:
+        """The steps of `bw.measure`. With windows, they stand directly inside `each_window`.
+
+        Args:
+            labels: a variable or an array of the state, as `label` takes its cells. So is each of `fields`,
+                and so are the `weights`, unless they are None.
+            receive: `receive(state, rows)` is given the rows of one range of ids, and may return a new state.
+                The ranges rise with the blocks' ids. With windows it is called only in the last.
+
+        Returns:
+            What `Result.get` takes to give the whole DataFrame. None with `receive`, since the rows are
+            then not kept.
+
+        Example:
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([1., 2., 4., 9.]))
+            >>> by_parity = job.measure(lambda cells: cells % 2, {"square": np.square})
+            >>> job.run().get(by_parity)["square_sum"].tolist()
+            [20.0, 82.0]
+        """
+        return declare_measure(self, self._source(labels),
+                               {name: self._source(field) for name, field in checked_fields(fields).items()},
+                               None if weights is None else self._source(weights), receive)
+
+    def link(self, labels: Any = None, along: int | Hashable = "time", gap: int = 0, *,
+             receive: Callable[..., Any] | None = None) -> Answer | None:
+        """The steps of `bw.link`. With windows, they stand directly inside `each_window`.
+
+        Args:
+            labels, receive: as for `measure`.
+            along, gap: as for `bw.link`. The two ends of a periodic axis are not linked.
+
+        Returns:
+            As `measure` does.
+
+        Example:
+            >>> import blockwork as bw, numpy as np
+            >>> job = bw.Job(cells=4, blocks=2, dims=["time"])
+            >>> _ = job.load(np.array([5, -1, 6, 7]))
+            >>> pairs = job.link(gap=1)
+            >>> job.run().get(pairs)[["id", "next", "gap"]].values.tolist()
+            [[5, 6, 1], [6, 7, 0]]
+        """
+        return declare_link(self, self._source(labels), along, gap, receive)
 
     def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
         """The steps of `bw.persistence`, for a variable or for an array in the state.

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _census_input, _engine, _identity, _node, _notebook, _options, _provenance, _read_back, _urls
+from ._call_dirs import passing_dir
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -66,7 +67,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, filter(os.path.exists, paths))]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
-    return _node.run_command_as_job(identity, lambda handover: _catalog(files, output, options, handover))
+    written = [os.path.expanduser(path) for path in (options.get("map"), options.get("labels"), output) if path]
+    return _node.run_command_as_job(identity, written, lambda handover: _catalog(files, output, options, handover))
 
 
 def _check_arguments(files: Any, options: dict[str, Any]) -> None:
@@ -86,7 +88,9 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
     command_line, shared_name = _options.from_command_line(), _node.ledger_of(handover)
     with contextlib.ExitStack() as cleanup:
         paths = _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup)
-        catalog = output or _scratch_catalog(shared_name, options, cleanup)
+        catalog = output or _scratch_catalog(shared_name, cleanup)
+        options = options | cleanup.enter_context(passing_dir(
+            options, lambda line: print(f"blockwork: {line}", file=sys.stderr), is_resumable=bool(output)))
         words = _options.as_words(dict(options, output=catalog, json=True))
         words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
         outcome = _run([*map(_identity.absolute, paths), *words], handover if shared_name else None,
@@ -148,23 +152,21 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     return table
 
 
-def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
-                     cleanup: contextlib.ExitStack) -> Path:
+def _scratch_catalog(shared_name: str | None, cleanup: contextlib.ExitStack) -> Path:
     if shared_name is not None:  # the machines of a job must all be given the same arguments
         return Path(f".blockwork-census-{hashlib.sha256(shared_name.encode()).hexdigest()[:16]}.csv")
-    scratch = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
-    options.setdefault("dir", Path(scratch, "job"))  # there is nothing that a resume could write
-    return Path(scratch, "catalog.csv")
+    return Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-")), "catalog.csv")
 
 
 def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
-    environment = os.environ | _urls.environment_for(words) | {_node.HANDOVER_VARIABLE: handover or ""}
+    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
     if handover is None:  # a resume of the calling script is not a resume of this job
         del environment[_node.HANDOVER_VARIABLE]
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""
-    with (subprocess.Popen([_command(), "census", *words], env=environment, text=True,
+    with (_urls.environment_for(words) as keys,
+          subprocess.Popen([_command(), "census", *words], env=environment | keys, text=True,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                            preexec_fn=_engine.die_with_parent) as job,
           _passing_on_sigterm(job), _notebook.ProgressBar() as bar):

@@ -8,6 +8,7 @@ that hold just this Dataset and are recognised in the same way.
 
 import contextlib
 import os
+import re
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -60,7 +61,9 @@ def _recognise(description: _census_copy.Description, options: Mapping[str, Any]
         try:
             return _model_grids.recognise(description.write(folder, with_fields=False), options)
         except BadInput as error:
-            raise BadInput(str(error).replace(folder + os.sep, "")) from None
+            raise BadInput(re.sub(r"--stagger after \(NEMO\), before \(MITgcm\) or none",
+                                  'give stagger="after" (NEMO), "before" (MITgcm) or "none"',
+                                  str(error).replace(folder + os.sep, ""))) from None
 
 
 def _unread_files(dataset: Any, name: str) -> list[str]:

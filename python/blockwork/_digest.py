@@ -12,7 +12,9 @@ import dis
 import enum
 import functools
 import hashlib
+import itertools
 import os
+import random
 import re
 import sys
 import sysconfig
@@ -27,6 +29,7 @@ from . import _identity
 from ._datasets import Dataset, Variable
 from ._errors import BadInput
 from ._model_grids import CurvilinearGrid, ModelGrid
+from ._random import seeded_state
 from ._stamps import is_remote, name_if_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
@@ -34,11 +37,13 @@ _ATOMS = {type(None), type(...), bool, int, float, complex, range}
 _PACKAGES_OF_VALUES = {"argparse", "array", "builtins", "cftime", "collections", "dask", "datetime", "decimal",
                        "fractions", "functools", "numpy", "operator", "pandas", "pathlib", "re", "scipy", "shapely",
                        "toolz", "types", "xarray"}
+_NAMESPACES = {"argparse", "types"}  # of those, the ones whose attributes are the analyst's
 # What Dask's layers and tasks compute. Their other attributes are names and caches.
 _PARTS_OF_DASK = {"Blockwise": ("task", "indices", "output_indices", "new_axes", "concatenate", "numblocks", "io_deps"),
                   "GraphNode": ("func", "args", "kwargs", "target", "value"), "TaskRef": ("key",)}
 # What lists the variables of a Dataset, in their order.
 _LISTINGS = {"data_vars", "items", "keys", "to_array", "to_dataarray", "to_dataframe", "to_stacked_array", "variables"}
+_GENERATORS = {"numpy.BitGenerator", "numpy.Generator", "numpy.RandomState", "numpy.SeedSequence", "random.Random"}
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 
 
@@ -92,6 +97,11 @@ def cells_of(source: Any) -> Any:
     return getattr(getattr(source, "variable", source), "_data", source) if _package(source) == "xarray" else source
 
 
+def as_input(source: Any) -> Any:
+    """What counts of a source that a job declares. Nothing loops over it, and Zarr may list its arrays in any order."""
+    return Digest._parts_of_xarray(source, is_ordered=False) if hasattr(type(source), "data_vars") else cells_of(source)
+
+
 def _package(value: Any) -> str:
     return str(type(value).__module__).partition(".")[0].lstrip("_")
 
@@ -107,12 +117,6 @@ def _is_analysts(module: str) -> bool:
         file.startswith(sysconfig.get_path("stdlib") + os.sep) or re.search("/(site|dist)-packages/", file))
 
 
-def _age_of_process_seconds() -> float:
-    with open("/proc/self/stat", "rb") as stat:
-        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
-
-
 def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
     """Those of a function's variables that were read, in this process, from a clock that it calls too.
 
@@ -123,7 +127,7 @@ def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
                    for value in variables.values())
 
     def is_reading(value: Any, now: float) -> bool:
-        return type(value) is float and 0 <= now - value <= _age_of_process_seconds()
+        return type(value) is float and 0 <= now - value <= _identity.age_of_process_seconds()
 
     found = {name for clock in (time.time, time.monotonic, time.perf_counter) if calls(clock, time)
              for name, value in variables.items()
@@ -148,21 +152,29 @@ def _any_array_in(file: Any) -> Any:
     return next((one for one in arrays if one is not None), None)
 
 
-def _folder_of(value: Any) -> str | None:
-    """Of a local Zarr array or group."""
+def _place_to_write(value: Any) -> str | None:
+    """The path of a memory map, or of a local Zarr array or group, if it is open for writing."""
+    if isinstance(value, np.ndarray):
+        is_shared = value.flags.writeable and getattr(value, "mode", None) != "c"
+        return min(_identity.paths_of(value), default=None) if is_shared else None
     root = getattr(value.store, "root", None) if _kinds(type(value)) & {"zarr.Array", "zarr.Group"} else None
-    return root and os.path.join(os.path.abspath(root), value.path, "")
+    return os.path.abspath(os.path.join(root, value.path)) if root and not value.read_only else None
 
 
-def _holds_own_values(value: Any, is_own: bool) -> bool:
-    """Libraries build dicts from sets and share generators, so in their objects neither order nor state counts."""
-    if isinstance(value, functools.partial):
-        value = value.func
-    if isinstance(value, FunctionType):
-        return _is_analysts(value.__globals__.get("__name__", ""))
-    if _package(value) in ("argparse", "builtins", "collections", "configparser", "types", "blockwork"):
-        return is_own
-    return _is_analysts(type(value).__module__) or (is_own and "numpy.RandomState" in _kinds(type(value)))
+def _effect(use: str, is_group: bool) -> str:
+    """Whether a use of an array "reads" its cells, "writes" them, or does both, as `a[i] += b` does."""
+    use = use.removeprefix("[] ") if is_group else use
+    if re.match(r"\.(chunks|dtype|flush|ndim|shape|shards|size)\b", use):
+        return ""
+    if re.fullmatch(r"(\.(blocks|oindex|vindex) )?\[\]=|\.set_\w+_selection", use):
+        return "writes"
+    return "reads, writes" if "[]=" in use and ".attrs" not in use else "reads"
+
+
+def _only_looks_up(dataset: Any, uses: list[str], code: CodeType) -> bool:
+    """Whether a function only takes variables from a Dataset by their names, and so cannot see their order."""
+    names = {"[]", ".attrs", ".dims", ".sizes", *(f".{name}" for name in dataset.variables)}
+    return all(use == "in" or names & set(use.split()) for use in uses) and not _LISTINGS & names_in_code(code)
 
 
 class _Lookup(dict):
@@ -177,15 +189,14 @@ class Digest:
             by name, size and time, and not by folder, since each machine may have a copy.
         others: the objects of which only the type counts.
         left_out: the names of variables to pass over.
-        written: the folders of the Zarr arrays and groups that a function assigns to, which are not input.
     """
 
     def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
         self.others: list[Any] = []
         self.left_out = left_out
-        self.written: set[str] = set()
-        self._is_own = False  # whether the analyst's code holds the value itself, and not by way of a library's object
+        self._written: dict[str, str] = {}  # for each path that a function assigns to, the variable's name
+        self._filled: list[Any] = []  # the memory maps that count by their cells
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
         self._assumed: dict[int, Any] = {}  # those that it has not met yet
         self._lookups: dict[int, tuple[dict, _Lookup]] = {}  # one for each dict, which may hold the function
@@ -199,11 +210,8 @@ class Digest:
         limit = sys.getrecursionlimit()
         sys.setrecursionlimit(limit + 100_000)  # a graph is as deep as the loop that built it was long
         try:
-            assumed = dict(self._known)
             digest = self._hash(values)
-            if self.written:  # it may have met one of them before the function that assigns to it
-                self._known = assumed
-                digest = self._hash(values)
+            self._refuse_updates_in_place()
             return digest
         except RecursionError:
             raise BadInput("a variable that a callback uses is nested too deeply for the job's fingerprint: make it "
@@ -211,12 +219,19 @@ class Digest:
         finally:
             sys.setrecursionlimit(limit)
 
-    def is_input(self, array: Any) -> bool:
-        """As opposed to one that callbacks write their results to. `zarr.open` allows writing unless told not to."""
-        if _identity.is_read_only(array):
-            return True
-        folder = _folder_of(array)
-        return folder is not None and not any(folder.startswith(written) for written in self.written)
+    def _refuse_updates_in_place(self) -> None:
+        """The job's own writes could not be told from a change to its input, and a replay would apply them twice."""
+        for array in [*self.arrays, *self._filled] if self._written else ():
+            if isinstance(array, (Variable, Dataset)):
+                continue
+            for read, (written, name) in itertools.product(_identity.paths_of(array), self._written.items()):
+                if (read := os.path.abspath(read)) == written or (
+                        _place_to_write(array) and read.startswith(written + os.sep)):
+                    raise BadInput(
+                        f"the job both reads and assigns to `{name}` ({read}), but after a failure a callback runs "
+                        "again, and would read what it had written. Write to another array, in a variable of its "
+                        f'own, or use write_field. If no cell is read after it is written, call '
+                        f'job.leave_out_of_fingerprint("{name}")')
 
     def _hash(self, value: Any) -> str:
         kind = type(value)
@@ -233,9 +248,7 @@ class Digest:
                             for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
-            outer, self._is_own = self._is_own, _holds_own_values(value, self._is_own)
             self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
-            self._is_own = outer
         return self._known[id(value)][1]
 
     def _joined(self, name: str, parts: Iterable[Any]) -> str:
@@ -252,9 +265,9 @@ class Digest:
             return value
         if kind is bytes:
             return [int.from_bytes(hashlib.blake2b(value, digest_size=12).digest())]
-        if kind is dict and self._is_own:
+        if kind is dict:
             return [part for item in value.items() for part in item]
-        if kind in (dict, set, frozenset) or kind is _Lookup:
+        if kind in (set, frozenset, _Lookup):
             return self._unordered(value.items() if isinstance(value, dict) else value)
         if kind is slice:
             return value.start, value.stop, value.step
@@ -272,13 +285,16 @@ class Digest:
         if isinstance(array, np.ma.MaskedArray):
             return [np.ma.getmask(array), array.compressed(), array.shape]
         about = [str(array.dtype), array.shape]
-        if _identity.paths_of(array):  # it is mapped, and may be larger than memory
+        # A mapped file may be larger than memory. But the time of one that the script has filled says nothing.
+        if (paths := _identity.paths_of(array)) and not (array.flags.writeable and (
+                not _place_to_write(array) or _identity.is_recent(min(paths)))):
             self.arrays.append(array)
             owner = array
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
             return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0),
-                    _identity.origin_of(array) if self.is_input(array) else []]
+                    _identity.origin_of(array)]
+        self._filled += [array] if paths else []
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -296,6 +312,8 @@ class Digest:
             return [value.__qualname__, value.__self__]
         if isinstance(value, FunctionType):
             return self._parts_of_function(value)
+        if value is random:
+            return [random.seed.__self__]
         if isinstance(value, type) and _is_analysts(value.__module__):
             return [value.__bases__, {name: one for name, one in vars(value).items()
                                       if name not in self.left_out and (name[:2] != "__" or callable(one))}]
@@ -313,9 +331,11 @@ class Digest:
             if isinstance(value, ModuleType) and _is_analysts(value.__name__):  # as in `settings.threshold`
                 used = (names | _texts_in_code(function.__code__)) & vars(value).keys()
                 variables |= {f"{name}.{inner}": vars(value)[inner] for inner in used}
+        if is_analysts:  # SciPy and others draw from NumPy's global generator unseen
+            variables["np.random"] = np.random.rand.__self__
         starts = _start_times(variables, names)
         kept = {name: value for name, value in variables.items()
-                if name.rpartition(".")[2] not in self.left_out and name not in starts}
+                if name.rpartition(".")[2] not in self.left_out and name not in self.left_out and name not in starts}
         if is_analysts:
             kept = self._as_used(kept, function.__code__)
         return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
@@ -328,12 +348,15 @@ class Digest:
             uses = _uses(code).get(name, [""])
             if type(value) is dict and all(re.match(r"\[\]|\.get\b|in$", use) for use in uses):
                 used[name] = self._lookups.setdefault(id(value), (value, _Lookup(value)))[1]
-            elif "xarray.Dataset" in _kinds(type(value)) and ("for" in uses or _LISTINGS & names_in_code(code)):
-                used[f"order of {name}"] = list(value.data_vars)
-            elif any(re.search(r"\[\]=|\.set_\w+_selection", use) for use in uses) and (folder := _folder_of(value)):
-                self.written.add(folder)
-            elif value is np and re.search(r"\.random \.(?!default_rng|[A-Z])", " ".join(uses)):
-                used["np.random"] = np.random.rand.__self__
+            elif "xarray.Dataset" in _kinds(type(value)) and _only_looks_up(value, uses, code):
+                used[name] = self._parts_of_xarray(value, is_ordered=False)
+            elif place := _place_to_write(value):
+                effects = " ".join(_effect(use, "zarr.Group" in _kinds(type(value))) for use in uses)
+                if "writes" in effects:
+                    self._written[place] = name
+                if "reads" not in effects:  # then it is no input
+                    self.others.append(value)
+                    used[name] = getattr(value, "shape", None), str(getattr(value, "dtype", ""))
         return used
 
     def _parts_of_dask(self, value: Any) -> Iterable[Any] | None:
@@ -346,7 +369,8 @@ class Digest:
             return [top, value.chunks, str(value.dtype)]
         for kind, names in _PARTS_OF_DASK.items():
             if f"dask.{kind}" in kinds:
-                return [getattr(value, name, None) for name in names]
+                return [_Lookup(value.numblocks) if name == "numblocks" else getattr(value, name, None)
+                        for name in names]
         return self._unordered(value.items()) if "dask.Layer" in kinds else None
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
@@ -358,7 +382,8 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            origin = _identity.origin_of(value) if self.is_input(value) else []
+            is_in_memory = "zarr.MemoryStore" in _kinds(type(getattr(value, "store", None)))
+            origin = np.asarray(value[...]) if is_in_memory else _identity.origin_of(value)
             return [names, value.shape, str(value.dtype), origin, name_if_remote(value)]
         if kinds & {"netCDF4.Dataset", "h5py.Group"}:
             self.others.append(value)
@@ -378,13 +403,8 @@ class Digest:
             if isinstance(value, Dataset):
                 return _identity.origin(value._files())
             return [value.name, value.shape, str(value.dtype), value._selections, _identity.origin(value._raw.files())]
-        if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
-            seed = getattr(value.bit_generator.seed_seq, "entropy", None)
-            return [seed] if isinstance(seed, int) and seed < 2**64 else []
-        if "numpy.RandomState" in kinds and self._is_own:  # seeding it drops the sequence that the system drew
-            seed = value._bit_generator.seed_seq
-            entropy = getattr(seed, "entropy", None)
-            return [value.get_state(legacy=False)] if not (isinstance(entropy, int) and entropy >= 2**64) else []
+        if kinds & _GENERATORS:
+            return [seeded_state(value)]
         if "scipy.cKDTree" in kinds:  # its pickle holds addresses
             return [value.data, value.boxsize]
         if isinstance(value, (property, staticmethod, classmethod)):
@@ -392,22 +412,21 @@ class Digest:
         if not _is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()):
             return [value.__wrapped__]  # as by Numba or functools.cache
         is_value = _package(value) in _PACKAGES_OF_VALUES and not kinds & {
-            "numpy.RandomState", "numpy.BitGenerator", "numpy.SeedSequence", "dask.SerializableLock",
-            "xarray.SerializableLock"}
+            "dask.SerializableLock", "xarray.SerializableLock"}
         if is_value or _is_analysts(type(value).__module__):
             return self._parts_of_pickle(value)
         self.others.append(value)
         return []
 
     @staticmethod
-    def _parts_of_xarray(value: Any) -> Iterable[Any]:
+    def _parts_of_xarray(value: Any, is_ordered: bool = True) -> Iterable[Any]:
         """Attributes of text, but for the units, are left out, since they often say when and where it was made."""
-        numbers = {name: one for name, one in value.attrs.items()
-                   if name == "units" or isinstance(one, (int, float, np.number, np.ndarray))}
+        numbers = _Lookup((name, one) for name, one in value.attrs.items()
+                          if name == "units" or isinstance(one, (int, float, np.number, np.ndarray)))
         if hasattr(type(value), "data_vars"):
-            return [dict(value.variables), numbers]
-        return [value.dims, cells_of(value), dict(value.coords.variables) if hasattr(type(value), "coords") else None,
-                getattr(value, "name", None), numbers]
+            return [_Lookup(value.variables), list(value.data_vars) if is_ordered else None, numbers]
+        coords = _Lookup(value.coords.variables) if hasattr(type(value), "coords") else None
+        return [value.dims, cells_of(value), coords, getattr(value, "name", None), numbers]
 
     @staticmethod
     def _parts_of_pickle(value: Any) -> Iterable[Any]:
@@ -418,6 +437,8 @@ class Digest:
         if isinstance(recipe, str):
             return [recipe]
         make, arguments, state, items, pairs = [*recipe, None, None, None][:5]
+        if type(state) is dict and not _is_analysts(type(value).__module__) and _package(value) not in _NAMESPACES:
+            state = _Lookup(state)
         return [make, arguments, state, list(items or ()), dict(pairs or ())]
 
 

@@ -4,6 +4,7 @@ import concurrent.futures
 import hashlib
 import os
 import sys
+import time
 import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -48,6 +49,21 @@ def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
     """Each interpreter has its own `hash` of a string, so a job that calls that can be resumed only
     under the same PYTHONHASHSEED."""
     return hash("blockwork") if any(value is hash for value in named_by_callbacks) else None
+
+
+def age_of_process_seconds() -> float:
+    with open("/proc/self/stat", "rb") as stat:
+        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+
+
+def is_recent(path: str) -> bool:
+    """Whether the file, or a link on the way to it, has changed since this process began. A URL may have."""
+    if "://" in path:
+        return True
+    links = filter(os.path.islink, [path, *Path(path).parents])
+    changed = max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)])
+    return time.time() - changed <= age_of_process_seconds() + 1  # a file's time may be rounded
 
 
 def _topmost_entries(path: str) -> list[str]:
@@ -158,7 +174,3 @@ def origin_of(array: Any) -> list[tuple[str, int, int]]:
         return next(((about.st_size, about.st_mtime_ns) for about in map(os.stat, documents)), (0, 0))
 
     return origin((path, *stamp(path)) for path in _paths_of_leaf(array))
-
-
-def is_read_only(array: Any) -> bool:
-    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)

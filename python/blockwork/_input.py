@@ -68,6 +68,10 @@ class Input:
         parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
         return _engine.Rereadable(paths + more_paths, parts + more), [stamps, *(one.stamps() for one in more)]
 
+    def look_at(self, variables: Sequence[Any]) -> None:
+        """Lets the script read boxes of them before the job does."""
+        self._files.add(variables)
+
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""
         self._files.add([variable])
@@ -76,6 +80,11 @@ class Input:
         chunks = getattr(variable, "chunks", None) or ()  # Dask gives all lengths, and Zarr one
         return [list(itertools.accumulate(along[:-1])) if isinstance(along, tuple)
                 else list(range(along, length, along)) for along, length in zip(chunks, variable.shape)]
+
+    def computes_whole_chunks(self, variable: Any) -> bool:
+        """Whether Dask is left to compute it, so that each block pays for all of each chunk that it touches."""
+        view = self._files.view_of(variable)
+        return view.computes_whole_chunks if view else variable.chunks is not None
 
     def read_box(self, source: Any, lower: Corner, upper: Corner) -> np.ndarray:
         """In the order of the source's own axes. The result may be a view that must not be changed."""
@@ -89,6 +98,10 @@ class Input:
             source._raw.prefetch(lower, upper)
         elif view := self._files.view_of(source):
             view.prefetch(lower, upper)
+
+    def is_remote(self, source: Any) -> bool:
+        found = source._raw if isinstance(source, Variable) else self._files.view_of(source)
+        return found is not None and found.is_remote()
 
     def read(self, source: Any, order: list[int], bounds: Sequence[slice], ghost: Sequence[int],
              fill: Any) -> np.ndarray:

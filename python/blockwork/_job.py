@@ -12,7 +12,7 @@ from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging,
                _pickling, _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
-from ._digest import Digest, cells_of
+from ._digest import Digest, as_input
 from ._dimensions import names_of
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -35,8 +35,9 @@ def _explaining_refusals() -> Iterator[None]:
     except (BadInput, JobFailed) as error:
         if "another program, plan" in str(error):
             error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
-                          "inside the callback, or name it in job.leave_out_of_fingerprint. If a dict is built from "
-                          "a set, sort the set",)
+                          "inside the callback, or name it in job.leave_out_of_fingerprint. So do the state of a "
+                          'generator, such as "np.random" (give it a seed), and the order of a dict or a Dataset '
+                          "(sort it, or start each run with the same PYTHONHASHSEED)",)
         raise
 
 
@@ -56,7 +57,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
                  windows: Windows | None = None) -> None:
         self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
-        self._plan = _engine.Job(self.grid._decomposition)
+        self._declared = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._generators = Generators()
         self._identity: list[str] = []
@@ -67,6 +68,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._inputs: Sequence[Any] = []  # those that are re-readable
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
+        self._announcements: list[str] = []  # lines to print once the job is sure to start
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
@@ -415,14 +417,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
         run_options.dir = _options.next_dir_from_command_line() or run_options.dir
+        run_options.announcements = self._announcements
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         self._generators.find(named)
         self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
-        values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
+        values = digest.of([as_input(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)
-        rereadable, stamps = self.grid._input.rereadable(inputs, list(filter(digest.is_input, digest.arrays)))
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])

@@ -25,7 +25,7 @@ def checked_measure(measure: Any) -> Mapping[str, Any]:
     return measure
 
 
-def _whole_number(value: Any, argument: str, least: int) -> int:
+def whole_number(value: Any, argument: str, least: int) -> int:
     if not isinstance(value, numbers.Integral) or value < least:
         raise BadInput(f"`{argument}` must be a whole number, {least} or more, and not {value!r}")
     return int(value)
@@ -80,8 +80,8 @@ class LabelStep:
         dims = job.grid._dimensions.names()
         self._job, self._names = job, _column_names(dims, measured, track_axis is not None)
         settings = (_bound(above, "above", cells), _bound(below, "below", cells),
-                    min(_whole_number(connectivity, "connectivity", 1), len(dims)),
-                    min(_whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
+                    min(whole_number(connectivity, "connectivity", 1), len(dims)),
+                    min(whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
         if None not in settings[:2] and settings[0] >= settings[1]:
             warn(f"no value is both above {above} and below {below}. For both extremes, label abs(field), or a "
                  "mask such as (field < low) | (field > high)")

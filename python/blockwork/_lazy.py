@@ -4,10 +4,13 @@ A box is given by two corners: its first cell, and the cell just past its last.
 """
 
 import bisect
+import contextlib
+import contextvars
 import dataclasses
+import functools
 import itertools
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -31,10 +34,27 @@ def require(condition: Any) -> None:
         raise ValueError("not recognised")
 
 
+_boxes_read: contextvars.ContextVar[dict | None] = contextvars.ContextVar("boxes_read", default=None)
+
+
+@contextlib.contextmanager
+def sharing_reads() -> Iterator[None]:
+    """Keeps what is read inside it, so that expressions which share an input read it once.
+
+    The chunk cache does not do that, since it frees a chunk as soon as each of its cells has been read.
+    """
+    token = _boxes_read.set({})
+    try:
+        yield
+    finally:
+        _boxes_read.reset(token)
+
+
 class LazyArray:
     """Those that can be part of a larger one also have `select` and `transpose`."""
 
     shape: tuple[int, ...]
+    computes_whole_chunks = False  # whether a part of a chunk costs as much as all of it, in every block anew
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         """The box is not empty. The result may be a view that must not be changed."""
@@ -42,6 +62,10 @@ class LazyArray:
 
     def prefetch(self, lower: Corner, upper: Corner) -> None:
         """Hints that the box will be read soon."""
+
+    def is_remote(self) -> bool:
+        """Whether the engine reads any of it from an object store or a web server."""
+        return False
 
     def chunk_boundaries(self) -> Boundaries:
         """Empty if the array can be divided anywhere at no cost."""
@@ -128,7 +152,20 @@ class View(LazyArray):
                           for start in view.starts), axis,
                     (axis, *(view.fingerprint() for view in views)))
 
+    @functools.cached_property
+    def _identity(self) -> tuple:
+        return self.stored.name(), repr((self.stored.files(), self.history)), self.decoders
+
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+        if (boxes_read := _boxes_read.get()) is None:
+            return self._read(lower, upper)
+        for start, end, cells in (boxes := boxes_read.setdefault(self._identity, [])):
+            if all(map(operator.le, [*start, *upper], [*lower, *end])):
+                return cells[tuple(slice(low - first, high - first) for first, low, high in zip(start, lower, upper))]
+        boxes.append((lower, upper, self._read(lower, upper)))
+        return boxes[-1][2]
+
+    def _read(self, lower: Corner, upper: Corner) -> np.ndarray:
         stored = np.empty(list(map(operator.sub, upper, lower)), self.stored.type())
         self.stored.read_stored(stored, lower, lower, upper)
         first = bisect.bisect(self.starts, lower[self.axis])
@@ -143,6 +180,9 @@ class View(LazyArray):
     def prefetch(self, lower: Corner, upper: Corner) -> None:
         self.stored.prefetch(lower, upper)
 
+    def is_remote(self) -> bool:
+        return self.stored.is_remote()
+
     def chunk_boundaries(self) -> Boundaries:
         axes = range(len(self.shape)) if self.stored.is_compressed() else []
         return [self.stored.chunk_boundaries(axis) for axis in axes]
@@ -154,15 +194,15 @@ class View(LazyArray):
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Picked(LazyArray):
-    """The cells of a view at some positions along each axis: every other row, say, or all in reverse."""
+    """The cells of an array at some positions along each axis: every other row, say, or each day's month."""
 
-    view: View
+    view: Any  # a View, or any other lazy array that can be part of a larger one
     positions: tuple[np.ndarray, ...]
 
     _MAX_SPAN_PER_CELL = 4  # positions that lie further apart than this are read separately
 
     @staticmethod
-    def of(array: "View | Picked", key: Sequence[Any]) -> "View | Picked":
+    def of(array: Any, key: Sequence[Any]) -> Any:
         """`key` has an integer, a slice or a list of positions for each axis, or None for a new one."""
         view, old = (array.view, array.positions) if isinstance(array, Picked) else (
             array, map(range, array.shape))
@@ -276,6 +316,9 @@ class Expression(LazyArray):
     def prefetch(self, lower: Corner, upper: Corner) -> None:
         for leaf in self._leaves():
             leaf.prefetch(*_broadcast_box(leaf, lower, upper))
+
+    def is_remote(self) -> bool:
+        return any(leaf.is_remote() for leaf in self._leaves())
 
     def chunk_boundaries(self) -> Boundaries:
         return next(filter(None, (leaf.chunk_boundaries() for leaf in self._leaves()

@@ -3,18 +3,16 @@
 import importlib.util
 import os
 from collections.abc import Callable, Hashable, Iterable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from . import _engine, _input, _options, _outputs, _read_back
+from ._call_dirs import passing_dir
 from ._errors import JobFailed
 from ._job import Job
 from ._matching import Fields
 from ._result import Result
-
-if TYPE_CHECKING:
-    import xarray
 
 
 class LibraryCall:
@@ -30,6 +28,7 @@ class LibraryCall:
         periodic, blocks, ghost, windows: as for `Job.like`.
         options: run options.
         grid: the arguments of `Grid`, for an algorithm that chooses its own; see `_input.grid_like`.
+        broadcasts: False for an algorithm that lays the fields on that grid itself, and has no `inputs`.
 
     Attributes:
         inputs, sources: for each field, a bw::Field and a bw::CellSource on the job's grid.
@@ -38,7 +37,7 @@ class LibraryCall:
     def __init__(self, name: str, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
                  blocks: Mapping[str, int] | None = None, ghost: int | Mapping[str, int] = 0,
                  windows: Hashable | None = None, options: Mapping[str, Any] | None = None,
-                 grid: dict[str, Any] | None = None) -> None:
+                 grid: dict[str, Any] | None = None, broadcasts: bool = True) -> None:
         self.fields = fields if isinstance(fields, Fields) else Fields(fields)
         self.dims, self.shape, self.axis = self.fields.dims, self.fields.shape, self.fields.axis
         periodic, options = _input.names_in(periodic), dict(options or {})
@@ -49,7 +48,8 @@ class LibraryCall:
         self.job._plan.load_nothing()
         self.job.name_steps(name)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
-        self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
+        self.inputs = {name: self.job._field(field) for name, field in self.fields.items()
+                       if broadcasts and set(field.dims) <= set(self.dims)}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 
     def output(self, path: str | os.PathLike, name: str, attrs: Mapping[str, Any] | None = None) -> Any:
@@ -64,17 +64,20 @@ class LibraryCall:
     def run(self, *arguments: Any, finish: Callable[[Result], None] | None = None) -> Result:
         """Runs the job. `arguments` are those of the call that decide its answer, for the fingerprint."""
         self.job._identity.append(repr(arguments))
-        return self.job.run(finish)
+        with passing_dir(self.job._options, self.job._announcements.append) as directory:
+            return self.job.run(finish, **directory)
 
-    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *arguments: Any) -> "xarray.DataArray":
-        """Runs the job, and returns the variable that it has written to the engine's field `file`."""
+    def run_and_open(self, file: Any, path: str | os.PathLike, name: str | None, *arguments: Any,
+                     **decoding: Any) -> Any:
+        """Runs the job, and returns the variable that it has written to the engine's field `file`, or else all."""
         delivered: list[Result] = []
         self.run(*arguments, finish=delivered.append)
         # A script that is resumed does not run its finished jobs again, and a later one may have used the path.
         if not delivered and not file.is_published():
             raise JobFailed(f"{os.fspath(path)} is no longer what this call wrote, or this machine does not see it: "
                             "give each call an output of its own in a shared folder, and start the script again")
-        return _open_output(path, name)
+        opened = _read_back.open_dataset(_outputs.absolute(path), **decoding)
+        return as_dask(opened if name is None else opened[name])
 
 
 def load_xarray() -> None:
@@ -84,15 +87,21 @@ def load_xarray() -> None:
     xarray.DataArray(np.zeros(1))
 
 
-def _open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
-    """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
-    array = _read_back.open_dataset(_outputs.absolute(path))[name]
-    if not array.dims or not importlib.util.find_spec("dask"):
-        return array
+def _as_dask(variable: Any) -> Any:
     from dask.array.core import normalize_chunks
 
     # The file's own chunks may be so small and many that Dask would spend its time on their tasks.
-    stored = array.encoding.get("preferred_chunks") or {}
-    chunks = normalize_chunks("auto", array.shape, dtype=array.dtype,
-                              previous_chunks=tuple(stored.get(dim, length) for dim, length in array.sizes.items()))
-    return array.copy(deep=False, data=array.variable.chunk(dict(zip(array.dims, chunks))).data)
+    stored = variable.encoding.get("preferred_chunks") or {}
+    chunks = normalize_chunks("auto", variable.shape, dtype=variable.dtype,
+                              previous_chunks=tuple(stored.get(dim, length) for dim, length in variable.sizes.items()))
+    return variable.chunk(dict(zip(variable.dims, chunks))).data
+
+
+def as_dask(result: Any) -> Any:
+    """A DataArray or a Dataset with arrays of Dask, if that is installed, so that arithmetic on it loads nothing."""
+    if hasattr(result, "data_vars"):
+        return result.assign({name: as_dask(one).variable for name, one in result.data_vars.items()})
+    is_numbers = result.dims and result.dtype.kind in "biufcmM" and 0 not in result.shape
+    if not is_numbers or not importlib.util.find_spec("dask"):
+        return result
+    return result.copy(deep=False, data=_as_dask(result.variable))

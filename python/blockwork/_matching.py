@@ -1,7 +1,7 @@
 """Checks the fields of a call, and matches them by the names of their dimensions."""
 
 import os
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,10 @@ MAX_DIMS = 4
 # These describe how the input was stored, and would make a reader change the output's values.
 _STORAGE_ATTRIBUTES = {"_Encoding", "_FillValue", "_Unsigned", "actual_range", "add_offset", "coordinates", "dtype",
                        "missing_value", "scale_factor", "valid_max", "valid_min", "valid_range"}
+
+
+def without_storage(attrs: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in attrs.items() if name not in _STORAGE_ATTRIBUTES}
 
 
 def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:
@@ -67,14 +71,39 @@ def _is_same_coordinate(a: Any, b: Any) -> bool:
     return np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
 
 
+def with_dims_of(fields: Iterable[Any], labels: Any) -> Any:
+    """The census's labels, whose dimensions are time, depth, j and i, under the names that `fields` give those.
+
+    A dimension is renamed only if exactly one of the fields' others has the same coordinate.
+    """
+    if isinstance(labels, Variable) or not {"j", "i", "y", "x"} <= set(getattr(labels, "coords", ())):
+        return labels
+    fields = [field for field in fields if hasattr(field, "dims") and not hasattr(field, "data_vars")]
+    names = {}
+    for dim, coordinate in {"time": "time", "depth": "depth", "j": "y", "i": "x"}.items():
+        if coordinate not in labels.coords or labels[coordinate].dims != (dim,) or any(dim in f.dims for f in fields):
+            continue
+        own = labels[coordinate].to_index()
+        same = {other for field in fields for other in field.dims
+                if other not in labels.dims and (its := _labels_of(field, other)) is not None
+                and (its.dtype.kind in "fiu") == (own.dtype.kind in "fiu") and _is_same_coordinate(own, its)}
+        if len(same := same & {coordinate} or same) == 1:
+            names[dim] = same.pop()
+    if len(set(names.values())) < len(names):
+        return labels
+    return labels.reset_coords(drop=True).drop_vars(list(names)).rename(names)
+
+
 class Fields(Mapping[str, Any]):
     """Fields that are known to match, and the grid to which they broadcast.
 
     Its dimensions are in the order of the first field that has them all, or else in the order in
-    which they first appear. The keys are what messages call the fields. Raises BadInput.
+    which they first appear. With `dims` the grid has only those, and a field may have others besides.
+    The keys are what messages call the fields. Raises BadInput.
     """
 
-    def __init__(self, fields: Mapping[str, Any]) -> None:
+    def __init__(self, fields: Mapping[str, Any], dims: Sequence[Hashable] | None = None,
+                 has_any_rank: bool = False) -> None:
         self._fields = {name: _checked(field, name) for name, field in fields.items()}
         unnamed = [name for name, field in fields.items() if isinstance(field, np.ndarray) and field.ndim > 0]
         if unnamed and any(not str(dim).startswith("dim_") for field in self.values() for dim in field.dims):
@@ -82,10 +111,10 @@ class Fields(Mapping[str, Any]):
                            "pass a DataArray, such as other.copy(data=array)")
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
-        self.dims: tuple[Hashable, ...] = tuple(whole[0].dims if whole else sizes)
+        self.dims: tuple[Hashable, ...] = tuple(dims or (whole[0].dims if whole else sizes))
         self.sizes: dict[Hashable, int] = {dim: sizes[dim] for dim in self.dims}
         self.shape: tuple[int, ...] = tuple(self.sizes.values())
-        if not 1 <= len(self.dims) <= MAX_DIMS:
+        if not self.dims or (len(self.dims) > MAX_DIMS and not has_any_rank):
             raise BadInput(f"a field has 1 to {MAX_DIMS} dimensions, and not {len(self.dims)}: {self.dims}")
         if 0 in self.shape:
             raise BadInput(f"{next(iter(self))} has no cells: its sizes are {self.sizes}")
@@ -134,19 +163,19 @@ class Fields(Mapping[str, Any]):
         coords: dict[Hashable, Any] = {}
         for field in self.values():
             for name, coordinate in getattr(field, "coords", {}).items():
-                coords.setdefault(name, coordinate)
+                if coordinate.dims or not any(name in other.dims for other in self.values()):
+                    coords.setdefault(name, coordinate)
         return coords
 
     @property
     def attrs(self) -> dict[str, Any]:
         """Those of the first field that also hold for a result."""
-        first = next(iter(self.values()))
-        return {name: value for name, value in first.attrs.items() if name not in _STORAGE_ATTRIBUTES}
+        return without_storage(next(iter(self.values())).attrs)
 
     def chunk_boundaries(self) -> list[list[int]]:
         """Along the grid's axes, those of the first field that spans it and is not free to divide."""
         for field in self.values():
-            if len(field.dims) == len(self.dims) and (boundaries := self.reader.chunk_boundaries(field)):
+            if set(field.dims) == set(self.dims) and (boundaries := self.reader.chunk_boundaries(field)):
                 return [boundaries[field.dims.index(dim)] for dim in self.dims]
         return []
 

@@ -22,10 +22,14 @@ def ledger_of(handover: str) -> str | None:
     return repr((node["ledger"]["dir"], node["ledger"]["key"])) if node else None
 
 
+def is_separate_machine() -> bool:
+    return ledger_of(os.environ.get(HANDOVER_VARIABLE) or "{}") is not None
+
+
 def claim() -> None:
     """Call before a job starts. A node without --jobs-dir has only one ledger, so a second call raises."""
     global _is_claimed
-    if _engine.takes_turns() or not ledger_of(os.environ.get(HANDOVER_VARIABLE, "{}")):
+    if _engine.takes_turns() or not is_separate_machine():
         return
     if _is_claimed:
         raise BadInput("under blockwork node a program runs one job: to run several, give each node the same "
@@ -33,11 +37,12 @@ def claim() -> None:
     _is_claimed = True
 
 
-def run_command_as_job(identity: Callable[[], str], run: Callable[[str], T | None]) -> T:
+def run_command_as_job(identity: Callable[[], str], outputs: list[str], run: Callable[[str], T | None]) -> T:
     """Makes a job that another process runs the script's next, and returns as `Job.run` does.
 
     Args:
         identity: gives what decides the result.
+        outputs: the paths that it writes, in the order of its plan.
         run: takes that process's handover, and returns the result, or None if another machine got it.
     """
     claim()
@@ -50,5 +55,5 @@ def run_command_as_job(identity: Callable[[], str], run: Callable[[str], T | Non
         results.append(result := run(handover))
         return None if result is None else pickle.dumps(result)
 
-    saved = _engine.take_turn(identity(), run_here)
+    saved = _engine.take_turn(identity(), outputs, run_here)
     return results[0] if saved is None else pickle.loads(saved)

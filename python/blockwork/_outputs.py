@@ -32,7 +32,7 @@ def _attribute(value: Any) -> tuple:
     return ("S", 1), value.decode(errors="replace") if isinstance(value, bytes) else str(value), [], [], []
 
 
-def _attributes(attrs: Attributes | None) -> dict[str, tuple]:
+def engine_attributes(attrs: Attributes | None) -> dict[str, tuple]:
     return {str(name): _attribute(value) for name, value in (attrs or {}).items()}
 
 
@@ -103,10 +103,10 @@ class Table:
 
     def __init__(self, path: str | os.PathLike, columns: Mapping[str, Any], dimension: str = "row",
                  attrs: Attributes | None = None) -> None:
-        self._file = _engine.Table(absolute(path), dimension, _attributes(attrs))
+        self._file = _engine.Table(absolute(path), dimension, engine_attributes(attrs))
         self._columns = [_Column(name, *_with_attributes(kind)) for name, kind in columns.items()]
         for column in self._columns:
-            self._file.column(column.name, column.stored_type(), _attributes(column.attrs),
+            self._file.column(column.name, column.stored_type(), engine_attributes(column.attrs),
                               dict(enumerate(column.labels)))
 
     @property
@@ -156,6 +156,11 @@ def _is_stacked(name: Any, coordinate: Any) -> bool:
     return coordinate.dims == (name,) and coordinate.to_index().nlevels > 1
 
 
+def without_stacking(array: Any) -> Any:
+    """A DataArray or a Dataset as a file holds it."""
+    return array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
+
+
 def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
     """As xarray would store them: times become numbers with units."""
     import xarray
@@ -170,14 +175,14 @@ def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
             values = np.char.encode(values.astype(str), "utf-8")
             stored.attrs.pop("_FillValue", None)  # a number, which bins inherit in older versions of xarray
         file.coordinate(str(name), list(map(str, stored.dims)), (kind or values.dtype.kind, values.dtype.itemsize),
-                        _plain(values).tobytes(), _attributes(stored.attrs))
+                        _plain(values).tobytes(), engine_attributes(stored.attrs))
 
 
 def declare_variable(file: Any, name: str, attrs: Attributes, coords: Mapping[Any, Any]) -> None:
     """Gives the engine's field its one variable, which takes the type of the cells that it is given."""
     if name in coords:
         raise BadInput(f"the output's variable is named {name}, and so is a coordinate: rename that")
-    file.variable(name, _attributes(attrs))
+    file.variable(name, engine_attributes(attrs))
     add_coordinates(file, coords)
 
 
@@ -196,10 +201,10 @@ def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
 
 
 def write_from_memory(array: Any, file: Any, path: str | os.PathLike) -> None:
-    """Has xarray write a small DataArray to the engine's WholeFile for `path`."""
-    array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
+    """Has xarray write a small DataArray or Dataset to the engine's WholeFile for `path`."""
+    array = without_stacking(array)
     array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
-    dataset = array.to_dataset().assign_attrs(file.attributes())
+    dataset = (array if hasattr(array, "data_vars") else array.to_dataset()).assign_attrs(file.attributes())
     with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
         file.write(dataset.to_netcdf if os.fspath(path).endswith(".nc") else dataset.to_zarr)
 
@@ -226,13 +231,13 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
             f"axis_{axis}" for axis in range(len(grid.cells))]
 
     file = _engine.Field(absolute(path), grid._decomposition, dimensions(grid._dimensions.order),
-                         _attributes(attrs))
+                         engine_attributes(attrs))
     finders, coords = {}, getattr(like, "coords", {})  # a variable of bw.open has none
     for name, given in fields.items():
         if name in coords:
             raise BadInput(f"{name} is a coordinate of `like`: give the field another name")
         field, field_attrs = _with_attributes(given)
-        file.variable(name, _attributes(field_attrs))
+        file.variable(name, engine_attributes(field_attrs))
         finders[name] = finder_of(field)
     if like is not None:
         add_coordinates(file, coords)

@@ -1,43 +1,23 @@
-"""Applies a function to every block of some fields, with halos, and writes the result."""
+"""The form of `apply` for functions of NumPy arrays that keep their shape."""
 
-import contextlib
-import inspect
 import os
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
-from ._block import Block
+from . import _fields
+from ._application import Application
+from ._apply import check_takes
 from ._errors import BadInput, warn
-from ._library import LibraryCall
 from ._matching import Fields
+from ._operands import LONE, Box, Operands
+from ._result_layout import Returned
 
 if TYPE_CHECKING:
     import xarray
 
-# Blocks are chosen as if a worker had no more memory than this. That gives them about a million cells,
-# so that the function's temporary arrays stay in the processor's caches.
-_MAX_WORKER_BYTES = 128 << 20
-
-
-def _type_with_fill(dtype: np.dtype, fill: Any) -> np.dtype:
-    """That of the arrays which the function gets."""
-    return dtype if _fields.can_hold(dtype, np.asarray(fill)) else np.dtype(float)
-
-
-def _dimension_of_windows(fields: Fields, periodic: list[Hashable], boundaries: list[list[int]],
-                          blocks: Any) -> Hashable | None:
-    """The first that has many blocks or chunks, so that a window holds a small share of them. Windows
-    cannot go along a periodic dimension."""
-    enough = 16
-    if isinstance(blocks, Mapping) and blocks:
-        counts = {dim: blocks.get(dim, 1) for dim in fields.dims}
-    else:
-        counts = dict(zip(fields.dims, (len(along) + 1 for along in boundaries))) if any(boundaries) else fields.sizes
-    return max((dim for dim in fields.dims if dim not in periodic), key=lambda dim: min(counts[dim], enough),
-               default=None)
+_MAX_BLOCK_CELLS = 1 << 20  # so that the function's temporary arrays stay in the processor's caches
 
 
 def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", depth: int | Mapping[Hashable, int],
@@ -49,8 +29,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
-            A few blocks test that, by calling it again as a smaller or larger block, and raise BadInput if it
-            is not so. With `check=True` all do.
+            It is tried and tested as in `apply`.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
         depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
@@ -71,54 +50,38 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         >>> bw.map_overlap(np.gradient, sst, depth={"lon": 1}, periodic="lon", output="slope.nc").values
         array([ 0.5,  3.5, -0.5, -3.5])
     """
-    if not callable(func) or not fields:
-        raise BadInput("map_overlap takes a function, and then one field or more")
-    _check_takes(func, len(fields))
+    import xarray
+
+    check_takes("map_overlap", func, len(fields), "an array")
     if not isinstance(fill, (int, float, np.integer, np.floating, np.bool_)):
         raise BadInput(f"`fill` must be a number, and not {fill!r}")
-    inputs = Fields({f"field {number}": field for number, field in enumerate(fields, 1)})
+    operands = Operands(fields, fill)
+    inputs, attrs = operands.fields, operands.fields.attrs
     _warn_of_outer_product(inputs)
     inputs.check_output(output)
-    depth = depth if isinstance(depth, Mapping) else dict.fromkeys(inputs.dims, depth)
-    inputs.check_names(depth=depth, periodic=periodic, blocks=blocks)
-    _input.counts_by_name(depth, "depth", inputs.dims, 0)
-    _input.counts_by_name(blocks or {}, "blocks", inputs.dims, 1)
-    depths = [int(depth.get(dim, 0)) for dim in inputs.dims]
 
-    boundaries = [] if blocks else inputs.chunk_boundaries()
-    windows = _dimension_of_windows(inputs, _input.names_in(periodic), boundaries, blocks)
-    run_options = _options.run_options(options)
-    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
-    call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
-    call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
-    readers = [_reader(call.inputs[name], _sources.type_of(field), fill) for name, field in inputs.items()]
-    apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
-    call.job._variables.check(func)
-    interior = tuple(slice(width, -width or None) for width in depths)
-    check = _depth_check.DepthCheck(func, call.job.grid, depths)
+    def call(arrays: Mapping[Any, np.ndarray], box: Box) -> Returned:
+        shape = tuple(map(len, box.values()))
+        returned = func(*(_broadcast(array, operands.sources[key].dims, box, operands, fill)
+                          for key, array in arrays.items()))
+        return Returned({LONE: xarray.Variable(inputs.dims, _checked(returned, shape), attrs)}, set(), {}, "result")
 
-    def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
-        with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
+    return Application("map_overlap", func, call, operands, _MAX_BLOCK_CELLS, depth, periodic, output, blocks, options,
+                       coords={name: one.variable for name, one in inputs.coords.items()}).run(fill=fill)
 
-        def read(widths: Sequence[int]) -> list[np.ndarray]:
-            return [reader(lent, shape, widths) for reader in readers]
 
-        result = _checked(apply(lent, *read(depths)), with_halo)
-        if 0 not in shape and (run_options.check or check.is_due(lent.window(), lent.id(), result)):
-            result = result.copy()  # the function may return the same buffer each time
-            axis = check.axis_with_too_little_depth(read, result, Block(call.job.grid, lent).bounds)
-            if axis is not None:
-                raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
-                               f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
-                               f"`blocks` that leave {inputs.dims[axis]} whole")
-        return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
-
-    file = call.output(output, "result")
-    if blocks:
-        file.keep_axes_whole()
-    with contextlib.nullcontext() if windows is None else call.job.each_window():
-        call.job._plan.write_field(file, arrays_of)
-    return call.run_and_open(file, output, "result", depths, fill)
+def _broadcast(array: np.ndarray, dims: tuple[Hashable, ...], box: Box, operands: Operands, fill: Any) -> np.ndarray:
+    """The halo is `fill` also past the edges of a dimension that the field lacks."""
+    if dims == tuple(box):
+        return array
+    array = array.transpose([dims.index(dim) for dim in box if dim in dims])
+    array = np.broadcast_to(array[tuple(slice(None) if dim in dims else None for dim in box)],
+                            tuple(map(len, box.values()))).copy()
+    for axis, (dim, along) in enumerate(box.items()):
+        if dim not in dims and dim not in operands.periodic:
+            rows = np.moveaxis(array, axis, 0)
+            rows[:max(-along.start, 0)] = rows[operands.sizes[dim] - along.start:] = fill
+    return array
 
 
 def _warn_of_outer_product(fields: Fields) -> None:
@@ -127,28 +90,6 @@ def _warn_of_outer_product(fields: Fields) -> None:
     if max(ranks) < len(fields.dims) and sum(rank > 1 for rank in ranks) > 1:
         warn(f"no field has all the dimensions, so the result has the sizes {fields.sizes}. If some of those "
              "are the same dimension, or a staggered one, rename them or interpolate to the same cells")
-
-
-def _check_takes(func: Callable, count: int) -> None:
-    try:
-        inspect.signature(func).bind(*range(count))
-    except ValueError:  # a built-in function
-        pass
-    except TypeError as error:
-        raise BadInput(f"the function of map_overlap must take an array for each field, {count} in all: "
-                       f"{error}") from None
-
-
-def _reader(field: Any, dtype: np.dtype, fill: Any) -> Callable[..., np.ndarray]:
-    dtype = _type_with_fill(dtype, fill)
-    working_type = _sources.working_type(dtype)
-
-    def read(lent: Any, shape: Sequence[int], depths: Sequence[int]) -> np.ndarray:
-        cells = np.empty([length + 2 * width for length, width in zip(shape, depths)], working_type)
-        _engine.read_with_halo(field, lent, depths, cells, working_type.type(fill).item())
-        return cells.astype(dtype, copy=False)
-
-    return read
 
 
 def _checked(returned: Any, shape: tuple[int, ...]) -> np.ndarray:

@@ -1,181 +1,196 @@
 """Turns the arguments of a reduction into the engine's, and its result into a DataArray."""
 
-import functools
 import math
-from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _identity
+from . import _engine, _sources
 from ._errors import BadInput
-from ._input import names_in
+from ._folding import Box, Folding
+from ._groups import Groups
+from ._input import Input, names_in
 
 if TYPE_CHECKING:
     import xarray
 
-Part = tuple[list[int], list[int], np.ndarray]  # the corners of a box of the result, and its values
+Part = tuple[list[int], list[int], np.ndarray]  # the corners of a box of the engine's result, and its values
+STATISTIC = "statistic"
+_WEIGHTED = {"sum", "mean", "std", "var"}
 
 
-def _is_left_to_workers(by: Any, dims: Collection[Hashable]) -> bool:
-    """Groups that are lazy and as large as the field, such as eddies or classes of density."""
-    return getattr(by, "chunks", None) is not None and len(dims) > 1 and set(by.dims) == set(dims)
+class Request:
+    """The arguments of a reduction, which are the same for each variable of a Dataset. Raises BadInput.
 
+    Attributes:
+        statistics, reduced: lists of names.
+        groups: None if there are none, or if they make no difference.
+        coords: those of the result.
+    """
 
-def _with_lazy_groups(cells: "xarray.Dataset", by: Any) -> tuple["xarray.Dataset", Any]:
-    """xarray leaves groups lazy only if it is told their labels, so find those, a chunk at a time."""
-    import xarray
+    def __init__(self, how: Any, dim: Any, by: Any, weights: Any, sizes: Mapping[Hashable, int],
+                 coords: Mapping[Hashable, Any]) -> None:
+        self.is_list, self.weights = isinstance(how, (list, tuple)), weights
+        self.statistics = list(how) if self.is_list else [how]
+        self._check_statistics()
+        groups = None if by is None else Groups(by, sizes, coords)
+        self.reduced = self._dims_to_reduce(dim, groups, sizes)
+        # As in xarray, groups make no difference unless one of their dimensions is reduced.
+        self.groups = groups if groups and set(groups.dims) & set(self.reduced) else None
+        self.coords = {name: getattr(coordinate, "variable", coordinate) for name, coordinate in coords.items()
+                       if not set(coordinate.dims) & set(self.reduced)} | (self.groups.coords if self.groups else {})
+        if self.is_list:
+            import xarray
 
-    labels = cells.coords.get(by) if isinstance(by, str) else by
-    if not isinstance(labels, xarray.DataArray) or labels.chunks is None:
-        return cells, by
-    if not _is_left_to_workers(labels, cells.dims) or labels.dtype.kind not in "biuf" or labels.name in cells.dims:
-        return (cells.assign_coords({by: labels.compute()}), by) if isinstance(by, str) else (cells, by.compute())
-    name, found = labels.name or "group", _distinct(labels.data)
-    return cells.assign_coords({name: labels.variable}), {name: xarray.groupers.UniqueGrouper(labels=found)}
+            if STATISTIC in self.coords or (STATISTIC in sizes and STATISTIC not in self.reduced):
+                raise BadInput(f"a list of statistics adds the dimension {STATISTIC}, and the field has one: rename it")
+            self.coords[STATISTIC] = xarray.Variable(STATISTIC, np.array(self.statistics))
 
+    def _check_statistics(self) -> None:
+        known = _engine.Statistic.__members__
+        for how in self.statistics or [self.statistics]:
+            if not isinstance(how, str) or how not in known:
+                raise BadInput(f"`how` must be one of {', '.join(known)}, or a list of them, and not {how!r}")
+            if self.statistics.count(how) > 1:
+                raise BadInput(f"`how` names {how} twice")
+        if self.weights is None:
+            return
+        if "median" in self.statistics or not _WEIGHTED & set(self.statistics):
+            raise BadInput("`weights` apply to sum, mean, std and var, which may stand in a list with min, max and "
+                           "count. To leave out the cells of weight 0, reduce field.where(weights != 0)")
+        variable = getattr(self.weights, "variable", None)
+        if getattr(variable, "_in_memory", False) and variable.isnull().any():  # the blocks check any others
+            raise BadInput("a weight is NaN: replace those with 0, as with weights.fillna(0)")
 
-def _distinct(array: Any) -> np.ndarray:
-    """The values of an array of Dask, apart from NaN, in order."""
-    import dask
+    @staticmethod
+    def _dims_to_reduce(dim: Any, groups: Groups | None, sizes: Mapping[Hashable, int]) -> list[Hashable]:
+        if dim is None or dim is ...:
+            return groups.dims if groups and dim is None else list(sizes)
+        names = list(dict.fromkeys(names_in(dim)))
+        for name in names or [dim]:
+            if not names or name not in sizes:
+                raise BadInput(f"`dim` names {name!r}, which is no dimension of the field; "
+                               f"choose from: {', '.join(map(str, sizes))}")
+        return names
 
-    found = np.unique(np.concatenate(dask.compute(*map(dask.delayed(np.unique), array.to_delayed().flat))))
-    return found[found == found]
+    def sizes_with(self, sizes: Mapping[Hashable, int]) -> dict[Hashable, int]:
+        """Those of a variable once it is broadcast against the weights, and against groups that concern it."""
+        sizes = dict(sizes) | ({} if self.weights is None else dict(self.weights.sizes))
+        return sizes | (dict(self.groups.codes.sizes) if self.groups and set(self.groups.dims) & set(sizes) else {})
 
-
-class _Groups:
-    """Has xarray's `groupby` say which cells belong together, without giving it the field's values."""
-
-    def __init__(self, by: Any, sizes: Mapping[Hashable, int], coords: Mapping[Hashable, Any]) -> None:
-        import xarray
-
-        for dim, labels in getattr(by, "indexes", {}).items():
-            if dim in coords and not labels.equals(coords[dim].to_index()):
-                raise BadInput(f"the field cannot be grouped by that: they have different coordinates along {dim}, "
-                               "so align them, as with by.reindex_like(field)")
-        along_each = {f"_along_{axis}": (dim, np.zeros(length, bool))
-                      for axis, (dim, length) in enumerate(sizes.items())}
-        try:
-            cells, by = _with_lazy_groups(xarray.Dataset(along_each, coords), by)
-            grouped = cells.groupby(by)
-            codes = grouped.encoded.codes
-        except (AssertionError, AttributeError, KeyError, TypeError, ValueError) as error:
-            reason = f"its coordinates are {list(coords)}" if isinstance(error, KeyError) else error
-            what = by if isinstance(by, str) else "that"
-            raise BadInput(f"the field cannot be grouped by {what}: {reason}") from None
-        if any(sizes.get(dim) != length for dim, length in codes.sizes.items()):
-            raise BadInput(f"`by` has the sizes {dict(codes.sizes)}, but the field {dict(sizes)}")
-        self.dims = [dim for dim in sizes if dim in codes.dims]
-        self.lazy = codes.variable if _is_left_to_workers(codes, sizes) else None
-        self.of_cell = None if self.lazy is not None else np.ascontiguousarray(
-            codes.variable.compute().set_dims(list(sizes)).values, np.int32)
-        self.coords = {one.name: xarray.Variable(one.name, one.full_index, one.unique_coord.attrs)
-                       for one in grouped.groupers}
-        self.shape = tuple(map(len, self.coords.values()))
-        self.count = math.prod(self.shape)
+    def dims_of_result(self, dims: Iterable[Hashable], is_in_dataset: bool) -> list[Hashable]:
+        """In the order of xarray. The groups take the place of their dimension if they have only one."""
+        groups, dims = self.groups, list(dims)
+        kept, new = [dim for dim in dims if dim not in self.reduced], list(groups.coords) if groups else []
+        if len(new) == 1 and is_in_dataset:
+            ordered = new + kept
+        elif groups and len(new) == len(groups.dims) == 1:
+            ordered = [new[0] if dim in groups.dims else dim for dim in dims if dim in kept + groups.dims]
+        else:
+            ordered = kept + new
+        if len(set(ordered)) < len(ordered):
+            raise BadInput(f"the result would have the dimensions {ordered}: give `by` another name")
+        return [STATISTIC] * self.is_list + ordered
 
 
 class Reduction:
-    """What to compute, and how the result is labelled. Raises BadInput.
+    """Of one variable, which lies on the engine's axes as `folding` says.
 
     Attributes:
-        dims, coords: those of the result.
-        names_in_file: a name for each axis of the engine's result; None if that cannot be written.
+        engine: the bw::Reduction.
+        sizes: of the result.
+        inputs: the variables that it reads, besides the one that is reduced.
         identity: what decides the result, for the job's fingerprint.
     """
 
-    def __init__(self, how: str, dim: Any, by: Any, sizes: Mapping[Hashable, int],
-                 coords: Mapping[Hashable, Any]) -> None:
-        statistics = _engine.Statistic.__members__
-        if not isinstance(how, str) or how not in statistics:
-            raise BadInput(f"`how` must be one of {', '.join(statistics)}, and not {how!r}")
-        self._how, self._sizes = how, dict(sizes)
-        groups = None if by is None else _Groups(by, sizes, coords)
-        self._reduced = self._dims_to_reduce(dim, groups)
-        # As in xarray, groups make no difference unless their dimensions are reduced.
-        self._groups = groups if groups and set(groups.dims) & set(self._reduced) else None
-        if self._groups and (kept := [name for name in self._groups.dims if name not in self._reduced]):
-            raise BadInput(f"`by` varies along {kept[0]}, so `dim` must name that too")
+    def __init__(self, request: Request, folding: Folding, reader: Input, is_in_dataset: bool = False) -> None:
+        self._request, self.folding, self.inputs = request, folding, []
+        self.reduced_axes = [i for i, axis in enumerate(folding.axes) if axis and axis[0] in request.reduced]
+        self._kept = folding.narrowed_to(set(folding.dims) - set(request.reduced))
+        groups = request.groups
+        self._groups = groups if groups and set(groups.dims) <= set(folding.dims) else None
+        self._group_sizes = dict(zip(groups.coords, groups.shape)) if groups else {}
+        self._listed = {STATISTIC: len(request.statistics)} if request.is_list else {}
+        all_sizes = folding.sizes | self._group_sizes | self._listed
+        self.sizes = {dim: all_sizes[dim] for dim in request.dims_of_result(folding.sizes, is_in_dataset)}
+        self.engine = _engine.Reduction([_engine.Statistic[how] for how in request.statistics], folding.shape,
+                                        self.reduced_axes, self._engine_groups(reader), self._engine_weights(reader))
+        self.identity = repr((request.statistics, request.reduced, self.sizes, folding.axes, groups and groups.identity,
+                              request.weights is None))
 
-        dims = list(sizes)
-        self._group_axis = dims.index(self._groups.dims[0]) if self._groups else None
-        self._arguments = statistics[how], list(sizes.values()), [dims.index(name) for name in self._reduced]
-        of_cell = self._groups and self._groups.of_cell
-        self.engine = _engine.Reduction(
-            *self._arguments, *([] if of_cell is None else [of_cell, self._groups.count, self._group_axis]))
-        self._label(coords)
-        self.identity = repr((how, self._reduced, self.dims, self._groups and self._groups.shape,
-                              None if of_cell is None else _identity.checksum(of_cell)))
+    def _engine_groups(self, reader: Input) -> Any:
+        if (groups := self._groups) is None:
+            return None
+        self._group_axis = next(i for i in self.reduced_axes if set(self.folding.axes[i]) & set(groups.dims))
+        self._groups_vary_along_kept = not set(groups.dims) <= set(self._request.reduced)
+        if groups.is_lazy:
+            self.inputs.append(groups.codes)
+            of_cell = self.folding.field(groups.codes, reader, _sources.working_type(groups.codes.dtype))
+        else:
+            own = self.folding.narrowed_to(groups.dims)
+            codes = groups.codes.set_dims({dim: own.sizes[dim] for dim in own.dims})
+            of_cell = np.ascontiguousarray(codes.values, np.int32).reshape(own.shape)
+        return _engine.Groups(of_cell, groups.count, self._group_axis, self._groups_vary_along_kept)
 
-    def read_groups_with(self, field_of: Callable[[Any], Any]) -> None:
-        """Call it with `Job._field` before `engine` is used in a step. Until then that lacks any lazy groups."""
-        if (groups := self._groups) and groups.lazy is not None:
-            self.engine = _engine.Reduction(*self._arguments, field_of(groups.lazy), groups.count, self._group_axis)
+    def _engine_weights(self, reader: Input) -> Any:
+        if (weights := self._request.weights) is None:
+            return None
+        self.inputs.append(weights)
+        return self.folding.narrowed_to(weights.dims, keeps_last=True).field(weights, reader, np.dtype("f8"))
 
-    def _dims_to_reduce(self, dim: Any, groups: _Groups | None) -> list[Hashable]:
-        if dim is None or dim is ...:
-            return groups.dims if groups and dim is None else list(self._sizes)
-        names = list(dict.fromkeys(names_in(dim)))
-        for name in names or [dim]:
-            if not names or name not in self._sizes:
-                raise BadInput(f"`dim` names {name!r}, which is no dimension of the field; "
-                               f"choose from: {', '.join(map(str, self._sizes))}")
-        return names
+    def type_of_result(self, dtype: np.dtype) -> np.dtype:
+        """A group without cells has no extreme, so as in xarray it makes integers into floats."""
+        if self._request.statistics == ["count"]:
+            return np.dtype("i8")
+        if set(self._request.statistics) <= {"min", "max"} and (
+                dtype.kind == "f" or not self._groups or not (self._groups_vary_along_kept or len(self._groups.empty))):
+            return dtype
+        return np.dtype("f8")
 
-    def _label(self, coords: Mapping[Hashable, Any]) -> None:
-        """The groups take the place of their dimension if they have only one, and otherwise come last."""
-        groups = self._groups
-        new = list(groups.coords) if groups else []
-        self._unordered_dims = [name for axis, dim in enumerate(self._sizes) for name in (
-            new if axis == self._group_axis else [] if dim in self._reduced else [dim])]
-        stay = groups is None or len(groups.dims) == len(new) == 1
-        self.dims = self._unordered_dims if stay else [dim for dim in self._sizes if dim not in self._reduced] + new
-        if len(set(self.dims)) < len(self.dims):
-            raise BadInput(f"the result would have the dimensions {self.dims}: give `by` another name")
-        self.coords = {name: getattr(coordinate, "variable", coordinate) for name, coordinate in coords.items()
-                       if not set(coordinate.dims) & set(self._reduced)} | (groups.coords if groups else {})
-        self.names_in_file = None if not self.dims or len(new) > 1 else [
-            str(new[0]) if axis == self._group_axis else "" if dim in self._reduced else str(dim)
-            for axis, dim in enumerate(self._sizes)]
+    def array_of(self, part: Part) -> np.ndarray:
+        """With the engine's axes, after one for the statistics if those are a list."""
+        lower, upper, values = part
+        return values.reshape(*self._listed.values(), *np.subtract(upper, lower))
 
-    def to_dataarray(self, parts: Iterable[Part], dtype: np.dtype | None, name: Hashable,
-                     attrs: Mapping[str, Any]) -> "xarray.DataArray":
+    def boxes_of(self, lower: list[int], upper: list[int]) -> Iterator[tuple[Box, tuple[slice, ...]]]:
+        """Divides a box of the engine's result into boxes of the kept dimensions; see `Folding.parts`."""
+        for box, place in self._kept.parts(lower, upper):
+            yield box, tuple(slice(None) if axis in self.reduced_axes else along for axis, along in enumerate(place))
+
+    def pieces_of(self, part: Part, dtype: np.dtype) -> Iterator[tuple[Box, np.ndarray]]:
+        """Boxes of the kept dimensions, and their values with the dimensions of the result."""
+        lower, upper, values = part
+        values = values.reshape(len(self._request.statistics), *np.subtract(upper, lower))
+        has_no_nan = values.dtype.kind in "iu" and dtype.kind == "f"
+        values = values.astype(dtype, copy=False)
+        values = np.moveaxis(values, 1 + self._group_axis, 1) if self._groups else values[:, None]
+        if has_no_nan and self._groups:
+            values[:, self._groups.empty] = np.nan
+        for box, place in self.boxes_of(lower, upper):
+            place = tuple(along for axis, along in enumerate(place) if not self._groups or axis != self._group_axis)
+            sizes = self._listed | self._group_sizes | {dim: len(span) for dim, span in box.items()}
+            # A variable that lacks the dimensions of the groups has the same result in each.
+            shape = [1 if dim in self._group_sizes and not self._groups else length for dim, length in sizes.items()]
+            piece = np.broadcast_to(values[:, :, *place].reshape(shape), list(sizes.values()))
+            yield box, piece.transpose([list(sizes).index(dim) for dim in self.sizes])
+
+    def size_bytes(self) -> int:
+        return 8 * math.prod(self.sizes.values())
+
+    def to_variable(self, parts: list[Part], dtype: np.dtype | None, attrs: Mapping[str, Any]) -> "xarray.Variable":
         """`dtype` is the field's, if that is known."""
         import xarray
 
-        groups, whole = self._groups, None
-        for lower, upper, values in parts:
-            if whole is None:
-                whole = np.empty([groups.count if groups and axis == self._group_axis else 1 if dim in self._reduced
-                                  else length for axis, (dim, length) in enumerate(self._sizes.items())], values.dtype)
-            whole[tuple(map(slice, lower, upper))] = array_of((lower, upper, values))
-        assert whole is not None
-        if self._how in ("min", "max"):
-            whole = self._in_type_of_field(whole, whole.dtype if dtype is None else dtype)
-        sizes = self._sizes | (dict(zip(groups.coords, groups.shape)) if groups else {})
-        array = xarray.DataArray(whole.reshape([sizes[dim] for dim in self._unordered_dims]), self.coords,
-                                 self._unordered_dims, name, dict(attrs))
-        return array.transpose(*self.dims)
-
-    def _in_type_of_field(self, extremes: np.ndarray, dtype: np.dtype) -> np.ndarray:
-        """A group without cells has no extreme, so as in xarray it makes integers into floats."""
-        if dtype.kind == "f" or not self.has_empty_groups():
-            return extremes.astype(dtype, copy=False)
-        extremes = extremes.astype(float)
-        np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups] = np.nan
-        return extremes
-
-    def has_empty_groups(self) -> bool:
-        return self._groups is not None and len(self._empty_groups) > 0
-
-    @functools.cached_property
-    def _empty_groups(self) -> np.ndarray:
-        assert self._groups is not None
-        lazy = self._groups.lazy
-        met = self._groups.of_cell if lazy is None else _distinct(lazy.data)
-        return np.setdiff1d(np.arange(self._groups.count), met)
+        whole = np.empty(list(self.sizes.values()), self.type_of_result(parts[0][2].dtype if dtype is None else dtype))
+        for part in parts:
+            for box, piece in self.pieces_of(part, whole.dtype):
+                whole[slices_of(box, self.sizes)] = piece
+        return xarray.Variable(list(self.sizes), whole, dict(attrs))
 
 
-def array_of(part: Part) -> np.ndarray:
-    lower, upper, values = part
-    return values.reshape(np.subtract(upper, lower))
+def slices_of(box: Box, dims: Iterable[Hashable], within: Box | None = None) -> tuple[slice, ...]:
+    """Picks a box out of an array with these dimensions, which is whole or covers the box `within`."""
+    starts = {dim: within[dim].start if within else 0 for dim in box}
+    return tuple(slice(box[dim].start - starts[dim], box[dim].stop - starts[dim]) if dim in box else slice(None)
+                 for dim in dims)

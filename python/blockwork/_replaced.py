@@ -5,16 +5,14 @@ path. The new numbers would then be unpacked by the old scale, or given the old 
 """
 
 import contextlib
-import functools
 import os
-import pathlib
-import time
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from ._errors import BadInput
+from ._identity import is_recent
 from ._lazy import NOT_RECOGNISED, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
@@ -58,21 +56,6 @@ def _is_other_zarr_array(opened: Any) -> bool:
     except BadInput:  # the store of a lazy result says so itself
         return True
     return is_other_header(header_of(opened), header_of(now))
-
-
-@functools.cache
-def _start_of_process() -> float:
-    with open("/proc/self/stat", "rb") as file:
-        ticks = int(file.read().rpartition(b")")[2].split()[19])
-    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK") - 1
-
-
-def _is_recent(path: str) -> bool:
-    """Whether the file, or a link on the way to it, has changed since this process began. A URL may have."""
-    if "://" in path:
-        return True
-    links = filter(os.path.islink, [path, *pathlib.Path(path).parents])
-    return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
 
 
 def _is_netcdf(path: str) -> bool:
@@ -134,7 +117,7 @@ class ReplacementCheck:
             return True
         with contextlib.suppress(*NOT_RECOGNISED):
             # The script may have corrected the attributes that it remembers, so they count only for a new file.
-            if _has_other_packing(stack, stored, remembered if remembered and _is_recent(path) else None):
+            if _has_other_packing(stack, stored, remembered if remembered and is_recent(path) else None):
                 return True
         if "://" in path:
             return all(leaf.shape or [0]) and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
@@ -148,10 +131,10 @@ class ReplacementCheck:
             return True
         if not leaf.shape or 0 in leaf.shape:
             return False
-        is_recent = _is_recent(path)
-        if f"{os.path.realpath(path)} (deleted)" in self._names or (is_recent and self._may_hold_moved(leaf, path)):
+        is_new = is_recent(path)
+        if f"{os.path.realpath(path)} (deleted)" in self._names or (is_new and self._may_hold_moved(leaf, path)):
             return _has_other_cells(leaf, stored, _all_planes(leaf.shape))
-        return is_recent and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
+        return is_new and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
 
     def _may_hold_moved(self, leaf: Any, path: str) -> bool:
         """Whether xarray has this path open twice, and the process has a NetCDF file that is under none of xarray's."""

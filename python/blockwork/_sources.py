@@ -10,6 +10,7 @@ from ._block import finder_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid
+from ._input import Input
 from ._lazy import Corner
 
 
@@ -33,10 +34,13 @@ class BroadcastReader:
     """Reads boxes of a job's grid from a variable that may lack some axes, or have them in another order."""
 
     def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
-        self._variable, self._input, self._dtype = variable, grid._input, dtype
-        self._axes = _axes_on_grid(variable, grid)
+        self._place(variable, grid._input, dtype, _axes_on_grid(variable, grid), len(grid.cells))
+
+    def _place(self, variable: Any, reader: Input, dtype: np.dtype, axes: Sequence[int], rank: int) -> None:
+        """`axes` has the grid's axis for each of the variable's, and the grid has `rank` axes."""
+        self._variable, self._input, self._dtype, self._axes = variable, reader, dtype, axes
         self._order = np.argsort(self._axes).tolist()
-        self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
+        self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(rank))
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         """In C order. The result may be a view that must not be changed."""
@@ -49,6 +53,9 @@ class BroadcastReader:
 
     def prefetch(self, lower: Corner, upper: Corner) -> None:
         self._input.prefetch(self._variable, *self._own_box(lower, upper))
+
+    def is_remote(self) -> bool:
+        return self._input.is_remote(self._variable)
 
     def _own_box(self, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:
         return [lower[axis] for axis in self._axes], [upper[axis] for axis in self._axes]

@@ -1,15 +1,13 @@
 """Statistics of a field in one call. docs/library.md says what all such calls have in common."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _options, _outputs, _sources
-from ._library import LibraryCall, load_xarray
-from ._matching import Fields, without_epoch
-from ._reduction import Reduction
+from ._library import LibraryCall
+from ._reduce_call import ReduceCall
 
 if TYPE_CHECKING:
     import pandas
@@ -18,67 +16,40 @@ if TYPE_CHECKING:
 Blocks = Mapping[str, int] | None
 
 
-def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
-           output: str | os.PathLike | None = None, *, periodic: Any = (), blocks: Blocks = None,
-           **options: Any) -> "xarray.DataArray":
-    """Computes `field.mean(dim)` or the like, or `field.groupby(by).mean(dim)`, skipping NaN.
+def reduce(field: "xarray.DataArray | xarray.Dataset", how: str | Sequence[str], dim: Any = None, by: Any = None,
+           output: str | os.PathLike | None = None, *, weights: "xarray.DataArray | None" = None, periodic: Any = (),
+           blocks: Blocks = None, **options: Any) -> "xarray.DataArray | xarray.Dataset":
+    """Computes `field.mean(dim)` or the like, also by groups or with weights, skipping NaN.
 
     Args:
-        field: a DataArray, in memory or lazy.
-        how: "sum", "mean", "std", "min", "max" or "count".
+        field: a DataArray or a Dataset, in memory or lazy, of any number of dimensions.
+        how: "sum", "mean", "std", "var", "min", "max", "count" or "median". A list of them reads the field
+            once, and gives the result the first dimension `statistic`.
         dim: the dimension to reduce, or a list of them. By default those of `by`, or else all.
         by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name. One that is
-            an array of Dask with all of the field's dimensions is never loaded whole.
+            lazy and as large as the field is never loaded whole.
         output: a .zarr or .nc path, for a result that is to be kept or is too large for memory.
+        weights: as for xarray's `weighted`. They apply to sum, mean, std and var, and may not be NaN.
         periodic: makes no difference to the result.
-        blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen.
+        blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen. A median
+            is exact with any, but reads the field several times if they divide a reduced dimension.
         options: run options, such as `machines=3`.
 
     Returns:
-        A DataArray with the field's name, attributes and remaining coordinates, which is lazy if there
-        is an `output`. Sums, means and standard deviations are computed and returned in float64.
+        A DataArray or a Dataset with the field's names, attributes and remaining coordinates, which is lazy
+        if there is an `output`. It is in float64, except that a count alone is in int64, and minima and
+        maxima alone keep the field's type.
 
     Example:
         >>> import blockwork as bw, xarray as xr
         >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
         >>> bw.reduce(sst, "mean", "time").values
         array([20.5, 26. , 27. ])
+        >>> bw.reduce(sst, ["median", "max"], "lon").values
+        array([[22. , 25.5],
+               [27. , 30. ]])
     """
-    fields = Fields({"field": field})
-    field, grid = fields["field"], None
-    reduction = Reduction(how, dim, by, fields.sizes, fields.coords)
-    if output is not None:
-        fields.check_output(output)
-    if not blocks:
-        counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
-        grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
-    call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
-    reduction.read_groups_with(call.job._field)
-    call.job._meanwhile = load_xarray
-    call.job.record_settings(how=how, dim=dim, by=by)
-    call.job._other_inputs.append(by)
-    name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
-    dtype = _sources.type_of(field)
-    attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
-
-    # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
-    lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
-    if output is None or reduction.names_in_file is None or lacks_integers:
-        answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
-        if output is None:
-            return call.run(reduction.identity).get(answer)
-        call.job._declare_provenance()
-        whole = _engine.WholeFile(_outputs.absolute(output), call.job._plan)
-
-        def write(result: Any) -> None:  # on only one of the machines that run the script
-            _outputs.write_from_memory(result.get(answer).rename(name), whole, output)
-
-        return call.run(reduction.identity, finish=write).get(answer)
-    file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
-                                 reduction.names_in_file)
-    _outputs.declare_variable(file.file(), name, attrs, reduction.coords)
-    _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
-    return call.run_and_open(file.file(), output, name, reduction.identity).transpose(*reduction.dims)
+    return ReduceCall(field, how, dim, by, weights).run(output, periodic, blocks, options)
 
 
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:

@@ -1,6 +1,6 @@
 """The library's statistics as steps of an analyst's own plan."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -8,7 +8,9 @@ import numpy as np
 from . import _engine, _reduction, _sources
 from ._block import Answer, Merged, NativeMerged
 from ._errors import BadInput
+from ._folding import Folding
 from ._grid import Grid
+from ._shared_pass import SharedPass
 
 if TYPE_CHECKING:
     import pandas
@@ -45,12 +47,24 @@ class StatisticsSteps:
     """
 
     grid: Grid
-    _plan: Any
+    _declared: Any
+    _next_pass: SharedPass | None = None
     _open_scopes: list
     _identity: list[str]
     _source: Callable[[Any], Any]
-    _field: Callable[[Any], Any]
+    _sources: list[Any]
     _callback: Callable[[Callable, int], Callable]
+
+    @property
+    def _plan(self) -> Any:
+        """The engine's plan. A reduction joins it only now, when no further one can share its pass."""
+        self._declare_next_pass()
+        return self._declared
+
+    def _declare_next_pass(self) -> None:
+        shared, self._next_pass = self._next_pass, None
+        if shared is not None:
+            shared.declare(self._declared)
 
     def quantile(self, cells: Any, q: Any) -> Merged:
         """Finds exact quantiles, as `bw.quantile` does. Later steps read them with `block.get`.
@@ -129,17 +143,19 @@ class StatisticsSteps:
         return NativeMerged(self.grid, _engine.top(self._plan, self._source(cells), int(k)),
                             lambda raw: _top_cells(raw, dtype))
 
-    def reduce(self, cells: Any, how: str, dim: Any = None, by: Any = None,
-               receive: Callable[..., Any] | None = None) -> Answer | None:
+    def reduce(self, cells: Any, how: str | Sequence[str], dim: Any = None, by: Any = None,
+               receive: Callable[..., Any] | None = None, *, weights: Any = None) -> Answer | None:
         """Reduces along some dimensions, as `bw.reduce` does, for the script or for the blocks.
+
+        Steps without `receive` that follow each other, and differ only in `how`, share one pass.
 
         Args:
             cells: a variable, the name of an array in the state, or a function of the state.
-            how, dim, by: as for `bw.reduce`. If `cells` is no variable, `by` is a DataArray, such as
+            how, dim, by, weights: as for `bw.reduce`. If `cells` is no variable, `by` is a DataArray, such as
                 `sst.time.dt.month`.
             receive: `receive(state, result)` gets the part of the result that the block's cells bear
-                on. It has the grid's axes, where a reduced one has length 1 or holds the groups. It
-                may return a new state.
+                on. It has the grid's axes, where a reduced one has length 1 or holds the groups. With
+                a list of statistics, an axis for those comes first. It may return a new state.
 
         Returns:
             Without `receive`, what `Result.get` takes to give a DataArray.
@@ -157,23 +173,40 @@ class StatisticsSteps:
         if isinstance(dim, (int, list, tuple)):  # axes may also be given by number
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
-        reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), getattr(cells, "coords", {}))
-        reduction.read_groups_with(self._field)
+        sizes = dict(zip(names, self.grid.cells))
+        if weights is not None and not dict(getattr(weights, "sizes", {None: 0})).items() <= sizes.items():
+            raise BadInput(f"`weights` must be a DataArray along some of the job's dimensions, which are {sizes}")
+        request = _reduction.Request(how, dim, by, weights, sizes, getattr(cells, "coords", {}))
+        reduction = _reduction.Reduction(request, Folding.of(sizes, request.reduced), self.grid._input)
+        self._sources += reduction.inputs
         self._identity.append(reduction.identity)
-        self.grid._dimensions.check_labels_at_run(by)
+        for labelled in by, weights:
+            self.grid._dimensions.check_labels_at_run(labelled)
         if receive is None:
-            return self._reduce_for_script(source, reduction, _type_if_known(cells), getattr(cells, "name", None), {})
+            return self._reduce_for_script(source, request, reduction, cells)
         tell = self._callback(receive, 2)
 
         def receiver(state: Any, part: _reduction.Part, lent: Any) -> Any:
-            returned = tell(lent, state, _reduction.array_of(part))
+            returned = tell(lent, state, reduction.array_of(part))
             return state if returned is None else returned
 
-        _engine.reduce_to_blocks(self._plan, source, reduction.engine, receiver)
+        _engine.reduce_to_blocks(self._plan, source, reduction.engine, receiver, True)
         return None
 
-    def _reduce_for_script(self, source: Any, reduction: _reduction.Reduction, *labels: Any) -> Answer:
+    def _reduce_for_script(self, source: Any, request: _reduction.Request, reduction: _reduction.Reduction,
+                           cells: Any) -> Answer:
         if self._open_scopes:
             raise BadInput("inside a loop or a condition, give reduce a `receive` that keeps or uses the result")
-        gather = _engine.reduce_to_script(self._plan, source, reduction.engine)
-        return Answer(self.grid, lambda result: reduction.to_dataarray(_engine.reduced_parts(result, gather), *labels))
+        if self._next_pass is None or not self._next_pass.add(cells, request):
+            self._declare_next_pass()
+            self._next_pass = SharedPass(cells, _type_if_known(cells), source, request, reduction.folding,
+                                         self.grid._input)
+        shared = self._next_pass
+
+        def to_dataarray(result: Any) -> Any:
+            import xarray
+
+            variable = reduction.to_variable(shared.parts_of(result, request), _type_if_known(cells), {})
+            return xarray.DataArray(variable, request.coords, name=getattr(cells, "name", None))
+
+        return Answer(self.grid, to_dataarray)

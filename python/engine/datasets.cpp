@@ -79,6 +79,7 @@ void bind_variable(nb::module_& module) {
              return files;
            })
       .def("rereadable", &Self::rereadable, without_gil)
+      .def("is_remote", &Self::is_remote)
       .def("prefetch", [](const Self& self, const Numbers& lower,
                           const Numbers& upper) { self.prefetch(box_of(lower, upper)); })
       .def("read_unpacked",
@@ -96,6 +97,7 @@ void bind_variable(nb::module_& module) {
 
 void bind_dataset(nb::module_& module) {
   module.def("expand_urls", &bw::expand_urls);
+  module.def("signed_url", &bw::signed_url);
   module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })

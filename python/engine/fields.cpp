@@ -12,8 +12,8 @@ nb::object list_of(const bw::Coords& coords) {
   return nb::cast(Numbers(coords.begin(), coords.end()));
 }
 
-// `reader` has the methods read(lower, upper) and prefetch(lower, upper). `sample` is an empty
-// array of the field's type.
+// `reader` has the methods read(lower, upper), prefetch(lower, upper) and is_remote(). `sample` is
+// an empty array of the field's type.
 void make_field(bw::Field* self, const Numbers& shape, nb::handle sample, nb::handle reader) {
   const auto with_corners = [](nb::object method) {
     return [method](const bw::Box& box) {
@@ -23,8 +23,11 @@ void make_field(bw::Field* self, const Numbers& shape, nb::handle sample, nb::ha
   const auto read = [read = with_corners(reader.attr("read"))](const bw::Box& box) {
     return values_of(read(box), box);
   };
+  const auto is_remote = [method = nb::object(reader.attr("is_remote"))] {
+    return nb::cast<bool>(call_back(method));
+  };
   new (self) bw::Field(bw::Coords(shape), values_of(sample, {0, 0}).type(),
-                       {read, with_corners(reader.attr("prefetch"))});
+                       {read, with_corners(reader.attr("prefetch")), is_remote});
 }
 
 // `find(state, block)` returns an array, and whether that has the ghost layer.

@@ -10,6 +10,8 @@
 #include <nanobind/stl/vector.h>
 #include <sys/prctl.h>
 
+#include <blockwork/io/table.hpp>
+#include <blockwork/io/whole_file.hpp>
 #include <csignal>
 
 #include "engine.hpp"
@@ -67,7 +69,14 @@ bw::Result run(Job& job, const bw::RunOptions& options, const std::string& ident
 }
 
 // `run(handover)` returns the serialized result, or None if another machine was given it.
-std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) {
+// `paths` are those of its outputs. These are only looked at, so a table serves for a field too.
+std::optional<nb::bytes> take_turn(const std::string& identity, const Words& paths,
+                                   nb::handle run) {
+  std::vector<std::shared_ptr<bw::Output>> outputs;
+  for (const std::string& path : paths) {
+    outputs.push_back(path.ends_with(".png") ? bw::WholeFile(path, {}).output()
+                                             : bw::TableFile::make(path, "row"));
+  }
   const auto run_here = [run](const bw::detail::ShareResult& share) {
     const nb::gil_scoped_acquire gil;
     const nb::object result = run(std::getenv("BLOCKWORK_HANDOVER"));
@@ -77,7 +86,7 @@ std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) 
   };
   const std::optional<bw::Bytes> saved = [&] {
     const nb::gil_scoped_release waiting;
-    return bw::detail::take_turn(identity, run_here);
+    return bw::detail::take_turn(identity, outputs, run_here);
   }();
   return saved ? std::optional(nb::bytes(saved->data(), saved->size())) : std::nullopt;
 }
@@ -88,10 +97,16 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::RunOptions>(module, "RunOptions")
       .def_static("parse", parse)
       .def_static("help", &bw::RunOptions::help)
+      .def("resources",
+           [](const bw::RunOptions& options) {
+             const bw::Resources resources = options.resources();
+             return nb::make_tuple(resources.machines, resources.workers, resources.memory_bytes);
+           })
       .def_ro("given", &bw::RunOptions::given)
       .def_ro("json", &bw::RunOptions::json)
       .def_ro("check", &bw::RunOptions::check)
       .def_rw("dir", &bw::RunOptions::dir)
+      .def_rw("announcements", &bw::RunOptions::announcements)
       .def_rw("command", &bw::RunOptions::command)
       .def_ro("arguments", &bw::RunOptions::arguments);
   nb::class_<bw::Result>(module, "Result")

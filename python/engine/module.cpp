@@ -49,6 +49,7 @@ NB_MODULE(_engine, module) {
   engine::bind_statistics(module);
   engine::bind_launch(module, job);
   engine::bind_label(module);
+  engine::bind_label_tables(module);
   engine::bind_particles(module);
   engine::bind_persistence(module);
 }

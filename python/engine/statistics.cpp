@@ -1,10 +1,9 @@
-// The library's statistics and halos, as steps of a Python job.
+// The library's statistics, as steps of a Python job.
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
-#include <blockwork/algorithms/halo.hpp>
 #include <blockwork/algorithms/reduce.hpp>
 #include <blockwork/algorithms/statistics.hpp>
 
@@ -39,18 +38,18 @@ NativeMerge top(Job& job, const Source& source, std::int64_t count) {
           }};
 }
 
-void make_reduction(bw::Reduction* self, bw::Statistic statistic, const Integers& shape,
-                    const std::vector<int>& axes,
-                    const std::optional<Contiguous<const std::int32_t>>& group_of_cell,
-                    std::int32_t group_count, int group_axis) {
-  std::optional<bw::Groups> groups;
-  if (group_of_cell) {
-    const bw::Coords upper(std::span(group_of_cell->shape_ptr(), group_of_cell->ndim()));
-    groups = {bw::Array<std::int32_t>({bw::Coords(Integers(upper.size())), upper}), group_count,
-              group_axis};
-    std::copy_n(group_of_cell->data(), group_of_cell->size(), groups->of_cell.values().begin());
+// `of_cell` is an array, or else a field that the blocks read.
+void make_groups(bw::Groups* self, nb::handle of_cell, std::int32_t count, int axis,
+                 bool vary_along_kept_axes) {
+  new (self) bw::Groups{{}, count, axis, std::nullopt, vary_along_kept_axes};
+  if (nb::isinstance<bw::Field>(of_cell)) {
+    self->field = nb::cast<bw::Field>(of_cell);
+    return;
   }
-  new (self) bw::Reduction(statistic, bw::Coords(shape), axes, std::move(groups));
+  const auto array = nb::cast<Contiguous<const std::int32_t>>(of_cell);
+  const bw::Coords upper(std::span(array.shape_ptr(), array.ndim()));
+  self->of_cell = bw::Array<std::int32_t>({bw::Coords(Integers(upper.size())), upper});
+  std::copy_n(array.data(), array.size(), self->of_cell.values().begin());
 }
 
 // Its two corners, and its values as a flat array.
@@ -61,34 +60,25 @@ nb::object to_python(bw::Reduced part) {
 }
 
 void reduce_to_blocks(Job& job, const Source& source, const bw::Reduction& reduction,
-                      Callback receive) {
+                      Callback receive, bool to_all) {
   const Slot<bw::Reduced> held(job);
-  bw::reduce(job, source, reduction,
-             [held](State& state, bw::Reduced part) { held(state) = std::move(part); });
+  bw::reduce_into(job, source, reduction, held, to_all ? bw::Receivers::all : bw::Receivers::first);
   job.each([held, receive](State& state, const bw::Block& block) {
+    if (held(state).box.lower.size() == 0) return;
     state.set(call_for(block, receive, state.object(), to_python(std::exchange(held(state), {}))));
   });
 }
 
 // Returns the number of a gather of the parts.
 std::uint32_t reduce_to_script(Job& job, const Source& source, const bw::Reduction& reduction) {
-  const Slot<std::vector<bw::Reduced>> held(job);
-  const auto keep = [held](State& state, bw::Reduced part) {
-    held(state).push_back(std::move(part));
-  };
-  bw::reduce(job, source, reduction, keep, bw::Receivers::first);
-  return job.gather([held](State& state) { return held(state); }).index;
-}
-
-template <class T>
-void read_with_halo(const bw::Field& field, const Borrowed<const bw::Block>& lent,
-                    const Integers& depth, const Contiguous<T>& cells, T fill) {
-  const bw::Block& block = lent.get();
-  const bw::Box box = bw::with_halo(block.bounds(), {bw::Coords(depth)});
-  if (std::cmp_not_equal(cells.size(), box.cells())) {
-    throw std::invalid_argument("the array does not have the shape of the block with its halo");
-  }
-  bw::read_with_halo(field, block.decomposition().grid(), box, fill, {cells.data(), cells.size()});
+  const Slot<bw::Reduced> held(job);
+  bw::reduce_into(job, source, reduction, held, bw::Receivers::first);
+  return job
+      .gather([held](State& state) {
+        return held(state).box.lower.size() == 0 ? std::vector<bw::Reduced>()
+                                                 : std::vector{held(state)};
+      })
+      .index;
 }
 
 void bind_reductions(nb::module_& module) {
@@ -99,46 +89,39 @@ void bind_reductions(nb::module_& module) {
       .value("std", bw::Statistic::standard_deviation)
       .value("min", bw::Statistic::min)
       .value("max", bw::Statistic::max)
-      .value("count", bw::Statistic::count);
+      .value("count", bw::Statistic::count)
+      .value("var", bw::Statistic::variance)
+      .value("median", bw::Statistic::median);
+  nb::class_<bw::Groups>(module, "Groups").def("__init__", make_groups);
   nb::class_<bw::Reduction>(module, "Reduction")
-      .def("__init__", make_reduction, "statistic"_a, "shape"_a, "axes"_a,
-           "group_of_cell"_a = nb::none(), "group_count"_a = 0, "group_axis"_a = 0)
-      .def("__init__",
-           [](bw::Reduction* self, bw::Statistic statistic, const Integers& shape,
-              const std::vector<int>& axes, const bw::Field& groups, std::int32_t count, int axis) {
-             new (self) bw::Reduction(statistic, bw::Coords(shape), axes,
-                                      bw::Groups{{}, count, axis, groups});
+      .def(
+          "__init__",
+          [](bw::Reduction* self, const std::vector<bw::Statistic>& statistics,
+             const Integers& shape, const std::vector<int>& axes,
+             const std::optional<bw::Groups>& groups, const std::optional<bw::Field>& weights) {
+            new (self) bw::Reduction(statistics, bw::Coords(shape), axes, groups, weights);
+          },
+          "statistics"_a, "shape"_a, "axes"_a, "groups"_a.none(), "weights"_a.none())
+      .def("result_box",
+           [](const bw::Reduction& self, const bw::Decomposition& decomposition,
+              std::uint32_t block) {
+             const bw::Box box = self.result_box(self.cells_of(decomposition, bw::BlockId{block}));
+             return nb::make_tuple(integers_of(box.lower), integers_of(box.upper));
            })
       .def("choose_blocks", [](const bw::Reduction& self, const std::vector<Integers>& chunks,
                                const bw::RunOptions& options) {
         const bw::Grid grid = self.choose_grid(chunks, options.resources());
         return nb::make_tuple(integers_of(grid.blocks), grid.boundaries);
       });
-  nb::class_<bw::ReducedOutput>(module, "ReducedOutput")
-      .def(nb::init<std::string, bw::Decomposition, bw::Reduction, std::vector<std::string>>())
-      .def("file", &bw::ReducedOutput::file, nb::rv_policy::reference_internal);
   module.def("reduce_to_blocks", reduce_to_blocks)
       .def("reduce_to_script", reduce_to_script)
-      .def("reduced_parts",
-           [](const bw::Result& result, std::uint32_t gather) {
-             nb::list parts;
-             for (bw::Reduced& part : result.get(bw::Gathered<bw::Reduced>{gather})) {
-               parts.append(to_python(std::move(part)));
-             }
-             return parts;
-           })
-      .def("write_reduced", [](Job& job, const Source& source, const bw::Reduction& reduction,
-                               const bw::ReducedOutput& output) {
-        bw::write_reduced(job, source, reduction, Slot<bw::Reduced>(job), output);
+      .def("reduced_parts", [](const bw::Result& result, std::uint32_t gather) {
+        nb::list parts;
+        for (bw::Reduced& part : result.get(bw::Gathered<bw::Reduced>{gather})) {
+          parts.append(to_python(std::move(part)));
+        }
+        return parts;
       });
-}
-
-template <class... Types>
-void bind_halos(nb::module_& module) {
-  using namespace nb::literals;
-  (module.def("read_with_halo", read_with_halo<Types>, "field"_a, "block"_a, "depth"_a,
-              "cells"_a.noconvert(), "fill"_a),
-   ...);
 }
 
 }  // namespace
@@ -149,7 +132,6 @@ void bind_statistics(nb::module_& module) {
       .def("histogram", histogram<std::vector<double>>)
       .def("top", top);
   bind_reductions(module);
-  bind_halos<float, double, std::int64_t, std::uint64_t>(module);
 }
 
 }  // namespace engine

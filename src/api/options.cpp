@@ -45,7 +45,7 @@ void set_commit(RunOptions& options, Text text) {
 
 void set_ledger(RunOptions& options, Text text) {
   if (text != "dir" && text != "etcd" && !objects::is_s3(text) &&
-      !std::ranges::all_of(split(text, ','), is_url)) {
+      !std::ranges::all_of(split(text, ','), objects::is_web)) {
     throw BadInput(
         fmt::format("--ledger must be dir, etcd, s3://BUCKET/KEY or http(s) URLs, not '{}'", text));
   }

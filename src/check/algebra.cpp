@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numeric>
 
-#include "protocol/block_groups.hpp"
+#include "protocol/block_order.hpp"
 
 namespace bw::check {
 namespace {
@@ -160,17 +159,12 @@ class Examiner {
 std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
                                                   const detail::GroupMerge* along,
                                                   const MergeInput& input) {
-  std::vector<int> all_axes(plan.decomposition.axes());
-  std::iota(all_axes.begin(), all_axes.end(), 0);
-  const BlockGroups groups(plan.decomposition, along != nullptr ? along->axes : all_axes,
-                           BlockOrder(plan));
-  std::vector<std::vector<Partial>> values;
-  for (BlockId first; first.value < plan.decomposition.block_count(); first = first + 1) {
-    if (groups.rank_of(first) > 0) continue;
-    values.emplace_back();
-    for (const BlockId block : groups.group_of(first)) {
-      values.back().push_back({block, block, input.values.at(block)});
-    }
+  BlockOrder order(plan);
+  if (along != nullptr) order = order.grouped(plan.decomposition, along->axes);
+  std::vector<std::vector<Partial>> values(order.size() / order.group_size());
+  for (std::uint32_t position = 0; position < order.size(); ++position) {
+    const BlockId block = order.at(position);
+    values[position / order.group_size()].push_back({block, block, input.values.at(block)});
   }
   return values;
 }
@@ -180,12 +174,13 @@ std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
 std::vector<Remark> examine_merges(const detail::Plan& plan,
                                    const std::map<std::uint64_t, MergeInput>& inputs) {
   std::map<std::uint32_t, Remark> by_step;
-  for (const auto& [serial, input] : inputs) {
+  for (const auto& [key, input] : inputs) {
     if (by_step.contains(input.step) && by_step[input.step].kind >= grouping) continue;
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
     const detail::Step& step = plan.steps[input.step];
     const auto* along = std::get_if<detail::GroupMerge>(&step);
+    if (along != nullptr && along->options.has_several_forms) continue;
     Examiner examiner(along != nullptr ? along->merge : std::get<detail::Merge>(step));
     const std::vector<std::vector<Partial>> groups = values_by_group(plan, along, input);
     std::optional<Remark> flaw;

@@ -175,9 +175,12 @@ Trace::Contents Trace::read() const {
     const auto [call, value] = from_bytes<Entry>(Bytes::copy_of(encoded));
     contents.calls.push_back(call);
     if (!value) continue;
-    auto& merge = contents.merges.try_emplace(call.serial, MergeInput{call.step, call.iteration})
-                      .first->second;
-    merge.values[call.block] = *value;
+    // Serial numbers differ between blocks after a merge whose result only some of them receive.
+    for (auto key = std::uint64_t{call.step} << 32;; ++key) {
+      const auto run =
+          contents.merges.try_emplace(key, MergeInput{call.step, call.iteration}).first;
+      if (run->second.values.try_emplace(call.block, *value).second) break;
+    }
   }
   std::ranges::sort(contents.calls, {},
                     [](const Call& call) { return std::pair(call.serial, call.block); });

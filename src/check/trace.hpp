@@ -49,7 +49,7 @@ class Trace {
 
   struct Contents {
     std::vector<Call> calls;  // by serial and block. After a recovery, some are there twice
-    std::map<std::uint64_t, MergeInput> merges;  // by serial
+    std::map<std::uint64_t, MergeInput> merges;  // by step, and then in the order of their runs
   };
   Contents read() const;
 

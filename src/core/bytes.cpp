@@ -7,20 +7,6 @@
 
 namespace bw {
 
-struct Bytes::Adopted : Buffer {
-  static constexpr std::uint32_t mark = UINT32_MAX;  // in place of a shelf
-
-  std::function<void()> release;
-};
-
-Bytes Bytes::adopt(std::span<std::byte> memory, std::function<void()> release) {
-  Bytes bytes;
-  bytes.buffer_ = new Adopted{{1, Adopted::mark, 0}, std::move(release)};
-  bytes.data_ = memory.data();
-  bytes.size_ = memory.size();
-  return bytes;
-}
-
 void Bytes::allocate(std::size_t size) {
   if (size == 0) return;
   const BufferCache::Size room = BufferCache::size_for(sizeof(Buffer) + size);
@@ -61,9 +47,6 @@ void Bytes::release(Buffer* buffer) {
   // The only user of a buffer cannot race with another, so it skips the atomic decrement.
   if (buffer->users.load(std::memory_order_acquire) == 1 ||
       buffer->users.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-    if (buffer->shelf == Adopted::mark) [[unlikely]] {
-      return std::unique_ptr<Adopted>(static_cast<Adopted*>(buffer))->release();
-    }
     BufferCache::free(buffer, {sizeof(Buffer) + buffer->capacity, buffer->shelf});
   }
 }

@@ -17,7 +17,7 @@ bool is_job_identified = false;
 void leave_word(const NodeOptions& node, std::string_view reason) {
   const Clock::time_point deadline = Clock::now() + wait_for_first_record;
   LedgerClient ledger(node.ledger);
-  while (!ledger.refresh(deadline - Clock::now()) || !ledger.latest().record) {
+  while (!ledger.refresh(deadline) || !ledger.latest().record) {
     if (Clock::now() >= deadline) return;
     std::this_thread::sleep_for(100ms + 1ms * node.machines);
   }

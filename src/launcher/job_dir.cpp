@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "objects/signed_urls.hpp"
 #include "storage/permissions.hpp"
 
 template <class T>
@@ -33,7 +34,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, o
                                    workers_per_core)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
                                    machines, processes, ledger, own_etcd, node, resources)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node, sequence_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node, sequence_dir,
+                                   may_be_followed)
 
 namespace {
 
@@ -198,7 +200,8 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   return job;
 }
 
-void JobDir::write(const JobFile& job) const {
+void JobDir::write(JobFile job) const {
+  for (std::string& word : job.command) word = objects::without_signatures(word);
   replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
 }
 

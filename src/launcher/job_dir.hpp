@@ -54,6 +54,7 @@ struct Handover {
   bool from_start = false;
   std::optional<NodeOptions> node;
   std::string sequence_dir;  // empty unless the program may run several jobs; see job_sequence.hpp
+  bool may_be_followed = false;  // by a later job of such a program
 
   static Handover from_environment();
   void put_in_environment() const;
@@ -87,7 +88,7 @@ class JobDir {
   // Like read(), but it also throws if another account may have written the file. Use it before
   // acting on what the file says.
   JobFile read_trusted() const;
-  void write(const JobFile& job) const;
+  void write(JobFile job) const;
 
  private:
   bool lease_instead();

@@ -6,7 +6,9 @@
 #include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
+#include "protocol/publishing/publisher.hpp"
 #include "protocol/timeouts.hpp"
+#include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -67,7 +69,8 @@ JobSequence::~JobSequence() {
   }
 }
 
-std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn& run) {
+std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
+                                            const detail::RunTurn& run) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
@@ -76,22 +79,26 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn
   registers_ = dir_.registers_of(job_);
   lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
 
+  std::vector<std::string> earlier;
+  for (const auto& output : outputs) earlier.push_back(output->occupant());
   const bool must_run = !is_settled();
-  if (must_run) run_job(identity, run);
+  must_run ? run_job(identity, run) : earlier.clear();
   std::optional<Bytes> saved;
   if (!is_leader_) {
     unsaved_.reset();
     wait_for_leader(must_run);
     if (!has_ended_) saved = read_result(identity);
+    if (!has_ended_ && !outputs.empty()) check_published(outputs, earlier);
   }
   has_failed_ = false;
   return saved;
 }
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
-  const Handover handover = handover_for(job_);
-  const HandoverInForce in_force(handover, first_);
   had_ended_ = dir_.has(job_, Fate::ended);
+  Handover handover = handover_for(job_);
+  handover.may_be_followed = !had_ended_;
+  const HandoverInForce in_force(handover, first_);
   is_told_ = false;
   bool has_shared = false;
   run([&](Bytes result) {
@@ -186,6 +193,24 @@ void JobSequence::wait_for_leader(bool has_run) {
     if (lease_->takeovers() <= max_takeovers) return;
     throw JobFailed(fmt::format("the program was killed on {} machines in turn after job {}",
                                 max_takeovers + 1, job_));
+  }
+}
+
+// The summaries are the ledger's, since a holder that has been replaced may still save a result.
+// A file that was here before the job had been settled is no later job's: this machine has a folder
+// of its own.
+void JobSequence::check_published(const Outputs& outputs,
+                                  const std::vector<std::string>& earlier) const {
+  const NodeOptions node = handover_for(job_).node.value();
+  const std::unique_ptr<Registers> ledger = storage::open_registers(node.ledger, node.share_with);
+  std::optional<std::vector<Bytes>> summaries;
+  while (!(summaries = Publisher::published_summaries(*ledger))) {
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
+  }
+  for (std::size_t i = 0; i < outputs.size(); ++i) {
+    outputs[i]->set_summary(summaries->at(i));
+    if (!earlier.empty() && outputs[i]->occupant() == earlier[i]) continue;
+    refuse_if_superseded(*outputs[i], summaries->at(i));
   }
 }
 

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "launcher/sequence_dir.hpp"
+#include "protocol/publishing/attempts.hpp"
 
 namespace bw {
 
@@ -26,10 +27,8 @@ class JobSequence {
 
   // See detail::take_turn. Returns nothing also if the program has ended elsewhere, and then
   // has_ended() is true.
-  std::optional<Bytes> take_turn(Hash identity, const detail::RunTurn& run);
+  std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
-  const fs::path& dir() const { return dir_.path(); }
-  int next_job() const { return job_ + 1; }
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.
@@ -51,6 +50,7 @@ class JobSequence {
   void wait_for_leader(bool has_run);
   void save(const SavedResult& saved) const;
   Bytes read_result(Hash identity);
+  void check_published(const Outputs& outputs, const std::vector<std::string>& earlier) const;
 
   Handover first_;
   SequenceDir dir_;

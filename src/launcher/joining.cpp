@@ -1,5 +1,9 @@
 #include "launcher/joining.hpp"
 
+#include <fmt/format.h>
+
+#include <thread>
+
 #include "runtime/machine/greeter.hpp"
 
 namespace bw {
@@ -9,6 +13,7 @@ namespace {
 Agreed offered;
 std::optional<Secret> secret;
 Fd greets_on;
+std::vector<Address> peers;
 
 // These are forgotten at each launch.
 bool has_asked = false;
@@ -25,7 +30,7 @@ Secret secret_for_greetings(const NodeOptions& node) {
 // A peer takes its port at once, so that others wait for it while it inspects the input. Of several
 // machines on one host, the first to take the port is the peer.
 void take_port_if_peer(const NodeOptions& node) {
-  for (const Address& peer : node.peers) {
+  for (const Address& peer : peers) {
     if (greets_on || peer.host != node.network.advertise) continue;
     try {
       greets_on = listen_on(node.network.listen, {peer.port, peer.port});
@@ -34,16 +39,65 @@ void take_port_if_peer(const NodeOptions& node) {
   }
 }
 
+// The machines of a large job may all come at once, and one that gave up would add a handshake.
+storage::Registers& connect(const NodeOptions& node) {
+  if (!registers) {
+    registers = storage::open_registers(node.ledger, node.share_with,
+                                        Timeouts::ledger_queue(node.machines));
+  }
+  return *registers;
+}
+
+// A peer needs one more port, so a machine does not offer itself if --ports is tight.
+bool has_spare_port(const NodeOptions& node) {
+  const Network& network = node.network;
+  return network.last_port == 0 ||
+         network.last_port - network.first_port > 2 * std::max(node.processes, usable_cores()) + 2;
+}
+
+// Without --peers, the machines of a large job fall into groups by their names, and the first of
+// each to write its address in the group's register is a peer. So most make one handshake with the
+// ledger, and only read. The peer of the next group stands in for one that has died.
+std::vector<Address> find_peers(const NodeOptions& node) {
+  const int width = static_cast<int>(Settings().relay_width);
+  if (node.machines <= width) return {};
+  // There are enough to share the inspection of the input, which has 16 parts.
+  const std::uint64_t groups = std::max(16, node.machines / width);
+  const auto name_of = [&](int next) {
+    return fmt::format("peer-{}", (digest_of(to_bytes(node.name)) + next) % groups);
+  };
+  std::optional<Bytes> first = connect(node).read(name_of(0));
+  if (first && first->empty() && has_spare_port(node)) {
+    // A write costs every member of etcd, even if it fails, so a group does not try all at once.
+    std::this_thread::sleep_for(Timeouts::ledger_queue(node.machines) * (random_number() % 64) /
+                                1024);
+    greets_on = listen_on(node.network.listen, {node.network.first_port, node.network.last_port});
+    const Bytes self = to_bytes(Address{node.network.advertise, bound_port(greets_on)});
+    first = registers->propose(name_of(0), self, storage::Durable::no);
+    if (first != self) greets_on = Fd();
+  }
+  std::vector<Address> found;
+  if (!first || first->empty()) return found;
+  for (const Bytes& value : {*first, registers->read(name_of(1)).value_or(Bytes())}) {
+    try {
+      found.push_back(from_bytes<Address>(value));
+    } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): that group has no peer yet
+    }
+  }
+  return found;
+}
+
 void ask_once(const NodeOptions& node) {
-  if (node.peers.empty() || std::exchange(has_asked, true)) return;
+  if (std::exchange(has_asked, true)) return;
   if (!secret) {
     secret = secret_for_greetings(node);
+    peers = node.peers.empty() ? find_peers(node) : node.peers;
     take_port_if_peer(node);
   }
-  if (greets_on) return;
-  greeting = ask_peers(node.peers, *secret, node.network,
+  if (greets_on || peers.empty()) return;
+  greeting = ask_peers(peers, *secret, node.network,
                        Timeouts().first_contact() / 2 + draw_ledger_backoff(node));
-  if (!greeting) say("none of --peers answers, so this machine asks the ledger");
+  if (!greeting) say("none of its peers answers, so this machine asks the ledger");
 }
 
 }  // namespace
@@ -53,8 +107,7 @@ Bytes agree_on(const NodeOptions& node, const Bytes& topic,
   ask_once(node);
   const Hash key = hash_of(topic);
   if (greeting && greeting->agreed.contains(key)) return greeting->agreed.at(key);
-  if (!registers) registers = storage::open_registers(node.ledger, node.share_with);
-  Bytes value = agree(*registers);
+  Bytes value = agree(connect(node));
   if (greets_on) offer(topic, value);
   return value;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a machine under `blockwork node` learns before its node exists. The machines that `--peers`
-// names ask the ledger, and the others ask one of those. See journal/joining-through-peers.md.
+// What a machine under `blockwork node` learns before its node exists. A few machines, the peers,
+// ask the ledger, and the others ask one of those. See journal/joining-through-peers.md.
 
 #include "launcher/job_dir.hpp"
 #include "storage/ledger/registers.hpp"

@@ -1,6 +1,6 @@
 #include "launcher/lease_keeper.hpp"
 
-#include <condition_variable>
+#include "base/threads.hpp"
 
 namespace bw {
 
@@ -8,13 +8,9 @@ std::jthread keep_lease(LeaseRenewal renewal, std::function<std::unique_ptr<Regi
                         std::function<std::uint64_t()> progress) {
   return std::jthread([renewal = std::move(renewal), open = std::move(open),
                        progress = std::move(progress)](const std::stop_token& stop) mutable {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any woken;
-    const auto is_stopped = [&] { return stop.stop_requested(); };
     std::unique_ptr<Registers> registers;
     try {
-      while (!woken.wait_for(lock, stop, LeaseRenewal::interval, is_stopped)) {
+      while (sleep_unless_stopped(stop, LeaseRenewal::interval)) {
         if (!registers) registers = open();
         renewal.tick(*registers, lease_clock(), progress());
       }

@@ -38,19 +38,18 @@ LedgerClient::LedgerClient(const LedgerPlace& place, LedgerReading known)
       latest_(std::move(known)) {}
 
 template <class Answer>
-std::optional<Answer> LedgerClient::await(Clock::duration timeout, const auto& call) {
+std::optional<Answer> LedgerClient::await(Clock::time_point deadline, const auto& call) {
   const auto answer = std::make_shared<std::optional<Answer>>();
   call([answer](Answer given) { answer->emplace(std::move(given)); });
   const auto busy = asio::make_work_guard(io_);
-  const Clock::time_point deadline = Clock::now() + timeout;
   io_.restart();
   while (!*answer && Clock::now() < deadline) io_.run_one_until(deadline);
   return std::move(*answer);
 }
 
-bool LedgerClient::refresh(Clock::duration timeout) {
+bool LedgerClient::refresh(Clock::time_point deadline) {
   const std::uint64_t known = latest_.record ? latest_.record->version : 0;
-  const auto entry = await<std::optional<Ledger::Entry>>(timeout, [&](auto done) {
+  const auto entry = await<std::optional<Ledger::Entry>>(deadline, [&](auto done) {
                        ledger_->read(known, std::move(done));
                      }).value_or(std::nullopt);
   if (!entry || entry->version < known) return false;
@@ -83,7 +82,7 @@ void LedgerClient::amend(const std::function<bool(Record&)>& change) {
     std::optional<Record> record = latest_.record;
     if (!record || !change(*record)) return;
     const std::uint64_t expected = record->version++;
-    const auto swap = await<Ledger::CasResult>(Timeouts::launcher_write, [&](auto done) {
+    const auto swap = await<Ledger::CasResult>(Clock::time_point::max(), [&](auto done) {
       ledger_->compare_and_swap(expected, to_bytes(*record), std::move(done));
     });
     if (swap == Ledger::CasResult::won) {

@@ -23,8 +23,8 @@ class LedgerClient {
   explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
   // Reads the ledger. Returns false if there was no answer in time, in which case latest() stays as
-  // it was.
-  bool refresh(Clock::duration timeout = Timeouts::launcher_read);
+  // it was. Every call of the ledger has a deadline of its own as well.
+  bool refresh(Clock::time_point deadline = Clock::time_point::max());
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }
@@ -36,7 +36,7 @@ class LedgerClient {
 
  private:
   template <class Answer>
-  std::optional<Answer> await(Clock::duration timeout, const auto& call);
+  std::optional<Answer> await(Clock::time_point deadline, const auto& call);
 
   asio::io_context io_{1};
   std::unique_ptr<Ledger> ledger_;

@@ -38,7 +38,6 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
     : machines_(file.node ? 1 : file.machines),
       pids_(machines_.size() * (1 + file.processes)),
       destroyed_(machines_.size()),
-      log_claims_(machines_.size() * file.processes),
       profiles_(plan.decomposition.block_count(), machines_.size() * file.processes),
       profile_{file.fingerprint, plan.decomposition.grid(), declared_merges(plan),
                profiles_.launched_at()},
@@ -54,9 +53,8 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
         .store = dir.store(name),
         .log = dir.log(name),
         .pids = pids_.all().subspan(i * each, each),
-        .log_claims = log_claims_.all(),
-        .first_worker = i * file.processes,
         .profiles = &profiles_,
+        .first_worker = i * file.processes,
         .marks = profiles_.marks().subspan(i * file.processes, file.processes)};
   }
   for (std::uint32_t step = 0; step <= plan.steps.size(); ++step) {
@@ -72,9 +70,11 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
 Machines::~Machines() {
   kill_all();
   write_profile();
+  // A node may have died between forking a worker and noting its id.
+  pollfd lifeline{lifeline_.get(), POLLIN, 0};
+  if (lifeline_) poll(&lifeline, 1, static_cast<int>(Timeouts::role_timeout / 1ms));
   for (std::size_t i = 0; i < machines_.size(); ++i) {
-    if (machines_[i].node == 0) continue;
-    wait_for(machines_[i].node);
+    if (machines_[i].node != 0) wait_for(machines_[i].node);
     reap(i);
   }
   for (const pid_t pid : orphans_) wait_for(pid);
@@ -106,7 +106,9 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   Fd theirs;
   std::tie(events_, theirs) = socket_pair(SOCK_DGRAM);
   widen_send_buffer(theirs.get());
-  std::vector<int> kept{theirs.get()};
+  Fd held;
+  std::tie(lifeline_, held) = socket_pair(SOCK_STREAM);
+  std::vector<int> kept{theirs.get(), held.get()};
   if (job.joining.greets_on >= 0) kept.push_back(job.joining.greets_on);
   const auto fork_nodes = [&] {
     const NoOpenMpPool no_pool;

@@ -52,9 +52,8 @@ class Machines {
 
   std::vector<Machine> machines_;
   SharedArray<std::atomic<pid_t>> pids_;
-  SharedArray<std::atomic<bool>> destroyed_;            // by machine
-  SharedArray<std::atomic<std::uint64_t>> log_claims_;  // by worker
-  SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
+  SharedArray<std::atomic<bool>> destroyed_;      // by machine
+  SharedArray<std::atomic<bool>> is_pending_{0};  // by fault
   ProcessGauge launcher_gauge_{getpid()};
   Clock::time_point next_measurement_{};
   WorkerProfiles profiles_;
@@ -63,6 +62,7 @@ class Machines {
   fs::path logs_;
   std::vector<pid_t> orphans_;
   Fd events_;
+  Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
   int was_reaper_ = 0;
 };
 

@@ -29,6 +29,9 @@ class OutputFiles {
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);
 
+  // A blob of the log. It stops the following, whose index spares a pass over all the stores.
+  std::optional<Bytes> read(Hash hash);
+
   // Completes every temporary file in that attempt, but for the outputs that are to be kept as they
   // are. False if the stores lack some of the log. Throws JobFailed.
   bool complete(Hash head, const std::string& attempt, std::vector<bool> is_kept = {});

@@ -78,7 +78,7 @@ void warn_of_ignored_options(const RunOptions& options, const JobFile& file) {
   warn(!options.share_with.empty() && options.share_with != file.node->share_with, "--share-with");
 }
 
-Timeouts timeouts_for(const RunOptions& options, std::uint32_t machines) {
+Timeouts timeouts_for(const RunOptions& options) {
   const double seconds = options.failure_timeout_seconds;
   const double min = Seconds(Timeouts::min_failure).count();
   const double max = Seconds(Timeouts::max_failure).count();
@@ -86,7 +86,7 @@ Timeouts timeouts_for(const RunOptions& options, std::uint32_t machines) {
     throw BadInput(
         fmt::format("--failure-timeout must be from {} to {} seconds, not {}", min, max, seconds));
   }
-  return Timeouts::for_job(machines, std::chrono::round<Duration>(Seconds(seconds)));
+  return {.failure = std::chrono::round<Duration>(Seconds(seconds))};
 }
 
 Settings settings_for(const RunOptions& options, const JobFile& file) {
@@ -94,7 +94,7 @@ Settings settings_for(const RunOptions& options, const JobFile& file) {
                     .schedule = options.schedule,
                     .commit_every = options.commit_every,
                     .recovery = options.recovery};
-  settings.timeouts = timeouts_for(options, settings.machines);
+  settings.timeouts = timeouts_for(options);
   if (options.replay_log_mb)
     settings.log_budget_bytes = std::uint64_t{*options.replay_log_mb} << 20;
   // States on their way to and from the node count against the machine's memory.
@@ -290,7 +290,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
                     file.ledger,
                     input,
                     static_cast<std::uint16_t>(file.processes),
-                    static_cast<double>(workers_on_host(file)) / usable_cores(),
+                    workers_per_core(workers_on_host(file)),
                     read_cache_bytes(options, file),
                     own_resources(options, file.node).memory_bytes,
                     {},

@@ -54,8 +54,7 @@ void print_outcome(const Result& result) {
   outcome["seconds"] = in_thousandths(seconds_since_process_start());
   outcome["read_seconds"] = in_thousandths(result.read_seconds);
   if (result.spilled_bytes > 0) outcome["spilled_bytes"] = result.spilled_bytes;
-  const auto opens = result.input_counts.find("opens");
-  if (opens != result.input_counts.end() && opens->second > 0)
+  if (result.input_counts.contains("bytes_used") && result.input_counts.at("bytes_used") > 0)
     outcome["input"] = result.input_counts;
   outcome["schedules"] = result.schedules;
   outcome["merges"] = Json::array();

@@ -15,10 +15,8 @@ std::optional<Profile> Profile::read(const fs::path& file) {
 // Each launch has a file of its own, so that a resume adds to what came before.
 void Profile::write(const fs::path& logs) const {
   const auto name = fmt::format("{}-{:.0f}{}", machines.at(0).name, launched_at * 1e3, extension);
-  try {
-    replace_file(logs / name, to_bytes(*this).text(), Durable::no, Readers::as_directory);
-  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch)
-  }
+  storage::try_replace_file(logs / name, to_bytes(*this).text(), Durable::no,
+                            Readers::as_directory);
 }
 
 }  // namespace bw

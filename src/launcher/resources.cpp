@@ -55,7 +55,8 @@ Resources own_resources(const RunOptions& options, const std::optional<NodeOptio
           .workers = workers,
           .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
           .over_network = over_network,
-          .workers_per_core = over_network ? std::max(workers / usable_cores(), 1) : 1};
+          .workers_per_core =
+              over_network ? std::max(static_cast<int>(workers_per_core(workers)), 1) : 1};
 }
 
 // A job that was refused for want of memory may be launched again with more, on the same ledger. So

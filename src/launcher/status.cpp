@@ -62,6 +62,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
                      "; the job goes on when that disk has room, or a machine joins";
   }
   status.missing = coordinator_status.missing;
+  status.waits = coordinator_status.waits;
   status.missing_holders = holders_of_missing(coordinator_status, record);
   for (const MachineId silent : coordinator_status.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
@@ -84,11 +85,10 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   return quarantines;
 }
 
+// This fails on a full disk, or if the job is not ours.
 void remember_shown(const JobDir& dir, const Record& record) {
-  try {
-    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
-  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
-  }
+  storage::try_replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no,
+                            Readers::as_directory);
 }
 
 std::uint64_t unsaved_rounds(const Status& status) {
@@ -128,7 +128,7 @@ bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline) {
   const Bytes first = mark();
   while (mark() == first && Clock::now() < deadline) {
     std::this_thread::sleep_for(50ms);
-    ledger.refresh(deadline - Clock::now());
+    ledger.refresh(deadline);
   }
   return mark() != first;
 }
@@ -155,6 +155,7 @@ Status status_of(const LedgerReading& reading) {
     status.state = record.outcome->kind == OutcomeKind::done ? JobState::done : JobState::failed;
     status.progress = status.state == JobState::done ? 1 : 0;
     status.reason = record.outcome->reason;
+    status.waits = record.outcome->waits;
     status.round =
         std::max(status.round, record.outcome->round);  // the last coordinator status lags
   }
@@ -171,8 +172,7 @@ Status look_up_status(const JobDir& dir) {
   if (is_locked_out) say("only the job's owner can ask its etcd; this is the launcher's last copy");
   std::optional<LedgerClient> ledger;
   if (!is_locked_out) ledger.emplace(job.ledger);
-  const bool answers =
-      ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
+  const bool answers = ledger && (running || !job.own_etcd) && ledger->refresh(deadline);
   if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
     running = is_status_changing(*ledger, deadline);
   }

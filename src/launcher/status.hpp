@@ -36,6 +36,7 @@ struct Status {
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
   std::vector<LongCallback> long_callbacks;
+  std::vector<Wait> waits;
   Counters counters;
   std::string reason;  // if it failed
   std::optional<Record> record;

@@ -63,7 +63,7 @@ class Watch {
   // In a large job only the first few members do. The others show what their nodes pass on.
   bool polls_ledger() const {
     constexpr int max_pollers = 32;
-    if (job_.setup.joining.peer) return false;
+    if (job_.setup.joining.peer && !job_.file.node->peers.empty()) return false;
     if (!job_.file.node || job_.file.machines <= max_pollers) return true;
     const std::optional<Record>& record = ledger_.latest().record;
     const auto self = record ? record->view->find(job_.file.node->name) : std::nullopt;

@@ -214,17 +214,24 @@ MeanLinks links_per_exchange(const Placement& placement, std::span<const Links> 
   return {links.all / count, links.between_workers / count};
 }
 
-// Leaves in `kept` only the least loaded machines, as many as `count` lost blocks have use for.
-void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines,
-            std::size_t count) {
+// Leaves in `kept` only the least loaded machines, as many as `count` lost blocks have use for. A
+// piece of a group slows its machine for good, so spare machines take all of it if they have room.
+void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines, std::size_t count,
+            double weight, double group_weight) {
   std::map<MachineId, double> loads;
   for (const auto& [worker, weight] : kept) loads[worker.machine] += weight;
   std::vector<Capacity> ranked(machines.begin(), machines.end());
-  std::ranges::stable_sort(
-      ranked, {}, [&](Capacity one) { return loads[one.machine] / one.workers / one.speed; });
+  const auto time = [&](Capacity one) { return loads[one.machine] / one.workers / one.speed; };
+  std::ranges::stable_sort(ranked, {}, time);
   std::size_t workers = 0;
+  double spare_room = 0;
   for (std::size_t i = 0; i < ranked.size(); workers += ranked[i++].workers) {
-    if (i < machines_enough_to_replay || workers < count) continue;
+    const double room =
+        (time(ranked.back()) - time(ranked[i])) * ranked[i].workers * ranked[i].speed -
+        cost_of_cutting(group_weight, group_weight);
+    const bool is_needless = group_weight > 0 && room <= 0 && spare_room >= weight;
+    spare_room += std::max(room, 0.0);
+    if (!is_needless && (i < machines_enough_to_replay || workers < count)) continue;
     kept.erase(kept.lower_bound({ranked[i].machine, 0}),
                kept.upper_bound({ranked[i].machine, UINT16_MAX}));
   }
@@ -363,7 +370,9 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
     }
   }
   if (moving.empty()) return placement;
-  narrow(kept, machines, moving.size());
+  const double mean_weight = std::reduce(weights.begin(), weights.end()) / placement.block_count();
+  narrow(kept, machines, moving.size(), std::reduce(moving_weights.begin(), moving_weights.end()),
+         hints.group > 1 ? hints.group * mean_weight : 0);
 
   // These ranges count places in `moving`, and not block ids.
   const BlockRange all{BlockId(0), BlockId(moving.size())};

@@ -74,6 +74,8 @@ struct Capacity {
   // for other work, and is to get no blocks if that can be helped.
   double speed = 1;
   double workers_per_core = 1;  // at least 1
+
+  friend bool operator==(const Capacity&, const Capacity&) = default;
 };
 
 // How long the slowest of `machines` takes over its blocks, in units of their hinted weight.

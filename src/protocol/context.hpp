@@ -32,9 +32,16 @@ struct NodeContext {
     constexpr Duration usual = Timeouts::default_failure;
     return timeouts().failure + (congestion().scaled_for_congestion(usual) - usual);
   }
-  // For what only heartbeats or their replies can show, which are rare in a large job.
+  // How often a node sends heartbeats; and how often while its blocks advance.
+  Duration heartbeat() const {
+    return settings.has_relays() ? Timeouts::relayed_heartbeat : timeouts().heartbeat();
+  }
+  Duration progress_interval() const {
+    return settings.has_relays() ? heartbeat() / 2 : Timeouts::node_progress_interval;
+  }
+  // For what only heartbeats or their replies can show.
   Duration heartbeat_timeout() const {
-    return std::max(scaled_failure_timeout(), timeouts().heartbeat() * 15 / 2);
+    return std::max(scaled_failure_timeout(), heartbeat() * 15 / 2);
   }
 
   void advance_clock() {

@@ -21,7 +21,7 @@ class Coordinator {
   Coordinator(NodeContext& context, LedgerView& ledger, const PreviousCoordinator& previous);
 
   void on_record(const Record& before);
-  void on_heartbeats(std::span<Heartbeat> heartbeats, const std::optional<Address>& relay);
+  void on_heartbeats(Heartbeats batch);
   void on_suspicion(const Suspicion& suspicion);
   void on_answer(NodeInstanceId from) { failure_detector_.on_answer(from); }
   void on_broken(const Address& node) { failure_detector_.on_broken(node); }
@@ -43,9 +43,10 @@ class Coordinator {
 
   NodeContext& context_;
   LedgerView& ledger_;
-  RecordVersions versions_;
+  std::uint64_t commit_version_;
   bool has_news_ = false;  // news has come since the last decision
   Time decided_at_{};
+  Time rested_at_{};  // on the host's clock; until then, news waits
 
   FailureDetector failure_detector_;
   LinkMonitor links_;

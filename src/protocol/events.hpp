@@ -1,81 +1,98 @@
 #pragma once
 
-#include <cstdint>
 #include <string_view>
 
 namespace bw {
 
-// What a process can note in its log. Code that reacts to an event compares these values; the name
-// and the detail that go with one are only for people.
-enum class Event : std::uint8_t {
+// What a process can note in its log. Operators' scripts may search for these names, so they do not
+// change. The detail that goes with an event is only for people.
+struct Event {
+  using Name = std::string_view;
+
   // The coordinator
-  start,           // The first epoch begins.
-  epoch,           // The members change, and no block is lost.
-  replay,          // Lost blocks are restored, and the others resend their envelopes.
-  rollback,        // Every block goes back to the last commit.
-  move,            // Blocks move at a commit, to even out the load.
-  move_useless,    // Blocks waited to be moved, but no move would help.
-  move_by_replay,  // A slow machine is evicted, and its blocks are replayed.
-  pause,           // Some blocks have no live replica.
-  unpause,
-  no_room,     // The job pauses because no store takes its result.
-  checkpoint,  // The round of a checkpoint is announced.
-  checkpoint_dropped,
-  commit,
-  repair,       // The record lists more holders for the last commit.
-  schedule,     // A schedule is chosen for a merge.
-  round,        // Every block has finished one of the first rounds.
-  result_made,  // Every part of the result has been made, and waits for its replicas.
-  quarantine,
-  release,  // A quarantine ends.
+  static constexpr Name start = "start";  // The first epoch begins.
+  static constexpr Name epoch = "epoch";  // The members change, and no block is lost.
+  // Lost blocks are restored, and the others resend their envelopes.
+  static constexpr Name replay = "replay";
+  static constexpr Name rollback = "rollback";  // Every block goes back to the last commit.
+  static constexpr Name move = "move";          // Blocks move at a commit, to even out the load.
+  // Blocks waited to be moved, but no move would help.
+  static constexpr Name move_useless = "move-useless";
+  // A slow machine is evicted, and its blocks are replayed.
+  static constexpr Name move_by_replay = "move-by-replay";
+  static constexpr Name pause = "pause";  // Some blocks have no live replica.
+  static constexpr Name unpause = "unpause";
+  static constexpr Name no_room = "no-room";  // The job pauses because no store takes its result.
+  static constexpr Name checkpoint = "checkpoint";  // The round of a checkpoint is announced.
+  static constexpr Name checkpoint_dropped = "checkpoint-dropped";
+  static constexpr Name commit = "commit";
+  static constexpr Name repair = "repair";  // The record lists more holders for the last commit.
+  static constexpr Name schedule = "schedule";  // A schedule is chosen for a merge.
+  static constexpr Name round = "round";        // Every block has finished one of the first rounds.
+  // Every part of the result has been made, and waits for its replicas.
+  static constexpr Name result_made = "result-made";
+  static constexpr Name quarantine = "quarantine";
+  static constexpr Name release = "release";  // A quarantine ends.
 
   // Any node
-  node_started,
-  takeover,  // This node becomes the coordinator.
-  takeover_with_votes,
-  rejoin,          // This machine was evicted, and starts new workers.
-  worker_ended,    // A worker process has died or stopped.
-  worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.
-  worker_blocked,  // A worker is blocked outside any callback.
-  worker_lost,     // The node starts new workers, for either of those reasons.
-  congestion,      // Timeouts are lengthened for a congested link.
-  ledger_unreachable,
-  cas_lost,     // Another node changed the record first.
-  cas_unknown,  // A change of the record got no answer.
-  status_malformed,
-  store_failing,  // The disk refused a write or a sync.
-  store_stalled,  // The disk does not answer.
-  replica_damaged,
-  blob_damaged,  // A blob from another machine did not match its hash.
-  transfer_timeout,
-  output_writer,   // This machine is to write the output files.
-  output_damaged,  // This machine's replica of the output is incomplete.
-  piece_lost,      // The disk has lost output that was made here.
+  static constexpr Name node_started = "node-started";
+  static constexpr Name takeover = "takeover";  // This node becomes the coordinator.
+  // The same, although the last coordinator is still at work.
+  static constexpr Name takeover_from_live = "takeover-from-live";
+  // For so long had this machine run no callback when a recovery began.
+  static constexpr Name idle_before_recovery = "idle-before-recovery";
+  static constexpr Name rejoin = "rejoin";  // This machine was evicted, and starts new workers.
+  static constexpr Name worker_ended = "worker-ended";  // A worker process has died or stopped.
+  // A worker no longer runs at all, as after SIGSTOP.
+  static constexpr Name worker_stopped = "worker-stopped";
+  // A worker is blocked outside any callback.
+  static constexpr Name worker_blocked = "worker-blocked";
+  // The node starts new workers, for either of those reasons.
+  static constexpr Name worker_lost = "worker-lost";
+  static constexpr Name congestion = "congestion";  // Timeouts are lengthened for a congested link.
+  static constexpr Name ledger_unreachable = "ledger-unreachable";
+  static constexpr Name cas_lost = "cas-lost";        // Another node changed the record first.
+  static constexpr Name cas_unknown = "cas-unknown";  // A change of the record got no answer.
+  static constexpr Name status_malformed = "status-malformed";
+  static constexpr Name store_failing = "store-failing";  // The disk refused a write or a sync.
+  static constexpr Name store_stalled = "store-stalled";  // The disk does not answer.
+  static constexpr Name replica_damaged = "replica-damaged";
+  // A blob from another machine did not match its hash.
+  static constexpr Name blob_damaged = "blob-damaged";
+  static constexpr Name transfer_timeout = "transfer-timeout";
+  // This machine is to write the output files.
+  static constexpr Name output_writer = "output-writer";
+  // This machine's replica of the output is incomplete.
+  static constexpr Name output_damaged = "output-damaged";
+  static constexpr Name piece_lost = "piece-lost";  // The disk has lost output that was made here.
 
   // Workers
-  connection_broke,
-  log_over_budget,  // The replay log is dropped until the next commit.
-  spill,
-  spill_failed,
-  log_incomplete,  // This and the next four each make a replay invalid.
-  envelope_differs,
-  envelope_unexpected,
-  value_differs,
-  value_forgotten,
+  static constexpr Name connection_broke = "connection-broke";
+  // The replay log is dropped until the next commit.
+  static constexpr Name log_over_budget = "log-over-budget";
+  static constexpr Name spill = "spill";
+  static constexpr Name spill_failed = "spill-failed";
+  // This and the next four each make a replay invalid.
+  static constexpr Name log_incomplete = "log-incomplete";
+  static constexpr Name envelope_differs = "envelope-differs";
+  static constexpr Name envelope_unexpected = "envelope-unexpected";
+  static constexpr Name value_differs = "value-differs";
+  static constexpr Name value_forgotten = "value-forgotten";
 
   // The launcher
-  launched,
-  died,  // A machine is struck by --kill or --freeze.
-  resumed,
-  stopped,
-  ended,
-  published,  // The tables and fields have their final names.
-  delivered,  // The result has been written.
-  record_not_copied,
-};
+  static constexpr Name launched = "launched";
+  static constexpr Name died = "died";  // A machine is struck by --kill or --freeze.
+  static constexpr Name resumed = "resumed";
+  static constexpr Name stopped = "stopped";
+  static constexpr Name ended = "ended";
+  static constexpr Name published = "published";  // The tables and fields have their final names.
+  static constexpr Name delivered = "delivered";  // The result has been written.
+  static constexpr Name record_not_copied = "record-not-copied";
 
-// The event's name in the logs. Operators' scripts may search for it, so it does not change when
-// the enumerator is renamed.
-std::string_view name_of(Event event);
+  constexpr Event(Name name) : name(name) {}
+  friend bool operator==(Event, Event) = default;
+
+  Name name;
+};
 
 }  // namespace bw

@@ -149,10 +149,6 @@ class WorkerHost : public Host {
 
   virtual void tell_node(FromWorker message) = 0;
 
-  // A buffer for a state that is about to be saved. The worker fills it and gives it to tell_node()
-  // before it asks for another, and keeps no copy: it may be memory that the node shares.
-  virtual Bytes buffer_to_save(std::size_t bytes) { return Bytes(bytes); }
-
   // These leave a mark that the node can read while the worker hangs, and after it has crashed.
   // They are called very often.
   virtual void enter_callback(BlockId block, Round round) = 0;

@@ -69,9 +69,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
   CoordinatorStatus coordinator_status = status_;
   try {
     if (!bytes.empty()) {
-      coordinator_status = from_bytes<CoordinatorStatus>(bytes);
-      checkpoint_history_ = coordinator_status.checkpoints;
-      silent_machines_ = coordinator_status.silent;
+      last_status_ = coordinator_status = from_bytes<CoordinatorStatus>(bytes);
     }
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's status cannot be read");

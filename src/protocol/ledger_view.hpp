@@ -32,9 +32,8 @@ class LedgerView {
   // The present coordinator's latest status, and for how long that has been seen not to change.
   const CoordinatorStatus& coordinator_status() const { return status_; }
   Duration status_stalled_for() const { return status_stalled_for_; }
-  // This comes from the last status that was read, whichever coordinator wrote it.
-  const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
-  const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
+  // The last status that was read, whichever coordinator wrote it.
+  const CoordinatorStatus& last_status() const { return last_status_; }
 
  private:
   enum class Write : std::uint8_t {
@@ -58,8 +57,7 @@ class LedgerView {
   CoordinatorStatus status_;
   std::optional<Time> status_seen_at_;
   Duration status_stalled_for_{};
-  CheckpointHistory checkpoint_history_;
-  std::vector<MachineId> silent_machines_;
+  CoordinatorStatus last_status_;
 };
 
 }  // namespace bw

@@ -55,7 +55,7 @@ class Node {
   NodeContext context_;
   LedgerView ledger_;
   Prober prober_{context_};
-  Relay relay_{context_};
+  Relay relay_{context_, ledger_.record()};
   LeaderElection election_;
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
@@ -81,7 +81,8 @@ class Node {
   std::optional<std::uint64_t> save_after_commits_;
   CongestionTracker congestion_;
   Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
-  Heartbeat sent_;    // the last heartbeat
+  Time called_back_at_{};  // when they last ran a callback or finished a round
+  Heartbeat sent_;         // the last heartbeat
   Time sent_at_{};
 };
 

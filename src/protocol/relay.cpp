@@ -20,50 +20,97 @@ std::vector<std::vector<const NodeInfo*>> groups_of(const View& view, const Sett
   return groups;
 }
 
-void Relay::on_record(const Record& before, const Record& now) {
-  const View& view = *now.view;
-  const NodeInstanceId self = context_.self.instance;
-  const bool same_view = before.view && before.view->epoch == view.epoch;
+bool is_news(const Heartbeat& now, const Heartbeat& before) {
+  const auto key = [](const Heartbeat& r) {
+    return std::tuple(r.incarnation, r.version, r.coordinator_unreachable, r.shards.has_value(),
+                      r.checking, r.store_failing, r.save_soon, r.unreachable.size(), r.congestion);
+  };
+  return key(now) != key(before) || now.holds != before.holds || now.needs != before.needs ||
+         now.output.synced != before.output.synced || is_news(now.progress, before.progress);
+}
+
+void Relay::on_record(const Record& before) {
+  const View& view = *record_.view;
   const auto is_peer = [&](const Member& one) { return one.alive && one.node.address == peer_; };
   if (view.started() &&
       (peer_ == view.coordinator.address || std::ranges::none_of(view.members, is_peer)))
     peer_.reset();
-  // A node that joins late does without a second copy of the record.
-  if ((before.view && before.view->started()) || view.coordinator.instance == self) peer_.reset();
-  relay_.reset();
-  if (!same_view) direct_until_ = {};
-  if (std::exchange(coordinator_, view.coordinator.address) != view.coordinator.address &&
-      probed_by_ == coordinator_)
+  if (view.coordinator.instance == context_.self.instance) peer_.reset();
+  if (before.commit != record_.commit) commit_since_ = record_.version;
+  if (!before.view || before.view->epoch != view.epoch) {
+    view_since_ = record_.version;
+    direct_until_ = {};
+  }
+  const Address& coordinator = view.coordinator.address;
+  if (probed_by_ == coordinator &&
+      !(before.view && before.view->coordinator.address == coordinator))
     go_around();
+  send_record(before);
+}
 
-  std::vector<Address> children(joiners_.begin(), joiners_.end());
-  is_joining_ = !view.started();
-  if (!is_joining_) joiners_.clear();
-  const auto add = [&](const NodeInfo* child) {
-    if (std::ranges::count(children, child->address) == 0) children.push_back(child->address);
-  };
-  for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
-    if (view.coordinator.instance == self) {
-      // ReplySender sends the outcome to all who have no relay.
-      if (!now.outcome || context_.settings.has_relays()) add(group.back());
+// The outcome is sent only once, so it goes to every child, and directly to those who are to write
+// the output.
+void Relay::send_record(const Record& before) {
+  const NodeInstanceId self = context_.self.instance;
+  const bool is_root = record_.view->coordinator.instance == self;
+  std::set<Address> nodes;
+  for (auto& [node, child] : children_) {
+    if (child.version >= before.version) child.resend_at = context_.now + resend_after();
+    if (child.is_adopted || (record_.outcome && child.version >= view_since_)) nodes.insert(node);
+  }
+  if (is_root && record_.outcome) {
+    for (const MachineId holder : record_.outcome->log.holders)
+      nodes.insert(record_.view->member(holder).node.address);
+  }
+  relay_.reset();
+  for (const std::vector<const NodeInfo*>& group : groups_of(*record_.view, context_.settings)) {
+    if (is_root) {
+      nodes.insert(group.back()->address);
     } else if (group.back()->instance == self) {
-      std::for_each(group.begin(), group.end() - 1, add);
+      for (const NodeInfo* node : group) nodes.insert(node->address);
     } else if (std::ranges::count(group, self, &NodeInfo::instance) > 0) {
       relay_ = group.back()->address;
     }
   }
-  const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
-  for (const Address& child : children) context_.host.send(child, Lane::control, update);
+  nodes.erase(context_.self.address);
+  for (const Address& node : nodes) {
+    const Child unheard{.version = before.version, .resend_at = context_.now + resend_after()};
+    const std::uint64_t known = children_.try_emplace(node, unheard).first->second.version;
+    context_.host.send(node, Lane::control, update_since(record_.outcome ? known : before.version));
+  }
+}
+
+void Relay::on_child(const Address& node, std::uint64_t version, bool adopts) {
+  if (node == context_.self.address) return;
+  Child& child = children_[node];
+  child.heard_at = context_.now;
+  child.version = version;
+  child.is_adopted = child.is_adopted || adopts;
+  if (version >= record_.version || context_.now < child.resend_at) return;
+  child.resend_at = context_.now + resend_after();
+  context_.host.send(node, Lane::control, update_since(version));
+}
+
+Update Relay::update_since(std::uint64_t version) const {
+  Update update{record_, record_.commit && version >= commit_since_};
+  if (version >= view_since_) update.record.view = nullptr;
+  if (update.same_commit) update.record.commit = nullptr;
+  if (!update.record.view || update.same_commit) update.base = version;
+  return update;
+}
+
+// A child has had time for two heartbeats by then.
+Duration Relay::resend_after() const {
+  return context_.congestion().scaled_for_congestion(
+      std::max(context_.heartbeat(), Timeouts().heartbeat()) * 5 / 2);
 }
 
 void Relay::send(Heartbeat own, bool is_direct) {
-  if (!waiting_.empty()) {
-    waiting_.insert_or_assign(context_.self.instance, std::move(own));
-    return flush();
-  }
+  if (due_at_ != Time::max()) return flush({std::move(own)});
+  const Address& coordinator = record_.view->coordinator.address;
   const bool is_relayed = relay_ && !is_direct && context_.now >= direct_until_;
-  const Address& parent = peer_ ? *peer_ : is_relayed ? *relay_ : coordinator_;
-  context_.host.send(context_.settings.has_relays() ? parent : coordinator_, Lane::control,
+  const Address& parent = peer_ ? *peer_ : is_relayed ? *relay_ : coordinator;
+  context_.host.send(context_.settings.has_relays() ? parent : coordinator, Lane::control,
                      std::move(own));
 }
 
@@ -71,40 +118,56 @@ void Relay::send(Heartbeat own, bool is_direct) {
 // tick, as the coordinator's next decision does.
 void Relay::on_heartbeat(Heartbeat of_child) {
   if (!context_.settings.has_relays()) return;  // It was meant for an earlier coordinator.
-  on_sender(of_child.node.address);
-  const Duration hold = std::min(Timeouts::status_interval, context_.timeouts().heartbeat() / 2);
-  due_at_ =
-      std::min(due_at_, of_child.has_news ? flushed_at_ + Timeouts::tick / 2 : context_.now + hold);
-  Heartbeat& waiting = waiting_[of_child.node.instance];
-  of_child.has_news = of_child.has_news || waiting.has_news;
-  if (of_child.serial > waiting.serial) waiting = std::move(of_child);
-  tick();
-}
-
-void Relay::on_sender(const Address& node) {
-  if (is_joining_) joiners_.insert(node);
+  on_child(of_child.node.address, of_child.version, /*adopts=*/true);
+  Child& child = children_.at(of_child.node.address);
+  due_at_ = std::min(due_at_, is_news(of_child, child.passed)
+                                  ? flushed_at_ + Timeouts::tick / 2
+                                  : context_.now + context_.progress_interval());
+  child.waiting = std::move(of_child);
+  if (context_.now >= due_at_) flush({});
 }
 
 void Relay::tick() {
-  if (context_.now >= due_at_) flush();
+  if (context_.now >= due_at_) flush({});
+  std::erase_if(children_, [&](const auto& entry) {
+    return context_.now - entry.second.heard_at > context_.heartbeat_timeout() &&
+           context_.now > entry.second.resend_at;
+  });
 }
 
-void Relay::flush() {
-  Heartbeats batch{context_.self.address, {}};
-  for (auto& [node, heartbeat] : std::exchange(waiting_, {}))
-    batch.heartbeats.push_back(std::move(heartbeat));
+// A heartbeat without news goes up whole only in its turn, which comes for one child in each tick.
+// That brings the machine's measurements, and makes up for any batch that was lost. A round counts
+// as complete only with the pieces that were made in it, so new pieces are never folded away.
+void Relay::flush(std::vector<Heartbeat> own) {
+  Heartbeats batch{context_.self.address, record_.version, std::move(own)};
+  for (auto& [node, child] : children_) {
+    if (!child.waiting) continue;
+    const Heartbeat latest = *std::exchange(child.waiting, std::nullopt);
+    if (is_news(latest, child.passed) ||
+        latest.output.pieces_made != child.passed.output.pieces_made ||
+        context_.now - child.passed_at >= Timeouts::tick * children_.size()) {
+      batch.heartbeats.push_back(child.passed = latest);
+      child.passed_at = context_.now;
+    } else {
+      batch.folded.emplace_back(latest.node.instance, child.passed.serial);
+      const Progress& progress = latest.progress;
+      if (progress.slowest && (!batch.slowest || progress.slowest < batch.slowest))
+        std::tie(batch.slowest, batch.fraction) = std::tie(progress.slowest, progress.fraction);
+    }
+  }
   due_at_ = Time::max();
   flushed_at_ = context_.now;
-  context_.host.send(coordinator_, Lane::control, std::move(batch));
+  context_.host.send(record_.view->coordinator.address, Lane::control, std::move(batch));
 }
 
 // The coordinator probes a node whose heartbeats do not reach it. This node may not know yet that
 // the one who asks has become the coordinator.
 void Relay::on_probe(const Address& from) {
   probed_by_ = from;
-  if (from == coordinator_) go_around();
+  if (record_.view && from == record_.view->coordinator.address) go_around();
 }
 
+// Sends to the coordinator itself, until a new path to the relay has had time to open.
 void Relay::go_around() {
   peer_.reset();
   direct_until_ = context_.now + context_.timeouts().first_contact();
@@ -113,14 +176,7 @@ void Relay::go_around() {
 void Relay::on_broken(const Address& node) {
   if (node == peer_) peer_.reset();
   if (node == relay_) go_around();
-}
-
-Update make_update(Record record, std::uint64_t base, bool same_view, bool same_commit) {
-  same_commit = same_commit && record.commit;
-  if (same_view) record.view = nullptr;
-  if (same_commit) record.commit = nullptr;
-  const bool needs_base = same_view || same_commit;
-  return {std::move(record), same_commit, needs_base ? base : 0};
+  if (children_.contains(node)) children_.at(node).resend_at = {};
 }
 
 std::optional<Record> apply_update(Update update, const Record& known) {

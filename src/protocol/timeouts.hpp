@@ -31,11 +31,6 @@ struct Timeouts {
   // A disk that has answered no request for this long has failed.
   static constexpr Duration default_disk = 30s;
   Duration disk = default_disk;
-  std::uint32_t machines = 1;  // in the job
-
-  static constexpr Timeouts for_job(std::uint32_t machines, Duration failure = default_failure) {
-    return {.failure = failure, .machines = machines};
-  }
 
   // ---- Failure detection
 
@@ -51,16 +46,12 @@ struct Timeouts {
 
   // ---- Heartbeats, which report progress
 
-  // One core can answer only a few thousand a second, so beyond 300 machines they become rarer.
-  constexpr Duration heartbeat() const {
-    return std::max(std::min(failure, default_failure) * 2 / 15, heartbeat_per_machine * machines);
-  }
-  static constexpr Duration heartbeat_per_machine = Duration(2ms) / 3;
+  constexpr Duration heartbeat() const { return std::min(failure, default_failure) * 2 / 15; }
+  // In place of that in a job with relays, each of which also has blocks to run.
+  static constexpr Duration relayed_heartbeat = 400ms;
   // While its blocks advance, a node sends heartbeats this often, and a worker reports to its node
   // more often still.
-  constexpr Duration node_progress_interval(std::uint32_t machines) const {
-    return std::max<Duration>(50ms, std::min(heartbeat_per_machine * machines, heartbeat()));
-  }
+  static constexpr Duration node_progress_interval = 50ms;
   static constexpr Duration worker_progress_interval = 40ms;
   // Once the connection to a machine has broken, this takes the place of the failure timeout.
   constexpr Duration after_break() const { return failure / 5; }
@@ -74,11 +65,6 @@ struct Timeouts {
   static constexpr Duration ledger_read_interval = 500ms;
   // The other nodes leave the writing of the first record to the bootstrap node for this long.
   static constexpr Duration bootstrap_head_start = 2s;
-  // A node that the relay tree has not given a new record in this time gets it directly.
-  static constexpr Duration resend_record = 500ms;
-  // The view of a large job is large, so the coordinator waits this long for each of its members
-  // before it sends the next. Otherwise the views would hold up its replies to heartbeats.
-  static constexpr Duration view_time_per_member = 10us;
 
   // ---- Connections. These do not shrink below their defaults, since TCP's retransmissions do not.
 
@@ -126,7 +112,7 @@ struct Timeouts {
 
   // ---- Replicas and the output
 
-  // A request for blobs is repeated to the next source after this long, plus time for its bytes.
+  // A request for blobs or for a list of them is repeated after this long, plus time for its bytes.
   static constexpr Duration min_transfer_timeout = 1s;
   // With only one source, the timeout grows with the slowest answer of the last
   // `slow_answer_remembered`, up to this limit.
@@ -136,13 +122,13 @@ struct Timeouts {
   static constexpr Duration holder_update_interval = 500ms;
   // How long to keep trying for a second replica of the result before finishing with one.
   static constexpr Duration last_try_for_result_replica = 2s;
-  // A replica of the output asks again for a machine's list of pieces after this long.
-  static constexpr Duration piece_list_timeout = 1s;
 
   // ---- Disks
 
   // A disk that has refused a write is tried again this often.
   static constexpr Duration disk_retry = 2s;
+  // A job that is paused for full disks tries ever less often, down to this.
+  static constexpr Duration max_disk_retry = 30s;
   // How long a process that has just been killed may take to let go of its locks.
   static constexpr Duration process_exits = 1s;
   // Where a file system has no locks, a holder on another machine loses its directory once it has
@@ -170,9 +156,6 @@ struct Timeouts {
   static constexpr Duration max_quarantine = 2h;
   // A machine's failures are forgotten this long after the last one, or after its release.
   static constexpr Duration failures_remembered = 10min;
-  // An uneven load counts only once it has lasted this long, since first iterations are slowed by
-  // page faults.
-  static constexpr Duration imbalance_lasts = 2s;
 
   // ---- Memory
 
@@ -182,6 +165,8 @@ struct Timeouts {
   // A worker reports that its disk takes no more spilled states only once that has lasted, so that
   // machines whose disks fill together are not evicted one by one.
   static constexpr Duration spill_failure_lasts = 1s;
+  // It has tried four times by then.
+  static constexpr Duration spill_retry = spill_failure_lasts / 4;
 
   // ---- The ledger
 
@@ -190,25 +175,24 @@ struct Timeouts {
   // A request that meets the death of etcd's leader hangs for seconds, though a new one would
   // succeed much sooner. So tries start short, and grow only as far as a slow network demands.
   static constexpr Duration min_etcd_try = 300ms;
-  static constexpr Duration max_etcd_try = 2s;
   // All machines make their first read at once, and one that gave up early would add a handshake.
-  static constexpr Duration first_etcd_read = 1s;
+  static constexpr Duration first_etcd_read = ledger_call / 2;
   // How long to wait once every member of etcd has been tried in vain.
   static constexpr Duration etcd_retry = 25ms;
-  // Joining through etcd costs each of its members about 7 ms of a processor, mostly for TLS. If
-  // hundreds that have timed out came back together, they would time out again, for ever.
-  static constexpr Duration ledger_backoff(std::uint32_t machines, std::uint64_t random) {
+  // A handshake and a read cost etcd up to 4 ms of a processor, so a machine may wait this long
+  // behind the others. If hundreds that have timed out came back together, they would time out for
+  // ever.
+  static constexpr Duration ledger_queue(std::uint32_t machines) {
     constexpr std::uint32_t machines_at_once = 128;
-    const std::uint32_t excess = std::max(machines, machines_at_once) - machines_at_once;
-    return 4ms * (excess + random % (2 * excess + 1));
+    return 4ms * (std::max(machines, machines_at_once) - machines_at_once);
+  }
+  static constexpr Duration ledger_backoff(std::uint32_t machines, std::uint64_t random) {
+    return ledger_queue(machines) + 4ms * (random % (ledger_queue(machines) / 2ms + 1));
   }
 
   // ---- The launcher
 
-  // How long a launcher waits for one read of the ledger, for one compare-and-swap, and for a whole
-  // change of the record with its retries.
-  static constexpr Duration launcher_read = 2500ms;
-  static constexpr Duration launcher_write = 3s;
+  // How long a launcher tries to change the record.
   static constexpr Duration launcher_amend = 15s;
   // How long a launcher that cannot go on without the ledger waits after a read that got no answer.
   static constexpr Duration ledger_retry = 500ms;
@@ -242,9 +226,7 @@ struct Timeouts {
            // A worker is left alone that is idle, or stopped within the timeout.
            worker_beat < long_callback && 2 * long_callback < blocked_worker() &&
            failure < blocked_worker() && disk_retry < disk && 3 * long_callback < min_hang &&
-           // A launcher hears that a call of the ledger has failed before it gives up on the call.
-           max_etcd_try <= ledger_call && ledger_call < launcher_read &&
-           ledger_call < launcher_write && role_timeout < role_stall_timeout;
+           role_timeout < role_stall_timeout;
   }
 
  private:
@@ -254,7 +236,6 @@ struct Timeouts {
   }
 };
 static_assert(Timeouts{Timeouts::min_failure}.are_ordered() && Timeouts().are_ordered() &&
-              Timeouts{Timeouts::max_failure}.are_ordered() &&
-              Timeouts::for_job(UINT16_MAX).are_ordered());
+              Timeouts{Timeouts::max_failure}.are_ordered());
 
 }  // namespace bw

@@ -1,9 +1,10 @@
 #include "runtime/fingerprint.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <link.h>
 #include <sys/stat.h>
 
+#include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/system.hpp"
 
@@ -75,12 +76,12 @@ Hash stamp_of_input(const detail::Plan& plan) {
 }
 
 Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Hash input) {
-  std::vector<FileStamp> inspected;
-  if (plan.rereadable) {
-    for (const auto& [path, stamp] : plan.rereadable->inspected) inspected.push_back(stamp);
-  }
-  return hash_of(to_bytes(fingerprint_of(plan), program_contents(), options.arguments,
-                          options.schedule, input, inspected));
+  std::vector<FileStamp> stamps;
+  const Rereadable files = plan.rereadable.value_or(Rereadable());
+  for (const auto& [path, stamp] : files.inspected) stamps.push_back(stamp);
+  const auto words = objects::without_signatures(fmt::format("{}", options.arguments));
+  return hash_of(
+      to_bytes(fingerprint_of(plan), program_contents(), words, options.schedule, input, stamps));
 }
 
 }  // namespace bw

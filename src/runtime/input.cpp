@@ -111,16 +111,16 @@ std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
 
 void check_inspected_input(const detail::Plan& plan) {
   if (!plan.rereadable) return;
-  std::vector<std::function<void()>> checks;
-  for (const auto& [path, check] : plan.rereadable->checks) checks.push_back(check);
-  in_parallel(checks.size(), 4, [&](std::size_t i) { checks[i](); });
   std::map<std::string, FileStamp> present;
   std::vector<std::string> paths;
   for (const auto& [path, stamp] : plan.rereadable->inspected) {
     if (!plan.rereadable->checks.contains(path) && present.try_emplace(path).second)
       paths.push_back(path);
   }
-  const std::vector<FileStamp> stamps = FileStamp::of(paths);
+  std::vector<FileStamp> stamps;
+  std::vector<std::function<void()>> checks{[&] { stamps = FileStamp::of(paths); }};
+  for (const auto& [path, check] : plan.rereadable->checks) checks.push_back(check);
+  in_parallel(checks.size(), 8, [&](std::size_t i) { checks[i](); });
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
   for (const auto& [path, stamp] : plan.rereadable->inspected) {
     if (!present.contains(path) || present[path] == stamp) continue;

@@ -25,8 +25,14 @@ namespace {
 const Clock::time_point process_start = Clock::now();
 
 std::vector<int> inherited_files = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
-std::map<int, off_t> inherited_offsets;  // of those that can be read
+using FileId = std::pair<dev_t, ino_t>;
+std::map<int, std::pair<FileId, off_t>> inherited_offsets;  // of those that can be read
 int hushes = 0;
+
+FileId id_of(int fd) {
+  struct stat about {};
+  return fstat(fd, &about) == 0 ? FileId(about.st_dev, about.st_ino) : FileId();
+}
 
 // The kind of file, such as S_IFREG, that can be read through `fd`. It is 0 for an event loop's
 // descriptors. Standard output and error do not count, under whatever number.
@@ -34,11 +40,7 @@ std::optional<mode_t> kind_of_readable(int fd) {
   struct stat about {};
   const int flags = fcntl(fd, F_GETFL);
   if ((flags & O_PATH) != 0 || (flags & O_ACCMODE) == O_WRONLY || fstat(fd, &about) != 0) return {};
-  for (const int printed : {STDOUT_FILENO, STDERR_FILENO}) {
-    struct stat other {};
-    if (fstat(printed, &other) == 0 && other.st_dev == about.st_dev && other.st_ino == about.st_ino)
-      return {};
-  }
+  if (id_of(fd) == id_of(STDOUT_FILENO) || id_of(fd) == id_of(STDERR_FILENO)) return {};
   return about.st_mode & S_IFMT;
 }
 
@@ -107,13 +109,16 @@ void note_inherited_files() {
   inherited_files = std::move(listed);
   inherited_offsets.clear();
   for (const int fd : inherited_files) {
-    if (kind_of_readable(fd) == S_IFREG) inherited_offsets[fd] = lseek(fd, 0, SEEK_CUR);
+    if (kind_of_readable(fd) == S_IFREG)
+      inherited_offsets[fd] = {id_of(fd), lseek(fd, 0, SEEK_CUR)};
   }
 }
 
 void unshare_file_offsets() {
-  for (const auto& [fd, offset] : inherited_offsets) {
-    if (kind_of_readable(fd) != S_IFREG) continue;  // a thread of the program has closed it since
+  for (const auto& [fd, noted] : inherited_offsets) {
+    const auto& [id, offset] = noted;
+    // The program may have closed it since, and a file of ours may then have taken its number.
+    if (id_of(fd) != id) continue;
     const std::string path = fmt::format("/proc/self/fd/{}", fd);
     const bool appends = (fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) == (O_RDWR | O_APPEND);
     Fd own(open(path.c_str(), appends ? O_RDWR | O_APPEND : O_RDONLY));
@@ -124,12 +129,14 @@ void unshare_file_offsets() {
   }
 }
 
-pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body) {
+pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body,
+            std::atomic<pid_t>* note) {
   flush_streams();
   const pid_t parent = getpid();
   const pid_t child = checked(fork(), "start a process");
   if (child != 0) return child;
 
+  if (note != nullptr) *note = getpid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   int status = 0;
@@ -137,6 +144,8 @@ pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body) {
     std::vector<int> kept = inherited_files;
     kept.insert(kept.end(), keep.begin(), keep.end());
     close_all_but(std::move(kept));
+    // These are ours, even one that has both the number and the inode of a file that was deleted.
+    for (const int fd : keep) inherited_offsets.erase(fd);
     for (const int fd : inherited_files) {
       if (std::ranges::find(keep, fd) == keep.end()) disconnect(fd);
     }

@@ -47,8 +47,10 @@ class SharedArray {
 };
 
 // Forks a child that dies with the calling thread. Of the parent's sockets, pipes and locks it has
-// only `keep`. It runs `body`, and then ends without running the parent's exit handlers.
-pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body);
+// only `keep`. It runs `body`, and then ends without running the parent's exit handlers. The
+// child stores its id in `note`, if given, before it closes anything.
+pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body,
+            std::atomic<pid_t>* note = nullptr);
 
 // Records the files that are open now as the program's own. spawn() leaves them open, since
 // callbacks may use them, but puts a dead socket in place of each connection, event loop, and pipe

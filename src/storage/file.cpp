@@ -2,13 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
 
-#include "base/require.hpp"
+#include "base/random.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw::storage {
@@ -115,9 +114,7 @@ std::optional<std::uint64_t> number_in(std::string_view name, std::string_view p
 }
 
 Path scratch_name(const Path& path) {
-  std::uint64_t random = 0;
-  BW_REQUIRE(::getrandom(&random, sizeof random, 0) == sizeof random);
-  return fmt::format("{}.{:016x}.tmp", path.native(), random);
+  return fmt::format("{}.{:016x}.tmp", path.native(), random_number());
 }
 
 bool try_replace_file(const Path& path, std::string_view content, Durable durable,

@@ -4,9 +4,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <fstream>
 #include <sstream>
+
+#include "base/threads.hpp"
 
 namespace bw::storage {
 namespace {
@@ -113,13 +114,8 @@ Lease::Lease(Path path, std::uint64_t number, File file, Duration renewal_interv
   };
   renew(0);
   renewer_ = std::jthread([renew, renewal_interval](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any woken;
-    const auto is_over = [&] { return stop.stop_requested(); };
-    for (std::uint64_t count = 1; !woken.wait_for(lock, stop, renewal_interval, is_over); ++count) {
+    for (std::uint64_t count = 1; sleep_unless_stopped(stop, renewal_interval); ++count)
       renew(count);
-    }
   });
 }
 

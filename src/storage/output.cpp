@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -23,11 +22,12 @@ using storage::Path;
 // A new, empty file beside `path`, which is removed unless it is published.
 class TemporaryFile {
  public:
-  explicit TemporaryFile(const std::string& path) : path_(path), target_(behind_links(path)) {
+  explicit TemporaryFile(const std::string& path) : path_(path) {
     std::error_code error;
-    const std::filesystem::file_status status = symlink_status(target_, error);
+    const std::filesystem::file_status status = std::filesystem::symlink_status(path, error);
     if (path.empty()) fail(path, "the name is empty");
     if (!status_known(status)) fail(path, error.message());
+    if (is_symlink(status)) fail(path, "it is a symbolic link");
     if (exists(status) && !is_regular_file(status)) fail(path, "it is not a plain file");
     if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
       fail(path, std::strerror(errno));
@@ -41,39 +41,19 @@ class TemporaryFile {
   void publish() const {
     const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
     // A folder that may be written but not read cannot be synced.
-    if (!file || !file.sync() || ::rename(name_.c_str(), target_.c_str()) != 0 ||
-        (!storage::sync_directory(absolute(target_).parent_path()) && errno != EACCES)) {
+    if (!file || !file.sync() || ::rename(name_.c_str(), path_.c_str()) != 0 ||
+        (!storage::sync_directory(absolute(path_).parent_path()) && errno != EACCES)) {
       fail(path_, std::strerror(errno));
     }
   }
 
  private:
-  std::string path_;
-  Path target_;
+  Path path_;
   // It does not contain the name of `path`, which may already be as long as a name can be.
-  Path name_ =
-      target_.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()());
+  Path name_ = path_.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()());
 };
 
 }  // namespace
-
-std::string behind_links(const std::string& path) {
-  constexpr int max_links = 40;  // as in Linux
-  Path file = path;
-  struct stat link {};
-  std::error_code gone;
-  for (int i = 0; i < max_links && ::lstat(file.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
-       ++i) {
-    if (link.st_uid != ::geteuid() && link.st_uid != 0) {
-      throw BadInput(fmt::format(
-          "cannot write {}: another account (uid {}) made the link {}; choose another path", path,
-          link.st_uid, file.native()));
-    }
-    file = file.parent_path() / read_symlink(file, gone);
-    if (!file.has_filename()) file = file.parent_path();
-  }
-  return file;
-}
 
 void check_writable(const std::string& path) {
   try {

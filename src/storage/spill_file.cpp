@@ -28,11 +28,13 @@ File open_unnamed(const Path& dir) {
 SpillExtent SpillFile::write(const Bytes& bytes) {
   if (!file_) file_ = open_unnamed(dir_);
   if (!file_) fail("spill to", errno);
-  const SpillExtent extent = allocate(bytes.size());
+  const std::uint64_t room = whole_pages(bytes.size());
+  const std::optional<std::size_t> gap = ranges_.reuse(room);
+  const SpillExtent extent{gap ? *gap : ranges_.grow(room).value(), bytes.size()};
   if (file_.write(extent.offset, bytes.text())) return extent;
   const int error = errno;
   release(extent);
-  file_.truncate(end_);  // the store shares the disk, and has better use for the rest of it
+  file_.truncate(size());  // the store shares the disk, and has better use for the rest of it
   fail("spill to", error);
 }
 
@@ -43,38 +45,9 @@ Bytes SpillFile::read(SpillExtent extent) const {
   return std::move(*bytes);
 }
 
-// Takes the smallest gap that will do.
-SpillExtent SpillFile::allocate(std::uint64_t bytes) {
-  const std::uint64_t room = whole_pages(bytes);
-  const auto gap = gaps_by_size_.lower_bound({room, 0});
-  if (gap == gaps_by_size_.end()) return {std::exchange(end_, end_ + room), bytes};
-  const auto [size, offset] = *gap;
-  remove_gap(offset);
-  if (size > room) release({offset + room, size - room});
-  return {offset, bytes};
-}
-
 void SpillFile::release(SpillExtent extent) {
-  std::uint64_t begin = extent.offset;
-  std::uint64_t end = begin + whole_pages(extent.bytes);
-  if (const auto after = gaps_.find(end); after != gaps_.end()) {
-    end += after->second;
-    remove_gap(after->first);
-  }
-  if (auto before = gaps_.lower_bound(begin); before != gaps_.begin()) {
-    --before;
-    if (before->first + before->second == begin) remove_gap(begin = before->first);
-  }
-  if (end == end_) {
-    end_ = begin;
-  } else {
-    gaps_[begin] = end - begin;
-    gaps_by_size_.emplace(end - begin, begin);
-  }
-}
-
-void SpillFile::remove_gap(std::uint64_t offset) {
-  gaps_by_size_.erase({gaps_.extract(offset).mapped(), offset});
+  ranges_.free(extent.offset, whole_pages(extent.bytes));
+  ranges_.shrink();
 }
 
 void SpillFile::fail(std::string_view action, int error) const {

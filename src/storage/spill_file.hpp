@@ -4,9 +4,7 @@
 // goes when its process does, however that ends. It is never synced: nothing in it is the only
 // copy of anything that was confirmed as saved.
 
-#include <map>
-#include <set>
-
+#include "base/range_allocator.hpp"
 #include "protocol/host.hpp"
 #include "storage/file.hpp"
 
@@ -23,18 +21,14 @@ class SpillFile {
 
   // Its place is used again, so the file stays about as large as what is in it.
   void release(SpillExtent extent);
-  std::uint64_t size() const { return end_; }
+  std::uint64_t size() const { return ranges_.extent(); }
 
  private:
-  SpillExtent allocate(std::uint64_t bytes);
-  void remove_gap(std::uint64_t offset);
   [[noreturn]] void fail(std::string_view action, int error) const;
 
   Path dir_;
   File file_;
-  std::uint64_t end_ = 0;
-  std::map<std::uint64_t, std::uint64_t> gaps_;  // the size of each by its offset; no two touch
-  std::set<std::pair<std::uint64_t, std::uint64_t>> gaps_by_size_;
+  RangeAllocator ranges_{SIZE_MAX};
 };
 
 }  // namespace bw::storage

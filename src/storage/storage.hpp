@@ -17,10 +17,6 @@ using Post = std::function<void(std::function<void()>)>;  // called from any thr
 // Creates `dir` if need be. Throws BadInput if it cannot, or if another process has it open.
 std::unique_ptr<Store> open_store(const std::filesystem::path& dir, Post post);
 
-inline bool is_url(std::string_view text) {
-  return text.starts_with("http://") || text.starts_with("https://");
-}
-
 struct LedgerPlace {
   std::filesystem::path dir;           // a directory ledger, unless there are `endpoints`
   std::vector<std::string> endpoints;  // the URLs of etcd members, or one s3://BUCKET/KEY

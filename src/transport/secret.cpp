@@ -18,15 +18,6 @@ namespace {
 constexpr std::size_t min_secret_bytes = 16;
 constexpr std::size_t max_secret_bytes = 1 << 20;
 
-template <class T>
-T random_value() {
-  static const bool ready = sodium_init() >= 0;
-  BW_REQUIRE(ready);
-  T value;
-  randombytes_buf(&value, sizeof value);
-  return value;
-}
-
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
@@ -34,7 +25,8 @@ const unsigned char* bytes_of(std::string_view text) {
 }  // namespace
 
 void Secret::create(const std::filesystem::path& file) {
-  const auto text = fmt::format("{:02x}\n", fmt::join(random_value<Key>(), ""));
+  const std::array numbers{random_number(), random_number(), random_number(), random_number()};
+  const auto text = fmt::format("{:016x}\n", fmt::join(numbers, ""));
   if (!storage::try_replace_file(file, text, storage::Durable::yes)) {
     throw_errno("write " + file.string());
   }
@@ -72,7 +64,5 @@ Secret::Key Secret::key_for(std::string_view use) const {
   crypto_auth(key.data(), bytes_of(use), use.size(), key_.data());
   return key;
 }
-
-std::uint64_t random_number() { return random_value<std::uint64_t>(); }
 
 }  // namespace bw

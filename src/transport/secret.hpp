@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <string_view>
 
+#include "base/random.hpp"
+
 namespace bw {
 
 using JobId = std::uint64_t;
@@ -31,8 +33,5 @@ class Secret {
   Key key_{};
   JobId job_ = 0;
 };
-
-// Comes from the system, so forked processes get different numbers.
-std::uint64_t random_number();
 
 }  // namespace bw

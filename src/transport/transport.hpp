@@ -28,13 +28,13 @@ enum class Traffic : std::uint8_t {
 struct Destination {
   std::string name{};  // The peer must prove that it has this name, since ports get reused.
   std::string host{};  // a numeric address
-  // A TCP port, or in shared memory the worker's slot.
   std::uint16_t port = 0;
   Traffic traffic = Traffic::rounds;
 };
 
 // Frames arrive in order, unaltered and at most once. A peer that is only busy or stopped is waited
-// for. Destroying a connection drops whatever it has not yet delivered.
+// for. Destroying a connection drops whatever it has not yet delivered. It can be sent on at once,
+// and must not outlive its transport.
 class Connection {
  public:
   virtual ~Connection() = default;
@@ -46,17 +46,8 @@ class Connection {
   virtual void throttle(bool /*on*/) {}
 };
 
-class Transport {
- public:
-  // Says that frames may have been lost, and that the connection cannot be used any more. It runs
-  // at most once, and may destroy the connection.
-  using OnBroken = std::function<void(std::string_view why)>;
-
-  virtual ~Transport() = default;
-
-  // The connection can be sent on at once, and must not outlive the transport. It replaces an
-  // earlier one to that destination: nothing from the old one arrives after a frame of the new.
-  virtual std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) = 0;
-};
+// Says that frames may have been lost, and that the connection cannot be used any more. It runs at
+// most once, and may destroy the connection.
+using OnBroken = std::function<void(std::string_view why)>;
 
 }  // namespace bw

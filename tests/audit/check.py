@@ -169,6 +169,12 @@ def check_output_waits_for_the_end(record, skew):
             yield f"an output had its final name at {appeared_at}, and then status showed {status}"
 
 
+def check_staging_is_removed(record):
+    for note in record.of("left"):
+        if note.get("staged"):
+            yield f"the job had ended, and its staging area was still there: {note}"
+
+
 def check_launchers(record):
     succeeded = [run for run, _ in record.outcomes()]
     ruined = machines_in(faults_that_met_the_result(record), RUINS)
@@ -239,7 +245,7 @@ def check_labels(record):
 def check(record, skew=0):
     """The first few breaches of each promise that was broken, by its number."""
     checks = {1: [], 3: [], 4: [check_pauses(record), check_launchers(record), check_processes(record),
-                                check_output_waits_for_the_end(record, skew)],
+                                check_output_waits_for_the_end(record, skew), check_staging_is_removed(record)],
               2: [check_commits_stand(record, skew), check_nothing_saved_runs_again(record, skew),
                   check_rereadable_input_is_no_commit(record), check_one_failure_never_pauses(record),
                   check_job_outlives_a_machine(record), check_result_has_two_copies(record),

@@ -17,7 +17,7 @@ from harness import BLOCKWORK  # noqa: E402
 from record import Record  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS, longest_stall  # noqa: E402
 
-EPOCHS = ["replay", "rollback", "move", "move-by-replay", "takeover", "takeover-with-votes"]
+EPOCHS = ["replay", "rollback", "move", "move-by-replay", "takeover", "takeover-from-live"]
 ROUTINE = ["round", "checkpoint", "connection-broke", "launched", "node-started", "cas-lost", "ended"]
 STRIKE_SECONDS = 0.05  # from the note of a fault until it is done
 LONGEST_STATUS_SECONDS = 2

@@ -4,6 +4,7 @@ What only an outsider can do is done from here: caps on the links, and killing a
 """
 
 import argparse
+import os
 import random
 import shutil
 import sys
@@ -17,12 +18,14 @@ import check_series  # noqa: E402
 from etcd_members import EtcdMembers  # noqa: E402
 from harness import Jobs, blockwork, wait_until, words  # noqa: E402
 from namespaces import Network, why_unavailable  # noqa: E402
+from object_store import SERVER, StoreClient  # noqa: E402
 from record import Recorder  # noqa: E402
 from series import LANES  # noqa: E402
 
 SERIES = Path(__file__).resolve().with_name("series.py")
 SECONDS_BETWEEN_FAULTS = 25
 QUEUE_BYTES = 1 << 20
+BUCKET_PORT = 9000
 
 
 class LocalSeries:
@@ -36,6 +39,7 @@ class LocalSeries:
         folder = self.jobs.folder
         assert blockwork("secret", folder / "secret").returncode == 0
         self.etcd = EtcdMembers(self.jobs, self.network)
+        self.ledger = self.serve_bucket() if self.options.bucket else self.etcd.node_options()
         self.machines = [self.network.add_host(disk_size="1g") for _ in range(self.options.machines)]
         (folder / "record").mkdir()
         for host in [*self.machines, self.network.add_host()]:
@@ -43,13 +47,23 @@ class LocalSeries:
             host.run("mount --bind", self.gathered / host.address, folder / "record")
             self.start(host)
 
+    def serve_bucket(self):
+        """Returns the options that put the ledger in it."""
+        host, folder = self.network.add_host(), self.jobs.folder
+        (folder / "buckets/bucket").mkdir(parents=True)
+        self.jobs.spawn(host.inside(SERVER, folder / "buckets", f"{host}:{BUCKET_PORT}"), folder)
+        wait_until(lambda: any(row.listens for row in host.sockets()), "the S3 server")
+        os.environ.update(StoreClient(host.address, BUCKET_PORT).environment)
+        self.options.series += f" --bucket {host}:{BUCKET_PORT}"
+        return ["--ledger", "s3://bucket/ledgers"]
+
     def start(self, host):
         folder = self.jobs.folder
         options = words(f"--host {host} --hosts {','.join(map(str, self.machines))} --until {self.until}",
                         "--record", folder / "record", "--disk", self.network.mount_point, "--seed", self.options.seed,
                         "--ocean 4,4,256,512", self.options.series, "-- --secret", folder / "secret")
         self.lanes[host] = [self.jobs.spawn(host.inside(sys.executable, SERIES, lane, *options,
-                                                        *self.etcd.node_options()), folder)
+                                                        *self.ledger), folder)
                             for lane in self.options.lanes.split(",")]
 
     def rage(self):
@@ -98,6 +112,7 @@ def main():
     parser.add_argument("--mbit-s", type=int, default=100, help="of each link, each way, while it is capped")
     parser.add_argument("--capped-share", type=float, default=0.25, help="of the time, at the end")
     parser.add_argument("--series", default="", help="more options for series.py")
+    parser.add_argument("--bucket", action="store_true", help="for the ledger and the catalogs of the lane bulk")
     parser.add_argument("--keep", action="store_true", help="the record, even if every promise was kept")
     options = parser.parse_args()
     options.least = check_series.LEAST if options.seconds >= parser.get_default("seconds") else {}

@@ -304,6 +304,11 @@ def catalog_is_lost_with_the_power(record):
     add_launcher(record, kind="left", catalog=None)
 
 
+@mutation(4, "staging area was still there", "census")
+def staging_area_is_left(record):
+    add_launcher(record, kind="left", staged=[".blockwork-0"])
+
+
 @mutation(1, "a drill's answer differs", "drill")
 def answer_of_another_drill(record):
     record.job["arguments"] += ["--seed", "2"]

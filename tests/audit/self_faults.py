@@ -2,7 +2,7 @@
 
 Time is divided into slots. All machines draw the same fault for a slot, and so know without a word whose turn it is.
 Few of those meet a move, so one machine spends the rest of each slot waiting for one, with an extra fault.
-In the lane `files`, the extra fault is for the machine that writes the output.
+In the lane `files`, and with a bucket, the extra fault is for the machine that writes the output.
 """
 
 import contextlib
@@ -59,7 +59,7 @@ class SelfFaults:
         self.random = random.Random(f"{self.options.seed} {self.options.lane} {slot} extra")
         name = self.random.choice([name for name in self.kinds if name not in ["two_deaths", "partition"]])
         self.side = [self.random.choice(self.names)]
-        if self.options.lane == "files" and slot % SLOTS_BETWEEN_WRITERS == 1:
+        if (self.options.lane == "files" or self.options.bucket) and slot % SLOTS_BETWEEN_WRITERS == 1:
             self.side = [self.options.machine]
             if self.machine.wait(deadline, self.writes_output(self.random.choice(["running", "done"]))):
                 self.strike(name, slot, label=f"writer {name}")
@@ -121,9 +121,11 @@ class SelfFaults:
         return moves
 
     def writes_output(self, state):
+        """A draft has no name, so only the log tells."""
         def writes():
             share = self.machine.share
-            return any(share.home.glob(".*.part")) and share.ask().get("state") == state
+            is_writer = any(b'"output-writer"' in log.read_bytes() for log in share.recorder.folder.rglob("*.jsonl"))
+            return is_writer and not share.appeared and share.ask().get("state") == state
 
         return writes
 

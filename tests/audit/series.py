@@ -19,19 +19,39 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
 import self_faults  # noqa: E402
 from harness import BLOCKWORK, Job, wait_until, words  # noqa: E402
+from object_store import StoreClient  # noqa: E402
 from record import Recorder, whole_lines  # noqa: E402
 from stalls import LONGEST_STALL_SECONDS  # noqa: E402
 
 LANES = ["cells", "more-cells", "bulk"]  # they run side by side, and are each other's load
 WINDOW_LANES = ["windows", "more-windows", "files"]  # another such set
 ALL_LANES = [*LANES, *WINDOW_LANES, "drills"]  # the last can run beside either set
-PORTS_IN_A_LANE = 10
+PORTS_IN_A_LANE = 100  # a machine offers itself as a peer only if it has over two for each core
 WINDOWS_IN_AN_ITERATION = 4
 AUDIT_BLOCKS = 60
 FLOOD = "--blocks 2,4,4 --rounds 2 --merge-every 1 --ghost-bytes 65536 --merge-bytes 2097152"
 SMALL_MERGES = "--blocks 2,2,4 --rounds 100 --merge-every 1 --ghost-bytes 64 --state-bytes 1024 --merge-bytes 64"
 LATE_MACHINE_SECONDS = 4
 OBSERVER_WAITS_SECONDS = 15
+SECONDS_BETWEEN_DOWNLOADS = 0.2
+
+
+def catalog_of(options, folder):
+    return f"s3://bucket/{folder.name}/catalog.csv" if options.bucket and options.lane == "bulk" else "catalog.csv"
+
+
+def download_catalog(options, home):
+    """Puts what the bucket holds now where the recorder looks for it."""
+    if (url := catalog_of(options, home)).startswith("s3:"):
+        (home / "catalog.csv").unlink(missing_ok=True)
+        if (content := options.bucket.get(url)) is not None:
+            (home / "catalog.csv").write_bytes(content)
+
+
+def list_staged(options, home):
+    if (url := catalog_of(options, home)).startswith("s3:"):
+        return options.bucket.list(url.replace("catalog.csv", ".blockwork-"))
+    return [path.name for path in home.glob(".blockwork-*")]
 
 
 def describe_census_of_files(options, turn, recovery):
@@ -62,8 +82,9 @@ def describe_job(options, number, folder):
                 [*(plan or ["audit"]), AUDIT_BLOCKS, *about])
     if turn % 5 == 4:  # every machine sends to one
         return words(BLOCKWORK, "drill", FLOOD, "--schedule 32", recovery), ["drill", 32, *words(FLOOD)]
-    return (words(BLOCKWORK, "census --synthetic", options.ocean, "--smooth 8 --blocks 4,1,8,8 -o catalog.csv",
-                  "--commit", ["auto", "auto", 6][turn % 3], recovery), ["census", 256, options.ocean, "--smooth", 8])
+    return (words(BLOCKWORK, "census --synthetic", options.ocean, "--smooth 8 --blocks 4,1,8,8",
+                  "-o", catalog_of(options, folder), "--commit", ["auto", "auto", 6][turn % 3], recovery),
+            ["census", 256, options.ocean, "--smooth", 8])
 
 
 def commit_every(program):
@@ -82,7 +103,7 @@ class Share:
         self.store, self.observer = self.home / "store", self.recorder.folder / "observer"
         self.home.mkdir(parents=True, exist_ok=True)
         self.program, self.about = describe_job(options, number, self.recorder.folder)
-        self.launcher, self.appeared = None, set()
+        self.launcher, self.appeared, self.downloaded_at = None, set(), 0
         if random.Random(f"{options.seed} {self.name}").choice(options.hosts) == options.host:
             (self.recorder.folder / "slow").touch()
 
@@ -124,6 +145,7 @@ class Share:
     def note_end(self, exit_status, survivors=()):
         stdout, stderr = (self.recorder.folder / f"last.{stream}" for stream in ["stdout", "stderr"])
         if stdout.exists() and stderr.exists():
+            download_catalog(self.options, self.home)
             self.recorder.launcher(self.options.machine, exit_status, stdout.read_text(), stderr.read_text(),
                                    self.home, survivors)
             stdout.unlink()
@@ -135,6 +157,9 @@ class Share:
 
     def note_new_outputs(self):
         """What each held when it was first seen under its final name."""
+        if not self.appeared and time.time() > self.downloaded_at + SECONDS_BETWEEN_DOWNLOADS:
+            download_catalog(self.options, self.home)
+            self.downloaded_at = time.time()
         for key, name in [("catalog", "catalog.csv"), ("labels", "labels.nc")]:
             if name not in self.appeared and (kept := self.recorder.keep_catalog(self.home, name)):
                 self.appeared.add(name)
@@ -199,7 +224,9 @@ def take_part(options):
         for home in options.disk.glob(f"{options.lane}-*"):
             if (options.record / home.name).exists():
                 recorder = Recorder(options.record / home.name)
-                recorder.note("left", machine=options.machine, catalog=recorder.keep_catalog(home))
+                download_catalog(options, home)
+                recorder.note("left", machine=options.machine, catalog=recorder.keep_catalog(home),
+                              staged=list_staged(options, home))
 
 
 def watch(options):
@@ -232,6 +259,8 @@ def parse_options():
     parser.add_argument("--ocean", default="4,16,1024,2048", help="the size of the census")
     parser.add_argument("--inputs", type=Path, default=".", help="what bench/scale/inputs.sh has made")
     parser.add_argument("--file-ocean", default="24,8,512,1024", help="the size of the census of files")
+    parser.add_argument("--bucket", type=lambda text: StoreClient(*text.split(":")), metavar="HOST:PORT",
+                        help="of tools/s3_server.sh, for the catalogs of the lane bulk")
     parser.add_argument("--gap-seconds", type=float, default=7, help="between the faults of one lane")
     parser.add_argument("--without-partitions", action="store_true", help="where nft does not work")
     parser.add_argument("node_options", nargs="+", help="after --: --secret, --ledger and its certificates")

@@ -94,7 +94,7 @@ def run_trial(name, number, with_death):
         CONDITIONS[name](cluster, number, cleanup)
         victim, seconds = stop_one(cluster, number) if with_death else (None, None)
         cluster.finish()
-        alarms = [note for note in cluster.events("rejoin", "takeover", "takeover-with-votes")
+        alarms = [note for note in cluster.events("rejoin", "takeover", "takeover-from-live")
                   if not (victim and note["detail"].startswith(f"from {victim.name}:"))]
         for note in cluster.events("replay", "rollback") if alarms else []:
             print(f"{jobs.folder}: {note['detail']}", file=sys.stderr)

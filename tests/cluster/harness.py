@@ -18,7 +18,7 @@ TIMEOUT_SECONDS = 120  # only a hang should reach it, even on two busy cores
 
 @functools.cache
 def event_names():
-    return set(re.findall(r'case Event::\w+: return "(.*)";', (ROOT / "src/protocol/events.cpp").read_text()))
+    return set(re.findall(r'constexpr Name \w+ = "(.*)";', (ROOT / "src/protocol/events.hpp").read_text()))
 
 
 def words(*arguments):

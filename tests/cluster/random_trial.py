@@ -10,7 +10,7 @@ from loads import Census, Drill
 from outputs import Writing
 
 MAX_FAULTS_AT_ONCE = 3
-PATHS = ["replay", "rollback", "pause", "takeover", "takeover-with-votes", "rejoin",
+PATHS = ["replay", "rollback", "pause", "takeover", "takeover-from-live", "rejoin",
          "replica-damaged", "store-failing", "cas-unknown", "commit"]
 
 

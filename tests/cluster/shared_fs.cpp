@@ -8,6 +8,8 @@
 //   nocto     The same, but until this process makes any file in the ledger, as on NFS with
 //   `nocto`.
 //   nfs       Every file system says that it is NFS.
+//   named     No file can be made without a name, as on NFS.
+//   seconds   A time that is set keeps only its whole seconds, as on Lustre.
 //   stalls    A read of over 64 KB never returns, as on a hard mount whose server has gone.
 
 #include <dlfcn.h>
@@ -83,10 +85,19 @@ int open(const char* path, int flags, ...) {
   va_start(arguments, flags);
   const auto mode = va_arg(arguments, mode_t);
   va_end(arguments);
+  if (has("named") && (flags & O_TMPFILE) == O_TMPFILE) {
+    errno = EOPNOTSUPP;
+    return -1;
+  }
   if (has("nocto") && (flags & O_CREAT) != 0 && std::strstr(path, "/ledger/") != nullptr) {
     for (std::atomic<bool>& absent : seen_absent) absent.store(false, std::memory_order_relaxed);
   }
   return look_up(path, [&] { return openat(AT_FDCWD, path, flags, mode); });
+}
+
+int futimens(int file, const timespec times[2]) noexcept {
+  const std::array<timespec, 2> rounded{times[0], {times[1].tv_sec, 0}};
+  return original(futimens, "futimens")(file, has("seconds") ? rounded.data() : times);
 }
 
 int fstatfs(int file, struct statfs* about) noexcept {

@@ -29,11 +29,18 @@ struct Dials {
   std::atomic<std::int64_t> clock_offset_seconds;
   std::atomic<std::int64_t> sync_delay_ms;
   std::atomic<std::int64_t> syncs_delayed;
-  std::array<char, 64> slow_files;  // a part of their path, in which * stands for anything
+  std::atomic<std::int64_t> fork_delay_ms;  // in a node and in its new worker
+  std::array<char, 64> slow_files;          // a part of their path, in which * stands for anything
 };
 
 int forks_deep = 0;  // a launcher forks nodes, which fork workers
 bool send_refused = false;
+
+Dials& dials();
+
+void delay_fork(int depth) {
+  if (forks_deep == depth && dials().fork_delay_ms > 0) usleep(dials().fork_delay_ms * 1000);
+}
 
 Dials& dials() {
   static Dials* const mapped = [] {
@@ -41,7 +48,12 @@ Dials& dials() {
     void* memory = mmap(nullptr, sizeof(Dials), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (memory == MAP_FAILED) std::abort();
     close(file);
-    pthread_atfork(nullptr, nullptr, [] { ++forks_deep; });
+    pthread_atfork(
+        nullptr, [] { delay_fork(1); },
+        [] {
+          ++forks_deep;
+          delay_fork(2);
+        });
     return static_cast<Dials*>(memory);
   }();
   return *mapped;

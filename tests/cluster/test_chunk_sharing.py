@@ -1,5 +1,6 @@
 """Each chunk is read and inflated once in a job, and sharing chunks never changes an answer."""
 
+import contextlib
 import itertools
 import math
 import os
@@ -89,6 +90,19 @@ def test_a_file_that_shrinks_under_a_view_is_one_line_and_no_signal(jobs):
     reason = job.outcome(exit_status=2)["reason"]
     assert str(file.path) in reason and "changed" in reason
     job.check_nothing_crashed()
+
+
+def test_a_large_deflated_chunk_in_the_page_cache_is_not_copied_but_is_checked(jobs):
+    file = write(jobs, (1, 1, 600, 600), shape=(2, 2, 600, 600))
+    outcome = start(jobs, file, "2,1,2,2 own --machines 2 --processes 2").outcome()
+    assert (outcome["sum"], outcome["input"]["chunks_inflated"]) == (file.weighted.sum(), file.chunks)
+    with file.path.open("r+b") as opened:
+        with contextlib.suppress(OSError):  # Some file systems cannot tell what they have in memory.
+            os.preadv(opened.fileno(), [bytearray(1)], 0, os.RWF_NOWAIT)
+            assert outcome["input"]["bytes_read"] < file.path.stat().st_size / 8 < outcome["input"]["bytes_mapped"]
+        opened.seek(-1000, os.SEEK_END)
+        opened.write(b"damage")
+    assert "is damaged" in start(jobs, file, "2,1,2,2 own --processes 2").outcome(exit_status=2)["reason"]
 
 
 def test_small_chunks_are_read_together(jobs):

@@ -135,6 +135,7 @@ def test_a_pause_ends_when_a_disk_is_moved_to_another_machine(cluster, drill):
 
 
 @pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
+@pytest.mark.long
 def test_a_disk_that_never_answers(cluster, drill, victim):
     cluster.build(drill).start().wait_for_commit()
     victim(cluster).shim.slow_syncs(FOR_EVER, "/pack")

@@ -1,5 +1,6 @@
 """A node forks its workers while its other threads run. See journal/blocked-worker.md."""
 
+import pytest
 from harness import BLOCKWORK
 from probe import Probe
 
@@ -22,6 +23,7 @@ def test_no_worker_is_forked_while_a_preloaded_library_initializes_on_another_th
     assert not blocked_workers(job)
 
 
+@pytest.mark.long
 def test_a_worker_that_is_blocked_outside_any_callback_is_replaced(jobs):
     probe = Probe(jobs, 20)
     job = start_with_hazard(jobs, probe, f"BLOCK_ONE_WORKER={jobs.folder / 'blocked'}")

@@ -13,8 +13,9 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, blockwork, drill_answer, send_signal, wait_until
+from harness import BLOCKWORK, blockwork, children, drill_answer, send_signal, wait_until
 from probe import BLOCKS, Probe
+from shim import Shim
 
 LAYOUT = "--machines 3 --processes 2"
 
@@ -245,3 +246,13 @@ def test_each_worker_has_its_own_offset_in_a_file_that_main_opened(jobs):
     file = jobs.folder / "words"
     file.write_bytes(struct.pack("65q", *range(65)))
     assert jobs.start(file, LAYOUT, program=BLOCKWORK.parent / "reader_job").outcome()["wrong"] == 0
+
+
+def test_a_worker_whose_node_dies_while_it_forks_does_not_outlive_the_launcher(jobs):
+    shim = Shim.create(jobs.folder / "dials")
+    shim.fork_delay_ms = 1000
+    dir = jobs.folder / "job"
+    job = jobs.spawn([*shim.prefix, BLOCKWORK, "drill", "--processes", "1", "--dir", dir], dir)
+    wait_until(lambda: children(*children(job.process.pid)), "a worker")
+    send_signal(children(job.process.pid), signal.SIGKILL)
+    assert job.wait() == 1

@@ -161,6 +161,8 @@ def test_a_report_does_not_replace_what_is_no_plain_file(jobs):
 
 def test_a_map_does_not_replace_the_input(jobs):
     assert blockwork("synth 2,1,64,64 -o ocean.nc", cwd=jobs.folder).returncode == 0
-    (jobs.folder / "map.png").symlink_to("ocean.nc")
-    refusal = blockwork("census ocean.nc -o catalog.csv --map map.png", LAYOUT, cwd=jobs.folder)
-    assert refusal.returncode == 2 and "would replace the input" in refusal.stderr
+    for link, reason in (os.symlink, "symbolic link"), (os.link, "would replace the input"):
+        link(jobs.folder / "ocean.nc", jobs.folder / "map.png")
+        refusal = blockwork("census ocean.nc -o catalog.csv --map map.png", LAYOUT, cwd=jobs.folder)
+        assert refusal.returncode == 2 and reason in refusal.stderr
+        (jobs.folder / "map.png").unlink()

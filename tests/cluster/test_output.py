@@ -1,11 +1,16 @@
 """Tables and fields that a job writes while it runs: complete or absent, whatever happens."""
 
+import contextlib
+import fnmatch
+import glob
+import os
 import resource
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
-from harness import children, send_signal, wait_until, words
+from harness import BLOCKWORK, children, send_signal, wait_until, words
 from outputs import OUTPUT_JOB, Writing, in_staging_areas, leftovers, read_output, staged_files
 from shim import FOR_EVER, Shim
 
@@ -38,7 +43,12 @@ def advance_until(shim, condition, what):
 
 
 def temporaries_in(folder):
+    """A file's draft has no name where the file system allows that, but its writer has it open."""
     drafts = in_staging_areas(folder, "attempt-*/output.part")
+    for link in glob.glob("/proc/[0-9]*/fd/*") if in_staging_areas(folder, "attempt-*") else []:
+        with contextlib.suppress(OSError):
+            if fnmatch.fnmatch(os.readlink(link), f"{folder}/.blockwork-*/attempt-*/#* (deleted)"):
+                drafts.append(Path(link))
     return [path for path in drafts if path.is_dir() or path.stat().st_size > 0]
 
 
@@ -58,6 +68,28 @@ def test_formats_and_shapes(jobs, table, field, cells, blocks, rows):
 def test_an_earlier_output_is_replaced(jobs, table, field):
     run(jobs, Writing(table, field, cells=(5, 40, 40)), "--processes 2")
     run(jobs, Writing(table, field, cells=(2, 9, 8)), "--processes 2")
+
+
+@pytest.mark.parametrize("field", ["field.nc", "field.zarr"])
+def test_a_file_system_with_whole_seconds_and_no_nameless_files(jobs, field):
+    load = Writing(table := "table.csv", field, cells=(40, 21, 30))
+    shim = Shim.create(jobs.folder / "dials")
+    prefix = [f"{word}:{BLOCKWORK.parent / 'libshared_fs.so'}" if word.startswith("LD_PRELOAD") else word
+              for word in shim.prefix] + ["SHARED_FS=named,seconds", f"XDG_STATE_HOME={jobs.folder / 'state'}"]
+
+    def start(name):
+        dir = jobs.folder / name
+        return jobs.spawn([*prefix, *load.command, *words("--machines 2 --processes 1 --json --dir", dir)], dir)
+
+    job = start("first")
+    advance_until(shim, lambda: [path for path in in_staging_areas(jobs.folder, "attempt-*/output.part")
+                                 if path.is_file() and path.stat().st_mode & 0o777 == 0o400], "a read-only draft")
+    shim.allow(FOR_EVER)
+    assert load.check(job.outcome(), jobs.folder) and load.check(start("second").outcome(), jobs.folder)
+    assert (jobs.folder / table).stat().st_mtime_ns % 10**9 == 0 and leftovers(jobs.folder) == []
+    with open(jobs.folder / table, "r+b") as file:
+        file.write(b"x")
+    assert (job := start("third")).wait() == 2 and "has been edited" in job.stderr
 
 
 def test_a_directory_that_is_not_an_earlier_output_is_left_alone(jobs):

@@ -95,6 +95,7 @@ def held_with_committed_pieces(jobs, load):
 
 @pytest.mark.parametrize("table, field, rows", [("table.csv", "-", 160_000), ("table.nc", "field.zarr", 5)])
 @pytest.mark.parametrize("harm", [None, "damaged", "missing"])
+@pytest.mark.long
 def test_a_resume_checks_the_pieces_and_removes_what_was_abandoned(jobs, s3, table, field, rows, harm):
     load = Uploading(s3, table, field, cells=(6 if rows > 5 else 30, 12, 12), rows=rows)
     job, pieces = held_with_committed_pieces(jobs, load)
@@ -149,6 +150,15 @@ def test_a_writer_that_stalls_as_it_publishes_changes_nothing(jobs, start_node, 
     send_signal([writer.process.pid], signal.SIGCONT)
     outcomes.append(writer.outcome())
     assert any([load.check(outcome, jobs.folder) for outcome in outcomes]) and load.leftovers() == []
+
+
+def test_a_store_that_is_slow_to_join_the_parts_does_not_cost_the_writer_its_role(jobs, s3, start_node):
+    """Every successor would wait as long, and be replaced in its turn."""
+    load = Uploading(s3, field="-", **LARGE)
+    s3.faults(only="POST .*uploadId", hang=1, stall_s=14)
+    nodes = [start_node(f"m{i}", [*load.command, "--json"]) for i in range(3)]
+    assert any([load.check(node.outcome(), jobs.folder) for node in nodes]) and load.leftovers() == []
+    assert s3.counts()["hang"] == 1
 
 
 def test_the_census_writes_its_catalog_labels_and_map(jobs, s3):

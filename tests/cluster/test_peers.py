@@ -7,7 +7,7 @@ import pytest
 from harness import BLOCKWORK, blockwork, drill_answer, wait_until, words
 from test_datasets import JOB, delivered, needs_strace, write_days
 
-FALLBACK = "none of --peers answers"
+FALLBACK = "none of its peers answers"
 
 
 @pytest.fixture
@@ -21,12 +21,13 @@ def start(jobs, port):
     """Starts machine m0, m1 and so on, of which m0 is the peer."""
     assert blockwork("secret", jobs.folder / "secret").returncode == 0
 
-    def start(number, program, processes=1, machines=3, prefix="", ledger="ledger", peers="", secret="secret"):
+    def start(number, program, processes=1, machines=3, prefix="", ledger="ledger", peers="", secret="secret",
+              names_peers=True):
         dir = jobs.folder / f"m{number}"
         return jobs.spawn(words(
             prefix, BLOCKWORK, f"node --machines {machines} --processes {processes} --name m{number} --store", dir,
             f"--listen 127.0.0.{2 + number} --secret {secret} --job test --ledger {ledger}",
-            f"--peers {peers}127.0.0.2:{port} --", *program, "--json"), dir)
+            f"--peers {peers}127.0.0.2:{port} --" if names_peers else "--", *program, "--json"), dir)
 
     return start
 
@@ -90,3 +91,22 @@ def test_a_job_with_relays_outlives_one_and_its_only_peer(start, fault):
     outcomes = [node.outcome() for node in nodes]
     assert {outcome.get("answer") for outcome in outcomes} == {None, drill_answer(drill)}
     assert all(outcome["recoveries"] >= 1 for outcome in outcomes if outcome.get("answer"))
+
+
+def test_a_large_job_finds_its_peers_in_the_ledger_and_is_resumed_without_one(jobs, start):
+    paths, total = write_days(jobs.folder, 8)
+    (jobs.folder / "linger").touch()
+    nodes = [start(number, [JOB, "sst", *paths, "--commit 4"], machines=34, names_peers=False) for number in range(34)]
+    wait_until(lambda: (jobs.folder / "m0/job.json").exists(), "the first machine")
+    nodes[0].wait_for(lambda status: status["committed_round"])
+    registers = [path.name for path in (jobs.folder / "ledger/registers").iterdir()]
+    # A machine that agrees on the resources through the ledger leaves a register with its name.
+    peers = [int(found[1]) for name in registers if (found := re.fullmatch(r"resources-0-machine-m(\d+)", name))]
+    fell_back = [number for number, node in enumerate(nodes) if FALLBACK in node.stderr]
+    peers = sorted(set(peers) - set(fell_back))
+    assert 0 < len(peers) == sum(name.startswith("peer-") for name in registers) <= 16
+    assert len(peers) + len(fell_back) < 34
+    jobs.end_all()
+    (jobs.folder / "linger").unlink()
+    del nodes[peers[0]]
+    assert delivered([jobs.resume(node) for node in nodes])["sum"] == total

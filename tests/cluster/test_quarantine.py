@@ -44,6 +44,7 @@ def test_a_machine_whose_callbacks_fail_is_quarantined_and_named(jobs, start_nod
         assert re.search(rf"{bad} is quarantined for 30 s: block \d+ .*{re.escape(says)}", text), text
 
 
+@pytest.mark.long
 def test_a_machine_that_cannot_read_may_first_show_it_in_a_recovery(jobs, start_node):
     probe = Probe(jobs, 20).set("hold")
     command = probe.command("--json --commit 1000")
@@ -122,6 +123,7 @@ def test_a_machine_that_keeps_losing_its_workers_stays_without_blocks_for_longer
 
 
 @pytest.mark.parametrize("where, step", [("load", 0), ("send", 1)])
+@pytest.mark.long
 def test_a_callback_that_hangs_is_shown_and_then_run_elsewhere(jobs, start_node, where, step):
     probe = Probe(jobs, 20)
     nodes = start_all(start_node, probe.command("--json"), {"cedar": f"hang-in-{where}"})
@@ -135,6 +137,7 @@ def test_a_callback_that_hangs_is_shown_and_then_run_elsewhere(jobs, start_node,
     assert int(re.search(r"cedar is quarantined .* hung .* after (\d+) s", ash.stderr)[1]) >= 30
 
 
+@pytest.mark.long
 def test_a_block_that_is_slow_on_every_machine_finishes_and_the_first_is_cleared(jobs):
     probe = Probe(jobs, 20).set("hold")
     job = probe.start("--machines 3 --processes 1")
@@ -146,6 +149,7 @@ def test_a_block_that_is_slow_on_every_machine_finishes_and_the_first_is_cleared
     assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 1)
 
 
+@pytest.mark.long
 def test_a_step_that_is_slow_for_all_machines_moves_nothing(jobs, monkeypatch):
     monkeypatch.setenv("PROBE_DEFECT", "crawl-in-load")
     probe = Probe(jobs, 20)

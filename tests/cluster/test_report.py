@@ -35,7 +35,7 @@ add(document.body, "output", JSON.stringify({
   machineColors: colors("by-machine"), costColors: colors("by-cost"),
   marks: [...$("timeline").querySelectorAll("[class]")].map((mark) => mark.getAttribute("class")),
   seconds: job.seconds,
-  ...Object.fromEntries(["slowest", "merges", "machines", "steps"].map(
+  ...Object.fromEntries(["slowest", "merges", "machines", "steps", "waits"].map(
       (id) => [id, [...$(id).rows].slice(1).map(cells)])),
 }));
 </script>"""
@@ -58,7 +58,7 @@ def look(tmp_path):
                              timeout=TIMEOUT_SECONDS, check=True).stdout
         seen = json.loads(html.unescape(re.search("<output>(.*)</output>", dom)[1]))
         assert seen["drawn"] == "yes"
-        return seen
+        return seen | {"printed": done.stdout}
 
     return look
 
@@ -178,3 +178,19 @@ def test_logs_on_other_machines(jobs, look):
     assert alone["machineColors"] == 2 and alone["marks"].count("rounds") == 1
     both = look(stores[0], stores[1] / "logs")
     assert both["notices"] == "" and both["marks"].count("rounds") == 2
+
+
+def test_any_store_names_the_machine_and_the_step_that_the_others_waited_for(jobs, look):
+    secret, stores = jobs.folder / "secret", [jobs.folder / name for name in "abc"]
+    blockwork("secret", secret)
+    nodes = [jobs.spawn([BLOCKWORK, "node", "--name", store.name, "--store", store, "--secret", secret,
+                         "--ledger", jobs.folder / "ledger", *"--listen 127.0.0.1 --machines 3 --processes 1".split(),
+                         "--", BLOCKWORK.parent / "flawed_job", "slow-block"], store) for store in stores]
+    assert [node.wait() for node in nodes] == [0, 0, 0]
+    whole = look(*stores)
+    slow = whole["slowest"][0][2]
+    assert [row[0].endswith("s") for row in whole["waits"] if "finishing" in row[2]] == [True]
+    alone = look(next(store for store in stores if store.name != slow))
+    waits = [row[1:] for row in alone["waits"] if "finishing" not in row[2]]
+    assert waits[0][0] == slow and waits[0][1].startswith("in step 2 (")
+    assert f" s  {slow} {waits[0][1]}\n" in alone["printed"]

@@ -19,6 +19,7 @@ def resume_and_check(jobs, job, switch, megabytes):
     assert jobs.resume(job).outcome()["sum"] == str(3 * (megabytes << 17) + 3 * sum(range(101)))
 
 
+@pytest.mark.long
 def test_a_commit_is_made_while_callbacks_run_and_a_signal_says_what_is_lost(jobs):
     job = start(jobs, "hold", 24, "--commit 2")
     job.wait_for_commit(2)

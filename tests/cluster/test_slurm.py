@@ -81,6 +81,7 @@ def test_a_failure_is_told_by_a_machine_that_lived_to_see_it(slurm):
 
 
 @pytest.mark.parametrize("warned", [True, False], ids=["warned", "at-the-limit"])
+@pytest.mark.long
 def test_the_time_limit_saves_the_job_and_the_printed_command_resumes_it(slurm, warned):
     script = SCRIPT
     if not warned:
@@ -99,6 +100,7 @@ def test_the_time_limit_saves_the_job_and_the_printed_command_resumes_it(slurm, 
     assert resumed["iterations"] > 1  # from the start, with the gate open, it would take one
 
 
+@pytest.mark.long
 def test_a_requeued_job_continues_from_its_commit(slurm):
     """As when the node that runs the script dies."""
     batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Builds the fuzzers under ASan and UBSan, and runs them side by side: tests/fuzz/run.sh SECONDS
+# With --build in place of the seconds, it only builds them.
 # An input that fails is left in build-fuzz/; give it to build-fuzz/bin/NAME to replay it.
 set -euo pipefail
 seconds=${1:?usage: tests/fuzz/run.sh SECONDS}
@@ -10,6 +11,7 @@ cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang
   -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DBLOCKWORK_SANITIZE=address \
   -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
 ninja -C build-fuzz -j "${JOBS:-$(nproc)}" fuzzers
+[ "$seconds" != --build ] || exit 0
 
 declare -A pids
 for source in tests/fuzz/*_fuzz.cpp; do

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import ROOT
+from object_store import ObjectStore, why_no_server
 from oceans import check, swirls
 from slurm import Slurm
 
@@ -67,6 +68,35 @@ def test_the_census_survives_a_killed_machine(machine, ocean, name):
     assert json.loads(outcome)["recoveries"] >= 1
     assert check(machine.home / f"{name}.csv", ocean)
     assert (machine.home / f"{name}.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.fixture
+def secure_store(machine, tmp_path):
+    """The root trusts its certificate as it would a public one, so the wheel must find the host's own."""
+    if why := why_no_server():
+        pytest.skip(why)
+    with ObjectStore(tmp_path, tls=True) as store:
+        name = subprocess.check_output(["openssl", "x509", "-hash", "-noout", "-in", store.certificate], text=True)
+        trusted = machine.root / f"etc/ssl/certs/{name.strip()}.0"
+        trusted.parent.mkdir(parents=True, exist_ok=True)
+        trusted.write_bytes(store.certificate.read_bytes())
+        yield store
+        trusted.unlink()
+
+
+@in_each_root
+def test_it_reads_and_writes_an_object_store_and_keeps_its_ledger_there(machine, ocean, secure_store, tmp_path):
+    with_keys = ["env", *map("=".join, secure_store.environment.items())]
+    files = secure_store.upload(ocean), secure_store.upload(machine.home / "ocean-3.zarr")
+    outcome = machine.run(*with_keys, "blockwork census", files[0], LAYOUT,
+                          "--kill m1@2 --json --ledger s3://bucket/ledger -o s3://bucket/eddies.csv")
+    assert json.loads(outcome)["recoveries"] >= 1
+    assert check(secure_store.download("s3://bucket/eddies.csv", tmp_path / "eddies.csv"), ocean)
+    (machine.home / "mean.py").write_text(f"""import blockwork as bw, numpy, xarray
+mean = bw.reduce(bw.open("{files[1]}")["u"], "mean", "time", output="s3://bucket/mean.zarr", machines=2, processes=1)
+numpy.testing.assert_allclose(mean, xarray.open_dataset("ocean.nc").u.mean("time"), atol=1e-6)""")
+    machine.run(*with_keys, "python mean.py")
+    assert secure_store.get("s3://bucket/mean.zarr/zarr.json")
 
 
 @in_each_root

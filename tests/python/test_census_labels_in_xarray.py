@@ -45,3 +45,20 @@ def test_the_guide(tmp_path):
     script = re.search(r"^# composite.py\n(.*?)^```", text, re.DOTALL | re.MULTILINE)[1]
     printed = subprocess.run([sys.executable, "-c", script], **how).stdout
     assert "anticyclonic" in printed and "NaN" not in printed and (tmp_path / "map.png").exists()
+
+
+def test_measure_matches_the_labels_to_the_fields_by_their_coordinates(tmp_path):
+    """The map is square, so that only the coordinates tell its axes apart."""
+    random = np.random.default_rng(0)
+    ocean = xr.Dataset({name: (("t", "lat", "lon"), random.normal(size=(3, 40, 40))) for name in "uv"}, {
+        "t": ("t", np.arange(3), {"units": "days since 2020-01-01"}),
+        "lat": ("lat", np.arange(40, dtype="f4") / 3, {"units": "degrees_north"}),
+        "lon": ("lon", np.arange(40, dtype="f4") / 7, {"units": "degrees_east"})})
+    ocean.to_netcdf(tmp_path / "ocean.nc")
+    catalog = bw.census(tmp_path / "ocean.nc", labels=tmp_path / "labels.nc", processes=2)
+    eddy, u = xr.open_dataset(tmp_path / "labels.nc").eddy, xr.open_dataset(tmp_path / "ocean.nc").u
+    table = bw.measure(eddy, {"u": u.T}, processes=2)
+    assert len(table) > 10 and table[["id", "cells"]].equals(catalog[["id", "cells"]])
+    np.testing.assert_allclose(table.u_mean, eddy.copy(data=u.values[:, None]).groupby(eddy).mean())
+    with pytest.raises(bw.BadInput, match="different dimensions"):
+        bw.measure(eddy, {"u": u[:, ::-1]})

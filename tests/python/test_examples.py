@@ -27,6 +27,7 @@ def test_a_first_job_is_short(name):
     assert len((ROOT / "examples" / name).read_text().splitlines()) <= 25
 
 
+@pytest.mark.long
 def test_the_tutorial(tmp_path):
     """A block of code whose first line names a file is that file. Blocks of `sh` are run."""
     environment = os.environ | {

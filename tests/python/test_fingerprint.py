@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import random
 import subprocess
 import sys
 import time
@@ -13,15 +14,18 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from scipy import stats
 
 import blockwork as bw
+from blockwork._digest import digest_of
 
 PRELUDE = """
 import argparse, collections, dataclasses, datetime, functools, json, logging, pathlib, sys, threading, time, uuid
 import dask, dask.array as da, numba, numpy as np, pandas as pd, xarray as xr
 from scipy import interpolate, ndimage, sparse, spatial
 from blockwork._digest import digest_of
-import configparser, blockwork as bw, settings
+import configparser, types, random as pyrandom, blockwork as bw, settings, zarr
+from scipy import stats
 n = settings.n
 lazy, plain = xr.open_dataarray("sst.nc", chunks=dict(t=2, x=3)), xr.open_dataarray("sst.nc")
 log, lock, random = logging.getLogger(uuid.uuid4().hex), threading.Lock(), np.random.default_rng()
@@ -48,7 +52,10 @@ def importing():
 
 weights, table = dict.fromkeys("uv"[::3 - 2 * n], 1), {name: n for name in {"u", "v", "w", "x", "y", "z"}}
 fields, legacy, unseeded = xr.Dataset(weights), np.random.RandomState(n), np.random.RandomState()
-np.random.seed(n)
+own, from_text, used, wild = pyrandom.Random(n), pyrandom.Random(f"run {n}"), pyrandom.Random(n), pyrandom.Random()
+used.randbytes(10**6), pyrandom.randbytes(10**5)
+def first(cells, of): return cells * (next(iter(of)) == "u")
+by_name = xr.Dataset(table)
 config = configparser.ConfigParser(dict(limit=str(n)))
 shared = functools.reduce(lambda pair, _: (pair, pair), range(60), n)
 """
@@ -75,7 +82,6 @@ Model(n).__call__
 collections.namedtuple("Pair", "a b")(0, n)
 collections.defaultdict(list, a=[n])
 argparse.Namespace(limit=n)
-{name: n for name in {"u", "v", "w", "x"}}
 {"u", "v", "w", str(n)}
 pathlib.Path(str(n))
 np.arange(4) == n
@@ -124,7 +130,31 @@ Model(weights).__call__
 lambda name: table[name + "u"] if name in table else table.get(name)
 lambda: legacy.rand()
 lambda: unseeded.rand() + n
-lambda: np.random.normal()
+lambda: own.random()
+from_text.random
+lambda: used.gauss()
+lambda: wild.random() + pyrandom.random() + stats.norm.rvs() + n
+np.random.default_rng([0, n])
+np.random.default_rng(0).spawn(3)[n]
+np.random.SeedSequence(n)
+types.SimpleNamespace(bits=np.random.PCG64(0).advance(n))
+lazy.data.map_blocks(first, weights, dtype=float)
+lazy.data.map_blocks(first, of=weights, dtype=float)
+xr.apply_ufunc(first, lazy, kwargs=dict(of=weights), dask="parallelized", output_dtypes=[float])
+da.from_delayed(dask.delayed(first)(1, weights), (), int)
+pd.Series([weights])
+lambda: first(1, fields)
+lambda: first(1, fields.isel())
+Model(fields).__call__
+lambda: (by_name.u, by_name["v"], by_name.isel().w, n)
+lazy.map_blocks(lambda part: part * n, template=lazy)
+(lazy.to_dataset().assign(a=lazy, b=lazy * n).map_blocks(lambda part: part)).b
+lazy.quantile(n / 4, "t")
+lazy.polyfit("x", n).polyfit_coefficients
+lazy.stack(z=["t", "x"]).where(lambda z: z > n).unstack()
+lazy.data.rechunk(1).std(0, ddof=n)
+da.einsum("ij,kj", lazy.data, lazy.data * n)
+zarr.array(np.arange(3) * n)
 xr.DataArray(0, name=str(n))
 xr.DataArray(0, attrs=dict(units=str(n)))
 xr.DataArray(0, attrs=dict(valid_range=np.array([0, n])))
@@ -210,13 +240,42 @@ def test_the_file_of_another_librarys_dataset_counts(tmp_path, runs, opened):
     assert first == again != fingerprint("changed")
 
 
+def test_the_order_of_a_dataset_that_is_only_declared_does_not_count(tmp_path, runs):
+    def fingerprint(names):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0, rereadable=xr.open_dataset(runs[0])[list(names)])
+        return fingerprint_of(tmp_path / names, job)
+
+    assert fingerprint("uv") == fingerprint("vu")
+
+
 def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
     with pytest.raises(bw.BadInput, match="nested too deeply"):
         reading(functools.reduce(lambda inner, _: [inner], range(50_000), [])).run(dir=tmp_path, processes=1)
 
 
-def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path):
-    source, target = (zarr.create_array(tmp_path / name, data=np.ones(2)) for name in ("source", "target"))
+@pytest.mark.parametrize("seed, callback", [
+    (random.seed, lambda: random.random()), (random.seed, random.random), (np.random.seed, lambda: stats.norm.rvs()),
+    (np.random.seed, lambda: np.random.normal())])
+def test_the_seed_of_a_global_generator_counts(seed, callback):
+    first, again, other = (seed(n) or digest_of(callback) for n in (1, 1, 2))
+    random.seed(), np.random.set_bit_generator(np.random.MT19937())
+    assert first == again != other
+    assert digest_of(callback) == (callback(), digest_of(callback))[1]
+
+
+def writable(kind, path):
+    if kind == "zarr":
+        return zarr.open(path, shape=2, dtype=float)
+    if not path.exists():
+        np.ones(2).tofile(path)
+    return np.memmap(path, float)
+
+
+@pytest.mark.parametrize("kind, is_recent", [("zarr", True), ("memmap", True), ("memmap", False)])
+def test_an_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path, monkeypatch, kind, is_recent):
+    monkeypatch.setattr(bw._identity, "is_recent", lambda path: is_recent)
+    source, target = (writable(kind, tmp_path / name) for name in ("source", "target"))
 
     def copy(_):
         target[:] = source[:]
@@ -228,5 +287,26 @@ def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(t
         return fingerprint_of(tmp_path / name, job)
 
     first, again = fingerprint("first"), fingerprint("again")
-    source[:] = 2
+    writable(kind, tmp_path / "source")[:] = 2
     assert first == again != fingerprint("changed")
+
+
+@pytest.mark.parametrize("kind", ["zarr", "memmap"])
+def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
+    cells = writable(kind, tmp_path / "cells")
+
+    def add(_):
+        cells[0] += 1
+
+    def double(_):
+        cells[:] = 2 * cells[:]
+
+    def store(state):
+        cells[:] = state
+
+    for load, each in (lambda: 0, add), (lambda: 0, double), (lambda: cells[:].copy(), store), (cells, store):
+        job = bw.Job(cells=2, blocks=1)
+        job.load(load)
+        job.each(each)
+        with pytest.raises(bw.BadInput, match="both reads and assigns to `cells`"):
+            job.run(processes=1)

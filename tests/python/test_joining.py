@@ -352,6 +352,60 @@ def test_one_cell_of_a_map_counts_in_a_long_series():
         bw.open(["usual.nc"] * 140 + ["other.nc"], "sst", ignore_dates=True)
 
 
+def bytes_read():
+    """By this process, and by the children that have ended."""
+    with open("/proc/self/io") as counts:
+        return int(counts.readline().split()[1])
+
+
+def days_with_large_maps(change=lambda day, latitudes: None, how=lambda day: {}, **options):
+    """Eight files, each with a map of 4 MiB."""
+    for day in range(8):
+        latitudes = np.random.default_rng(0).uniform(10, 80, (1024, 512))
+        change(day, latitudes)
+        xr.Dataset({name: (("y", "x"), np.full(latitudes.shape, day, "i1")) for name in "uv"},
+                   {"nav_lat": (("y", "x"), latitudes)}
+                   ).to_netcdf(f"{day}.nc", encoding={"nav_lat": how(day)}, **options)
+    return 8 * latitudes.nbytes
+
+
+def test_large_maps_are_read_once_and_only_with_their_files_cells():
+    of_maps = days_with_large_maps(format="NETCDF3_64BIT")
+    before = bytes_read()
+    files = bw.open("?.nc")
+    u, v = files["u"], files["v"]
+    assert bytes_read() - before < of_maps / 8
+    before = bytes_read()
+    assert (u[5].values == 5).all() and (v[5].values == 5).all() and (u[5].values == 5).all()
+    assert 2 * of_maps / 8 <= bytes_read() - before < 3 * of_maps / 8
+
+
+@pytest.mark.parametrize("how", [lambda day: {}, lambda day: dict(zlib=day % 2 == 0, chunksizes=(64 + day, 128))],
+                         ids=["alike", "stored differently"])
+def test_one_cell_of_a_map_that_is_compared_late_fails_the_job(how):
+    def change(day, latitudes):
+        latitudes[900, 7] += day == 6
+
+    days_with_large_maps(change, how)
+    u = bw.open("?.nc", "u")
+    assert bw.quantile(u[:6], 1, machines=2, processes=2) == 5
+    for read in lambda: bw.quantile(u, 1, machines=2, processes=2), lambda: u[6, 900:901, 5:9].values:
+        with pytest.raises(bw.BadInput, match="6.nc does not match .*0.nc: its nav_lat"):
+            read()
+
+
+def test_a_blank_in_a_large_map_hides_no_contradiction():
+    def change(day, latitudes):
+        latitudes[:8, :8] = {2: 20, 3: 20, 6: 21}.get(day, np.nan)
+        latitudes[20, day] = np.nan
+
+    days_with_large_maps(change)
+    u = bw.open("?.nc", "u")
+    assert u[:6].values.max() == 5
+    with pytest.raises(bw.BadInput, match="6.nc does not match .*3.nc"):
+        u.values
+
+
 def test_the_format_of_a_newer_hdf5_is_read_or_named():
     with h5py.File("new.nc", "w", libver="latest") as file:
         file.create_dataset("sst", data=ROWS, compression="gzip")

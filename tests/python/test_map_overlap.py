@@ -62,6 +62,7 @@ def test_the_function_gets_the_fields_own_type_if_that_holds_the_fill(tmp_path, 
     (None, dict(machines=3, kill="m1@2")),
     ({"time": 64, "lat": 32, "lon": 32}, {}),
 ])
+@pytest.mark.long
 def test_windows_through_a_death_and_65536_blocks(tmp_path, capfd, blocks, options):
     values = np.random.default_rng(0).normal(size=(64, 130, 300) if options else (64, 32, 64)).astype("f4")
     field = xr.DataArray(values, dims=("time", "lat", "lon"), name="u")

@@ -60,6 +60,16 @@ def test_a_large_array_is_listed_in_spans_and_its_chunks_are_read_side_by_side(s
     assert counts["GET"] <= 1.11 * 600 and 2 * 3 <= counts["LIST"] < 12 and counts["most_in_flight"] >= 8
 
 
+def test_a_long_block_is_read_far_ahead_and_its_metadata_is_not_fetched_for_each_batch(s3, tmp_path):
+    ones = xr.Dataset({"v": (DIMS, np.ones((48, 512, 512), "f4"))})
+    ones.to_zarr(tmp_path / "long.zarr", encoding={"v": dict(chunks=(1, 512, 512))})
+    variable = bw.open(s3.upload(tmp_path / "long.zarr"), "v")
+    s3.faults(latency_ms=400)
+    assert (bw.reduce(variable, "sum", "time", blocks={"time": 1}, processes=1, dir=tmp_path / "job") == 48).all()
+    counts = s3.faults()
+    assert counts["GET"] < 1.5 * 48 and counts["most_in_flight"] > 24
+
+
 def test_a_slice_outside_a_job_lists_nothing_and_a_new_opening_sees_new_cells(s3, upload):
     old = bw.open(upload("a.nc"), "v")
     assert_reads(bw.open(upload("a.nc", VALUES + 1), "v"), VALUES + 1)
@@ -142,9 +152,43 @@ def test_what_xarray_has_opened_in_a_store_is_read_by_the_engine(s3, ocean, anal
         assert not file.is_file() or SECRET.encode() not in file.read_bytes(), file
 
 
+def test_the_signature_of_a_presigned_url_is_written_nowhere(s3, ocean, analyse, tmp_path, monkeypatch):
+    monkeypatch.setenv("URL", url := s3.presign("s3://bucket/ocean.nc"))
+    job = analyse("", """
+        import os
+        url, local = os.environ["URL"], xr.open_dataset("ocean.nc")
+        opened = xr.open_dataset(fsspec.open(url, expand=False, encoded=True).open(), engine="h5netcdf")
+        for number, u in enumerate([bw.open(url)["u"], opened.u]):
+            mean = bw.reduce(u, "mean", "time", processes=1, dir=f"mean{number}", output=f"mean{number}.zarr")
+            np.testing.assert_allclose(mean, local.u.mean("time"), atol=1e-6)
+        assert bw.census(url, processes=1, output="c.nc", dir="census").equals(
+            bw.census(local, processes=1, output="local.nc"))
+        """)
+    assert job.returncode == 0 and url[-64:] not in job.stderr, job.stderr
+    for file in tmp_path.rglob("*"):
+        assert not file.is_file() or url[-64:].encode() not in file.read_bytes(), file
+
+
 def test_an_object_that_was_replaced_since_xarray_opened_it_is_refused(ocean, analyse):
     job = analyse(SOURCES["h5netcdf"], """
         s3fs.S3FileSystem(**options).pipe("bucket/ocean.nc", open("ocean.nc", "rb").read() + bytes(8))
         bw.reduce(data.u, "mean", processes=1)
         """)
     assert job.returncode == 2 and "ocean.nc was replaced after xarray had opened it" in job.stderr, job.stderr
+
+
+@pytest.mark.parametrize("how", [{}, dict(zarr_format=2), dict(zarr_format=2, consolidated=False)])
+def test_a_store_that_was_packed_anew_is_not_unpacked_by_its_old_scale(s3, tmp_path, how):
+    def write(scale):
+        xr.Dataset({"v": (DIMS, np.full((2, 4, 4), 119.))}).to_zarr(
+            tmp_path / "packed.zarr", mode="w", encoding={"v": dict(dtype="i2", scale_factor=scale, _FillValue=-1)},
+            **how)
+        return s3.upload(tmp_path / "packed.zarr")
+
+    variable = bw.open(write(0.5), "v")
+    url = write(0.25)
+    with pytest.raises(bw.BadInput, match="changed since it was opened"):
+        variable.values
+    with pytest.raises(bw.BadInput, match="changed"):
+        bw.quantile(variable, 1, processes=1)
+    assert bw.open(url, "v").values.max() == 119

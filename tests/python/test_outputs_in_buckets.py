@@ -52,10 +52,24 @@ def test_a_store_that_has_changed_is_neither_vouched_for_nor_replaced(s3, tmp_pa
     blockwork(census, "--dir", tmp_path / "job").check_returncode()
     blockwork("resume", tmp_path / "job").check_returncode()
     s3.request("DELETE", s3.list("s3://bucket/labels.zarr/eddy/c.")[0])
-    assert blockwork("resume", tmp_path / "job").returncode == 1
+    assert blockwork("resume", tmp_path / "job").returncode == blockwork(census).returncode == 2
+    for url in s3.list("s3://bucket/labels.zarr/"):
+        s3.request("DELETE", url)
     blockwork(census).check_returncode()
     s3.put("s3://bucket/labels.zarr/mine/zarr.json", b"{}")
     assert "has been edited" in blockwork(census).stderr and s3.get("s3://bucket/labels.zarr/mine/zarr.json")
+
+
+@pytest.mark.parametrize("key", ["result/c.0.0.0", "result/zarr.json", "zarr.json"])
+def test_a_store_with_a_changed_object_stays(s3, key):
+    def write():
+        bw.map_overlap(lambda cells: cells, SST, depth=0, output="s3://bucket/out.zarr", processes=1)
+
+    write()
+    s3.put(url := f"s3://bucket/out.zarr/{key}", edited := s3.get(url) + b" ")
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write()
+    assert s3.get(url) == edited
 
 
 @pytest.mark.parametrize("key", ["/catalog.zarr", "a/../catalog.csv", "labels.zarr/catalog.csv"])

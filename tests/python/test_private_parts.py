@@ -193,7 +193,7 @@ def test_one_cell_is_enough_if_the_old_file_is_still_open_under_another_name(is_
 
 def test_attributes_that_the_script_corrects_are_no_sign_that_an_old_file_was_replaced(monkeypatch):
     write(flow(), "flow.nc")
-    monkeypatch.setattr(_replaced, "_start_of_process", lambda: float("inf"))
+    monkeypatch.setattr(_replaced, "is_recent", lambda path: False)
     raw = xr.open_dataset("flow.nc", decode_cf=False, chunks={})
     raw["u"].attrs["scale_factor"] = -1.0
     assert_right(raw.u)

@@ -3,12 +3,15 @@
 import importlib.metadata
 import json
 import os
+import shutil
 import subprocess
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from harness import BLOCKWORK
 
 import blockwork as bw
@@ -156,28 +159,48 @@ def refusal(folder, words):
     return done.stderr if done.returncode else ""
 
 
-def test_a_store_to_which_the_user_has_added_stays(tmp_path):
+def add_a_variable(path):
+    mine = xr.Dataset({"mine": 7})
+    mine.to_zarr(path, mode="a") if path.suffix == ".zarr" else mine.to_netcdf(path, mode="a")
+
+
+def change_a_cell(path):
+    if path.suffix == ".zarr":
+        zarr.open_array(path / "sst", mode="r+")[...] = 7
+    else:
+        with netCDF4.Dataset(path, "r+") as file:
+            file["sst"][...] = 7
+
+
+def derive_under_the_same_name(path):
+    (elsewhere := path.parent / "derived").mkdir()
+    save(xr.load_dataset(path).drop_encoding().clip(max=7, keep_attrs=True), elsewhere / path.name)
+    path.rename(elsewhere / f"original{path.suffix}")
+    (elsewhere / path.name).rename(path)
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("edit", [add_a_variable, change_a_cell, derive_under_the_same_name])
+@pytest.mark.parametrize("write", [WRITERS[0], WRITERS[3]], ids=["field", "number"])
+def test_an_output_that_the_user_has_changed_stays(tmp_path, write, edit, ending):
+    write(ocean().sst, path := tmp_path / f"out{ending}")
+    edit(path)
+    edited = xr.load_dataset(path)
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write(ocean().sst, path)
+    xr.testing.assert_identical(xr.load_dataset(path), edited)
+
+
+def test_an_output_is_still_a_jobs_once_it_has_been_browsed_or_copied_with_its_times(tmp_path):
     write_field(ocean().sst, path := tmp_path / "out.zarr")
     (path / ".DS_Store").touch()
-    write_field(ocean().sst, path)
-    xr.load_dataset(path).drop_encoding().assign(mine=7).to_zarr(path, mode="a")
-    with pytest.raises(bw.BadInput, match="has been edited"):
-        write_field(ocean().sst, path)
-    assert xr.load_dataset(path).mine == 7
+    write_field(ocean().sst, shutil.copytree(path, tmp_path / "copy.zarr"))
 
 
-@pytest.mark.parametrize("name", ["out.csv", "out.nc"])
-def test_so_does_a_file_where_there_are_extended_attributes(tmp_path, name):
-    try:
-        os.setxattr(tmp_path, "user.trial", b"")
-    except OSError:
-        pytest.skip("this file system has no extended attributes")
-    assert not refusal(tmp_path, f"{CENSUS} -o {name}")
-    if name.endswith(".nc"):
-        xr.Dataset({"mine": ("k", np.arange(1000))}).to_netcdf(tmp_path / name, mode="a")
-    else:
-        (tmp_path / name).write_text((tmp_path / name).read_text() + "# a note\n")
-    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o {name}")
+def test_a_catalog_to_which_the_user_has_added_stays(tmp_path):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.csv")
+    (tmp_path / "out.csv").write_text((tmp_path / "out.csv").read_text() + "# a note\n")
+    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o out.csv")
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
@@ -194,7 +217,9 @@ def test_outputs_neither_nest_nor_meet_behind_a_link(tmp_path):
     for paths in ["-o out.zarr --labels out.zarr/labels.nc", "-o out.zarr/catalog.csv --labels out.zarr"]:
         assert "lies in a Zarr store" in refusal(tmp_path, f"{CENSUS} {paths}")
     (tmp_path / "link.nc").symlink_to("out.nc")
-    assert "need different paths" in refusal(tmp_path, f"{CENSUS} -o out.nc --labels link.nc")
+    assert "symbolic link" in refusal(tmp_path, f"{CENSUS} -o out.nc --labels link.nc")
+    (tmp_path / "here").symlink_to(".")
+    assert "need different paths" in refusal(tmp_path, f"{CENSUS} -o out.nc --labels here/out.nc")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a link to another account")
@@ -241,7 +266,8 @@ def test_a_resume_does_not_vouch_for_a_store_that_has_lost_a_chunk(tmp_path):
     labels = xr.load_dataset(tmp_path / "labels.zarr")
     next((tmp_path / "labels.zarr/eddy").glob("c.*")).unlink()
     resumed = subprocess.run([BLOCKWORK, "resume", tmp_path / "job"], capture_output=True, text=True)
-    assert resumed.returncode == 1 and "--from-start" in resumed.stderr
+    assert resumed.returncode == 2 and "has been edited" in resumed.stderr  # Zarr removes a chunk of fill values
+    shutil.rmtree(tmp_path / "labels.zarr")
     assert not refusal(tmp_path, "resume --from-start job")
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "labels.zarr"), labels)
 

@@ -76,6 +76,7 @@ def submit_and_wait_for_the_fourth_job(slurm):  # noqa: F811
         machine["alive"] for machine in status["machines"]) and len(status["machines"]) == 3)
 
 
+@pytest.mark.long
 def test_under_slurm_every_node_takes_part_and_the_later_jobs_do_without_a_dead_one(slurm):  # noqa: F811
     limit = prepare(slurm.dir)
     batch, status = submit_and_wait_for_the_fourth_job(slurm)
@@ -91,6 +92,7 @@ def test_under_slurm_every_node_takes_part_and_the_later_jobs_do_without_a_dead_
     assert len(json.loads(blockwork("status --json", batch.dir).stdout)["machines"]) == 2
 
 
+@pytest.mark.long
 def test_under_slurm_each_job_has_a_ledger_of_its_own_in_an_object_store(slurm):  # noqa: F811
     if reason := why_no_server():
         pytest.skip(reason)
@@ -125,6 +127,7 @@ def test_a_script_keeps_the_ledgers_of_all_its_jobs_under_one_prefix(jobs, s3):
     assert sum(url.endswith("/record-00000001") for url in s3.list()) == 6
 
 
+@pytest.mark.long
 def test_a_resume_under_slurm_goes_straight_to_the_job_that_was_stopped(slurm):  # noqa: F811
     limit = prepare(slurm.dir)
     batch, _ = submit_and_wait_for_the_fourth_job(slurm)
@@ -151,6 +154,7 @@ def wait_until_held(folder):
     return int(held.name.removeprefix("held-"))
 
 
+@pytest.mark.long
 def test_under_slurm_another_node_goes_on_if_the_script_is_killed_between_jobs(slurm):  # noqa: F811
     limit = prepare(slurm.dir)
     (slurm.dir / "hold").touch()
@@ -162,6 +166,7 @@ def test_under_slurm_another_node_goes_on_if_the_script_is_killed_between_jobs(s
     check(slurm.dir, limit)
 
 
+@pytest.mark.long
 def test_a_resume_under_slurm_between_jobs_leaves_their_outputs_alone(slurm):  # noqa: F811
     limit = prepare(slurm.dir)
     (slurm.dir / "hold").touch()
@@ -194,6 +199,7 @@ def test_nodes_that_are_started_by_hand_share_a_directory_for_their_jobs(jobs):
     assert len(json.loads(blockwork("status --json", jobs.folder / "a").stdout)["machines"]) == 3
 
 
+@pytest.mark.long
 def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
@@ -289,6 +295,8 @@ bw.top(field, 1)
     "mask, job = bw.open(f'mask{n}.nc', 'mask'), bw.Job(blocks=1)\njob.load(lambda: mask.values)\njob.run()",
     "field = xr.open_dataarray(f'mask{n}.nc', chunks=2, inline_array=True)",
     "bw.map_overlap(lambda cells: cells > n, field, depth=0, output='warm.nc')",
+    "bw.apply(lambda cells: cells * cells.attrs['rho'], field.assign_attrs(rho=n))",
+    "bw.apply(lambda both: both.u - both.v, xr.Dataset(dict(zip(['', 'uv', 'vu'][n], [field, 2 * lazy]))))",
 ])
 def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     folder = jobs.folder
@@ -324,31 +332,69 @@ def test_a_resumed_call_does_not_take_a_later_calls_output_for_its_own(jobs):
 
 
 ONE_PATH = """
-import numpy as np, xarray as xr, blockwork as bw
-for k in 1., 2.:
+import os, numpy as np, xarray as xr, blockwork as bw
+for k, path in (1., "scratch.nc"), (2., "here/scratch.nc"):
+    def finish(result):  # between the rename and anything that could record it
+        if k == 2 and os.path.exists("die"):
+            os.kill(os.getpid(), 9)
+
     job = bw.Job({"x": 8}, blocks=2)
     job.load(lambda block: np.full(block.shape, k))
-    job.write_field("scratch.nc", k=lambda cells: cells)
-    job.run()
+    job.write_field(path, k=lambda cells: cells)
+    job.run(finish)
     assert xr.load_dataset("scratch.nc").k.mean() == k, "a wrong answer"
 """
 
+ONE_NUMBER = """
+import numpy as np, xarray as xr, blockwork as bw
+for k in 1., 2.:
+    bw.reduce(xr.DataArray(np.full(8, k), dims="x", name="k"), "max", "x", output="scratch.nc")
+    assert xr.load_dataset("scratch.nc").k == k, "a wrong answer"
+"""
 
-def test_a_resumed_script_does_not_open_a_later_jobs_output(jobs):
-    (jobs.folder / "analysis.py").write_text(ONE_PATH)
+ONE_CENSUS = """
+import xarray as xr, blockwork as bw
+for seed in 1, 2:
+    bw.census(synthetic=(1, 1, 64, 64), seed=seed, map=f"{seed}.png", labels="scratch.nc", output=f"{seed}.csv")
+    assert f"--seed={seed}" in xr.load_dataset("scratch.nc").blockwork_command, "a wrong answer"
+"""
+
+
+@pytest.mark.parametrize("script", [ONE_PATH, ONE_NUMBER, ONE_CENSUS], ids=["job", "number", "census"])
+def test_a_resumed_script_does_not_open_a_later_jobs_output(jobs, script):
+    (jobs.folder / "here").symlink_to(".")
+    (jobs.folder / "analysis.py").write_text(script)
     assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
     for node in start_nodes(jobs, "ab"):
-        assert node.wait() == 1 and "job 2 of the program has used the path again" in node.stderr
+        assert node.wait() == 1 and "scratch.nc is no longer what this call wrote" in node.stderr
 
 
-def test_nor_does_it_write_over_it_on_one_machine(jobs):
+@pytest.mark.parametrize("script, status", [(ONE_PATH, 0), (ONE_PATH, -9), (ONE_NUMBER, 0)],
+                         ids=["job", "death", "number"])
+def test_nor_does_it_write_over_it_on_one_machine(jobs, script, status):
     folder = jobs.folder
-    (folder / "analysis.py").write_text(ONE_PATH)
+    (folder / "here").symlink_to(".")
+    (folder / "analysis.py").write_text(script)
+    (folder / ("die" if status else "live")).touch()
     job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
-    assert job.wait() == 0, job.stderr
+    assert job.wait() == status, job.stderr
+    (folder / "die").unlink(missing_ok=True)
     written_at = (folder / "scratch.nc").stat().st_mtime_ns
     refused = blockwork("resume", folder / "job")
     assert refused.returncode == 1 and "--from-start" in refused.stderr
     assert (folder / "scratch.nc").stat().st_mtime_ns == written_at
     again = blockwork("resume --from-start", folder / "job")
     assert again.returncode == 0, again.stderr
+
+
+def test_a_resume_that_dies_as_it_writes_a_deleted_output_again_can_be_resumed(jobs):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(ONE_PATH.replace('(1., "scratch.nc"), (2., "here/scratch.nc")',
+                                                         '[(2., "scratch.nc")]'))
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    assert job.wait() == 0, job.stderr
+    (folder / "scratch.nc").rename(folder / "die")
+    assert blockwork("resume", folder / "job").returncode == -9 and (folder / "scratch.nc").exists()
+    (folder / "die").unlink()
+    resumed = blockwork("resume", folder / "job")
+    assert resumed.returncode == 0, resumed.stderr

@@ -62,6 +62,7 @@ def folder(samples, tmp_path):
     return shutil.copytree(samples, tmp_path / "reader")
 
 
+@pytest.mark.long
 def test_the_quick_start(folder):
     follow("docs/quick-start.md", folder)
 
@@ -159,6 +160,7 @@ def check_search(site, profile):
             assert f"{site}/{page}.html" in found[:3], (words, found)
 
 
+@pytest.mark.long
 def test_the_site(tmp_path):
     """One test, so that the site is built once."""
     site = tmp_path / "site"

@@ -180,13 +180,21 @@ LARGE = """
     rise = bw.map_overlap(lambda a: a - np.roll(a, 1, 0), field, depth={"time": 1}, fill=-1, output="rise.zarr")
     assert (rise[1::51] == 1).all() and (rise[0] == 1 + row).all()
 """
+LARGE_MEDIANS = """
+    import numpy as np, xarray as xr, blockwork as bw
+    day, row = xr.open_zarr("day.zarr").day, xr.DataArray(np.arange(1024, dtype="f4") / 1024, dims="lon")
+    assert (bw.reduce(day + row, "median", "lat", output="rows.zarr") == day.time + row).all()
+    assert bw.reduce(day + row, "median", ..., by=(day.time > 99).rename("late")).values.tolist() == [
+        50 - 0.5 / 1024, 178 - 0.5 / 1024]
+"""
 
 
-def test_an_input_larger_than_memory(jobs, script):
+@pytest.mark.parametrize("text", [LARGE, LARGE_MEDIANS], ids=["sums", "medians"])
+def test_an_input_larger_than_memory(jobs, script, text):
     """It has 1 GB of cells."""
     time = xr.DataArray(np.arange(256, dtype="f4"), {"time": np.arange(256)}, name="day")
     time.expand_dims(lat=1024, axis=1).to_zarr(jobs.folder / "day.zarr")
-    job = jobs.spawn([sys.executable, script(LARGE), "--processes", "2", "--memory", "450M"], jobs.folder,
+    job = jobs.spawn([sys.executable, script(text), "--processes", "2", "--memory", "450M"], jobs.folder,
                      cwd=jobs.folder)
     peak = Footprint(job.process).peak_mb()
     assert job.wait() == 0, job.stderr
@@ -236,13 +244,12 @@ def test_steps_cover_a_window_inside_each_window_and_the_grid_outside(run):
 
 
 @pytest.mark.parametrize("mistake, message", [
-    (lambda sst: bw.reduce(sst, "median", "time"), "`how` must be one of sum, mean, std, min, max, count"),
+    (lambda sst: bw.reduce(sst, "mode", "time"), "`how` must be one of sum, mean, std, min, max, count, var, median"),
     (lambda sst: bw.reduce(sst, "mean", "day"), "`dim` names 'day'.*time, lat, lon"),
     (lambda sst: bw.reduce(sst, "mean", []), "`dim` names"),
     (lambda sst: bw.reduce(sst, "mean", "time", by="moon"), "cannot be grouped by moon"),
     (lambda sst: bw.reduce(sst, "mean", "time", by="lat.month"), "cannot be grouped by lat.month"),
     (lambda sst: bw.reduce(sst, "mean", "time", by=sst.time.dt.month[1:]), "cannot be grouped"),
-    (lambda sst: bw.reduce(sst, "mean", "lat", by="basin"), "`by` varies along lon"),
     (lambda sst: bw.reduce(sst, "mean", output="/no/such/folder/mean.nc"), "there is no folder"),
     (lambda sst: bw.reduce(sst, "mean", "time", skipna=False), "`skipna` is not an argument"),
     (lambda sst: bw.quantile(sst, 0.5, dim="time"), "`dim` is not an argument"),

@@ -1,8 +1,13 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp fetching/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+# These have no I/O, so they link without the rest of their library.
+file(GLOB fetching CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/libs/io/fetching/*.cpp)
+add_library(simulated_fetching STATIC ${fetching})
+target_link_libraries(simulated_fetching PUBLIC blockwork_protocol)
+
 add_library(simulator OBJECT ${sources})
 target_include_directories(simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(simulator PUBLIC blockwork_protocol)
+target_link_libraries(simulator PUBLIC blockwork_protocol simulated_fetching)
 
 add_library(simulator_main OBJECT main.cpp)
 target_link_libraries(simulator_main PUBLIC simulator PRIVATE CLI11::CLI11)
@@ -21,6 +26,7 @@ set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
 set(first_seed_of_publishing 100000000000)
+set(first_seed_of_fetching 200000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
 set(first_seed_with_everything_and_timeouts 5875000000)
@@ -36,7 +42,8 @@ if(BLOCKWORK_SANITIZE)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
   set(publishing_campaign --seeds 2000)
-  set(filter -Scale.*)
+  set(fetching_campaign --seeds 1000)
+  set(left_out Scale.*)
 else()
   # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
   # land anywhere, and which the checker of recoveries does not relax for congestion.
@@ -48,7 +55,7 @@ else()
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
   set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
-  set(filter *)
+  set(fetching_campaign --seeds 20000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_fetching_paths.txt)
   add_subdirectory(planted)
 endif()
 add_test(NAME Simulation.Seeds COMMAND simulate --processes 8 ${campaign})
@@ -68,11 +75,18 @@ add_test(NAME Simulation.SeedsWithEverythingAndTimeouts
          COMMAND simulate --processes 8 --first ${first_seed_with_everything_and_timeouts} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
-set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
+add_test(NAME Simulation.SeedsOfFetching
+         COMMAND simulate --processes 8 --first ${first_seed_of_fetching} ${fetching_campaign})
+set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing Simulation.SeedsOfFetching
                      Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
                      Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
-gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${filter}
+
+# These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.
+set(long_stories Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*)
+gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${long_stories}-${left_out}
+                     PROPERTIES LABELS simulation TIMEOUT 1800 COST 100)
+gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER *-${long_stories}
                      PROPERTIES LABELS simulation TIMEOUT 1800)

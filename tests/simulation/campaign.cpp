@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/require.hpp"
+#include "fetching/world.hpp"
 #include "publishing/launcher.hpp"
 
 namespace bw::sim {
@@ -68,6 +69,7 @@ void add(CampaignResult& total, const Batch& batch) {
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool tracing) {
+  if (seed >= first_seed_of_fetching) return fetching::World(seed, tracing).run();
   if (seed >= first_seed_of_publishing) return publishing::World(seed, tracing).run();
   return Run(draw_scenario(seed), tracing).finish();
 }

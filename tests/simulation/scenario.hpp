@@ -29,6 +29,8 @@ inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 // From this seed on, a run is one of publishing/world.hpp instead.
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
+// From here on, of the world in fetching/.
+inline constexpr std::uint64_t first_seed_of_fetching = 200'000'000'000;
 
 Scenario draw_scenario(std::uint64_t seed);
 

@@ -16,6 +16,18 @@ TEST(BlockMap, FitsTheGridAndStaggeredVariables) {
   EXPECT_FALSE(BlockMap::fits({30, 40}, grid));
 }
 
+TEST(BlockMap, AHaloAcrossShortWindowsDoesNotWidenTheMargin) {
+  const Decomposition grid({.cells = {9, 4}, .blocks = {9, 2}, .windows = {{0, 1}}});
+  BlockMap map({9, 4}, grid);
+  map.learn_margin({{0, 0}, {1, 2}}, {{0, 0}, {2, 2}});
+  for (std::int64_t window = 1; window < 8; ++window) {
+    const Box bounds = grid.in_window(window).bounds(BlockId(0));
+    const Box with_halo = map.widened(bounds);
+    EXPECT_EQ(map.bounds_meeting(BlockId(0), with_halo), bounds);
+    EXPECT_FALSE(map.learn_margin(*map.bounds_meeting(BlockId(0), with_halo), with_halo));
+  }
+}
+
 // If these differ, a chunk is dropped too soon, or never.
 TEST(BlockMap, WhatBlocksReleaseInBatchesAddsUpToTheDemand) {
   std::mt19937 random(3);

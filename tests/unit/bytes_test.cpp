@@ -37,16 +37,6 @@ TEST(Bytes, ExtendingKeepsTheContentAndSeldomMovesIt) {
   EXPECT_LE(moves, 15);
 }
 
-TEST(Bytes, AdoptedMemoryIsReleasedWithItsLastCopy) {
-  std::array<std::byte, 8> memory{};
-  int releases = 0;
-  Bytes tail = Bytes::adopt(memory, [&] { ++releases; }).slice(4, 4);
-  EXPECT_EQ(tail.data(), &memory[4]);
-  EXPECT_EQ(releases, 0);
-  tail = {};
-  EXPECT_EQ(releases, 1);
-}
-
 // Processor time, not wall time: the thread that drops it must not be the one to free its pages.
 TEST(Bytes, AHugeBufferIsFreedOnAnotherThread) {
   const auto thread_time = [] {

@@ -116,8 +116,21 @@ TEST(CensusLayout, WorkersThatShareACoreDoNotLengthenTheWindow) {
                               .workers_per_core = 16};
   const Chunked source(full_size, {1, 1, 1, 1});
   const Layout layout = choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster);
-  EXPECT_EQ(bw::Decomposition(layout.grid).blocks()[time_axis], cluster.machines);
+  EXPECT_LE(bw::Decomposition(layout.grid).blocks()[time_axis], cluster.machines);
   EXPECT_EQ(layout.batch_levels, 4);
+}
+
+TEST(CensusLayout, MachinesAreLeftSpareUnlessCuttingSnapshotsIsQuicker) {
+  const auto snapshots_in_window = [](std::int64_t snapshots, int machines, int workers) {
+    const bw::Resources cluster{machines, workers, 3ULL << 30, /*over_network=*/true, workers};
+    const Chunked source({snapshots, 42, 2400, 3600}, {1, 1, 1, 1});
+    const Layout layout = choose_layout(source, {}, {{{snapshots, 1, 8, 8}}}, cluster);
+    return bw::Decomposition(layout.grid).blocks()[time_axis];
+  };
+  EXPECT_EQ(snapshots_in_window(1024, 256, 16), 205);
+  EXPECT_EQ(snapshots_in_window(1024, 64, 4), 57);
+  EXPECT_EQ(snapshots_in_window(1024, 997, 4), 1024) << "two windows would take twice as long";
+  EXPECT_EQ(snapshots_in_window(64, 16, 16), 16) << "a small job has none to spare";
 }
 
 TEST(CensusLayout, OnSeveralMachinesEachWorkerHasSlicesOfItsOwn) {

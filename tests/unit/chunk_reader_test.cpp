@@ -28,7 +28,7 @@ struct LoneWorker final : detail::WorkerContext {
   int spare_cores() const override { return 1; }
   std::optional<BlockId> running_block() const override { return std::nullopt; }
   const Decomposition& decomposition() const override { return blocks; }
-  bool checks_file(const std::string&) const override { return false; }
+  const FileStamp* checked_stamp(const std::string&) const override { return nullptr; }
   std::uint32_t epoch() const override { return 1; }
   std::uint16_t machine() const override { return 0; }
   std::uint16_t machine_of(BlockId) const override { return 0; }

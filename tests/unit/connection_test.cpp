@@ -51,7 +51,7 @@ class Tcp : public testing::Test {
   }
 
   // Later dials reach the listener through a stranger's port.
-  Relay& put_relay_between() {
+  TcpRelay& put_relay_between() {
     relay_.emplace(endpoint_);
     endpoint_ = relay_->endpoint();
     return *relay_;
@@ -81,7 +81,7 @@ class Tcp : public testing::Test {
   std::optional<TcpTransport> listener_;
   std::uint64_t attempts_ = 0;
   std::shared_ptr<Dialer> dialer_;
-  std::optional<Relay> relay_;
+  std::optional<TcpRelay> relay_;
   std::vector<Bytes> received_;
   std::optional<std::string> broken_;
 };
@@ -199,7 +199,7 @@ TEST_F(Tcp, BreaksWhenNobodyListens) {
 }
 
 TEST_F(Tcp, BreaksWhenAFrameIsDamaged) {
-  Relay& relay = put_relay_between();
+  TcpRelay& relay = put_relay_between();
   listen();
   dial(secret_, "worker");
   run_until_received(1);
@@ -211,7 +211,7 @@ TEST_F(Tcp, BreaksWhenAFrameIsDamaged) {
 }
 
 TEST_F(Tcp, ARelayThatPassedOnTheHandshakeCanNeitherReadNorWriteFrames) {
-  Relay& relay = put_relay_between();
+  TcpRelay& relay = put_relay_between();
   listen();
   dial(secret_, "worker");
   run_until_received(1);

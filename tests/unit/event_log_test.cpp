@@ -20,7 +20,7 @@ TEST(BackgroundLog, GoesOnWhileItsFileHangsAndKeepsTheOrder) {
   for (const Event event : {Event::launched, Event::ended}) {
     std::string line;
     std::getline(file, line);
-    EXPECT_NE(line.find(name_of(event)), std::string::npos) << line;
+    EXPECT_NE(line.find(event.name), std::string::npos) << line;
   }
 }
 

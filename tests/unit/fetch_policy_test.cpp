@@ -1,4 +1,4 @@
-#include "io/cache/fetch_policy.hpp"
+#include "io/fetching/fetch_policy.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,6 @@
 #include "runtime/memory.hpp"
 
+#include "runtime/machine/memory_gauge.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {
@@ -39,6 +40,21 @@ TEST_F(Memory, IsLimitedByAGroupAboveOurs) {
     set("sys/fs/cgroup/slurm/job/memory.stat", "file 90000000\nanon " + std::to_string(used));
     EXPECT_EQ(half_of_memory_is_free(root), used < 50 * mb);
   }
+}
+
+TEST_F(Memory, ALogOutgrowsItsShareOnlyWhileHalfOfMemoryIsFree) {
+  set("proc/self/cgroup", "0::/job");
+  set("sys/fs/cgroup/job/memory.max", std::to_string(640 * mb));
+  const MachineMemory machine(640 * mb, 2);
+  WorkerGauge gauge(machine, 0, 0, /*workers_on_host=*/2, root);  // so its share is 40 MB
+  set("sys/fs/cgroup/job/memory.stat", "anon 0");
+  EXPECT_TRUE(gauge.has_room_for_log(41 * mb));
+  EXPECT_TRUE(gauge.has_room_for_log(400 * mb));
+  set("sys/fs/cgroup/job/memory.stat", "anon " + std::to_string(400 * mb));
+  EXPECT_FALSE(gauge.has_room_for_log(420 * mb));
+  EXPECT_TRUE(gauge.has_room_for_log(0));
+  EXPECT_TRUE(gauge.has_room_for_log(40 * mb));
+  EXPECT_FALSE(gauge.has_room_for_log(41 * mb));
 }
 
 TEST_F(Memory, KillsAreCountedInOurOwnGroupIfItSaysAndOtherwiseOnTheHost) {

@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/threads.hpp"
 #include "object_store_rig.hpp"
@@ -117,6 +118,29 @@ TEST_F(Objects, AStalledRangeIsResumedWhereItStopped) {
   EXPECT_LT(counts["bytes_down"], 5 << 18);
 }
 
+// Otherwise a try that was given up could overwrite the whole object that its repeat has made.
+TEST_F(Objects, AnUploadThatBreaksOffLeavesTheObjectAsItWas) {
+  const std::string etag = client.put("s3://bucket/a", "whole");
+  store.faults("stream_mb_s=20");
+  std::atomic<bool> is_abandoned = false;
+  const auto is_under_way = [&] { return store.faults().value("bytes_up", 0) > 0; };
+  const Client impatient(
+      {.is_abandoned = &is_abandoned, .while_waiting = [&] { is_abandoned = is_under_way(); }});
+  EXPECT_THROW(impatient.put("s3://bucket/a", std::string(128 << 20, 'x')), Unreachable);
+  do {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  } while (is_under_way());
+  EXPECT_EQ(client.head("s3://bucket/a")->etag, etag);
+}
+
+TEST_F(Objects, ALargeUploadIsNotBegunAgainBecauseItIsSlowerThanItsPeers) {
+  const std::string part(8 << 20, 'x');
+  client.put("s3://bucket/a", part);
+  store.faults("stream_mb_s=4");
+  client.put("s3://bucket/a", part);
+  EXPECT_EQ(store.faults()["PUT"], 1);
+}
+
 TEST_F(Objects, ManyRangesAreInFlightAtOnce) {
   const std::string data = noise(200'000);
   const std::string etag = client.put("s3://bucket/a", data);
@@ -158,6 +182,18 @@ TEST_F(Objects, AServerThatIgnoresRangesIsRefused) {
   store.faults("drop_header=range");
   EXPECT_THROW(read("s3://bucket/a", etag, 1, 3), Refused);
   EXPECT_THROW(client.get_start("s3://bucket/a", 100'000), Refused);
+}
+
+// A server that keeps keys as files removes a folder with its last key, even from under a PUT.
+TEST_F(Objects, KeysThatComeAndGoSideBySideDoNotDisturbEachOther) {
+  constexpr std::size_t machines = 4;
+  in_parallel(machines, machines, [](std::size_t machine) {
+    const std::string url = "s3://bucket/area/markers/" + std::to_string(machine);
+    for (int time = 0; time < 300; ++time) {
+      Client().put(url, "");
+      Client().remove(url);
+    }
+  });
 }
 
 TEST_F(Objects, ListingsGoOnOverPages) {

@@ -39,15 +39,13 @@ TEST_F(Output, AWriterThatThrowsLeavesOnlyTheOldFile) {
   EXPECT_THAT(names(), testing::ElementsAre("answer"));
 }
 
-TEST_F(Output, GoesWhereALinkPoints) {
-  fs::create_directory(dir / "elsewhere");
-  fs::create_symlink("elsewhere/answer", file);
-  for (const char* text : {"where there was none", "over the old"}) {
-    check_writable(file);
-    write_by_rename(file, [&](const std::string& temporary) { std::ofstream(temporary) << text; });
-    EXPECT_TRUE(fs::is_symlink(file));
-    EXPECT_EQ(read_file(dir / "elsewhere/answer"), text);
-  }
+TEST_F(Output, FollowsNoLink) {
+  std::ofstream(dir / "elsewhere") << "old";
+  fs::create_symlink("elsewhere", file);
+  EXPECT_THROW(check_writable(file), BadInput);
+  EXPECT_THROW(write_by_rename(file, [](const std::string&) {}), JobFailed);
+  EXPECT_TRUE(fs::is_symlink(file));
+  EXPECT_EQ(read_file(file), "old");
 }
 
 TEST_F(Output, LeavesAPipeOrADeviceInPlace) {

@@ -36,7 +36,7 @@ class Peer {
         slot_(slot),
         sent_(mesh.slots()) {
     for (std::uint16_t to = 0; to < mesh.slots(); ++to) {
-      connections.push_back(transport.connect({.port = to}, nullptr));
+      connections.push_back(transport.connect(to));
     }
   }
 

@@ -1,12 +1,14 @@
 // An output's way from the blocks to its name, with no engine in between.
 
+#include "io/output/staging_area.hpp"
+
 #include <gmock/gmock.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
+#include <blockwork/io/whole_file.hpp>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -135,14 +137,43 @@ TEST_P(Staging, ALinkThatAppearsDuringTheRunIsNotFollowed) {
   EXPECT_TRUE(first.output().is_published(first.output().summary()));
 }
 
-TEST_P(Staging, OnlyTheUsersOwnLinkIsFollowed) {
+TEST_P(Staging, NotEvenTheUsersOwnLinkIsFollowed) {
   fs::create_directory(dir / "elsewhere");
   fs::create_symlink(dir / "elsewhere" / GetParam(), path);
+  const auto expect_refusal = [&] {
+    EXPECT_THAT([&] { Launcher{path}; }, ThrowsMessage<BadInput>(HasSubstr("symbolic link")));
+    EXPECT_THROW(check_writable(path), BadInput);
+  };
+  expect_refusal();
+  Launcher(dir / "elsewhere" / GetParam()).run();
+  expect_refusal();
+  if (::lchown(path.c_str(), another_account, -1) == 0) expect_refusal();
+}
+
+TEST_P(Staging, AnOutputThatWasMovedIsReplacedButNotOneWithAChangedByte) {
+  fs::create_directory(dir / "earlier");
+  Launcher(dir / "earlier" / GetParam()).run();
+  fs::rename(dir / "earlier" / GetParam(), path);
+  Launcher(path, "other").run();
+  const Launcher launcher(path);
+  const auto writer = launcher.write(launcher.emit());
+  const fs::path file = path.extension() == ".zarr" ? path / "other/c.0" : path;
+  ASSERT_TRUE(std::fstream(file).seekp(5000) << "x");
+  const std::optional<std::string> edited = read_file(file);
+  EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("has been edited")));
+  EXPECT_THROW(Launcher{path}, BadInput);
+  EXPECT_EQ(read_file(file), edited);
+}
+
+TEST(StagingOfAStore, AnEditOfALargeArrayIsSeenBeforeTheStoreIsReplaced) {
+  const storage_rig::Scratch dir;
+  const fs::path path = dir / "out.zarr";
   Launcher(path).run();
-  EXPECT_TRUE(fs::is_symlink(path) && fs::exists(path));
-  if (::lchown(path.c_str(), another_account, -1) != 0) GTEST_SKIP() << "the rest needs root";
-  EXPECT_THAT([&] { Launcher{path}; }, ThrowsMessage<BadInput>(HasSubstr("another account")));
-  EXPECT_THROW(check_writable(path), BadInput);
+  for (std::size_t i = 0; i < io::max_files_in_a_quick_look; ++i) {
+    fs::create_hard_link(path / "noise/c.0", path / "noise" / ("more" + std::to_string(i)));
+  }
+  const Launcher launcher(path);
+  EXPECT_THAT([&] { launcher.run(); }, ThrowsMessage<JobFailed>(HasSubstr("has been edited")));
 }
 
 TEST_P(Staging, AnAreaThatAnotherAccountCouldHaveMadeIsRefused) {
@@ -195,22 +226,31 @@ TEST(StagingOfAStore, ADraftThatHasLostAChunkIsNotPublished) {
   EXPECT_FALSE(fs::exists(dir / "out.zarr"));
 }
 
-TEST(StagingOfAFile, ADraftThatAnotherHasOverwrittenOrReplacedIsNotPublished) {
+TEST(StagingOfAFile, NobodyElseCanChangeADraftOrPutAnotherInItsPlace) {
   for (const char* name : {"out.csv", "out.nc"}) {
-    for (const bool is_replaced : {false, true}) {
-      const storage_rig::Scratch dir;
+    const storage_rig::Scratch dir;
+    const storage_rig::Scratch undisturbed;
+    Launcher(undisturbed / name).run();
+    for (const bool is_replaced : {true, false}) {
       const Launcher launcher(dir / name);
       const auto writer = launcher.write(launcher.emit());
       writer->catch_up();
-      const fs::path draft = fs::directory_iterator(dir / "")->path() / "attempt-1/output.part";
+      const fs::path attempt = fs::directory_iterator(dir / "")->path() / "attempt-1";
       if (is_replaced) {
-        fs::copy_file(draft, dir / "copy");
-        fs::rename(dir / "copy", draft);
+        std::ofstream(attempt / "copy") << "x";
+        fs::rename(attempt / "copy", attempt / "output.part");
+        EXPECT_THAT([&] { writer->publish(); },
+                    ThrowsMessage<JobFailed>(HasSubstr("another process has changed")));
+        EXPECT_FALSE(fs::exists(dir / name));
+      } else {
+        for (const auto& entry : fs::directory_iterator(attempt)) {
+          std::fstream(entry.path()).seekp(1) << "x";
+          ::truncate(entry.path().c_str(), 9);
+        }
+        writer->publish();
+        EXPECT_TRUE(read_file(dir / name) == read_file(undisturbed / name));
       }
-      ASSERT_TRUE(std::fstream(draft).seekp(1) << "x");
-      EXPECT_THAT([&] { writer->publish(); },
-                  ThrowsMessage<JobFailed>(HasSubstr("another process has changed")));
-      EXPECT_FALSE(fs::exists(dir / name));
+      launcher.clean_up();
     }
   }
 }
@@ -288,19 +328,41 @@ TEST_P(Staging, AFencedWriterChangesNothingInABucket) {
   EXPECT_THAT(client.list_uploads(url), testing::IsEmpty());
 }
 
-TEST(CsvOutput, ReplacesOneWithItsHeaderOrItsLabelOrAnEmptyFile) {
+TEST(CsvOutput, ReplacesAnEmptyFileButNotTheUsersOwnWithTheSameHeader) {
   const storage_rig::Scratch dir;
   const fs::path path = dir / "out.csv";
-  for (const char* earlier : {"", "noise\n1\n"}) {
-    std::ofstream(path) << earlier;
-    Launcher(path).run();
-    fs::remove(path);
-  }
+  std::ofstream(path) << "";
   Launcher(path).run();
-  if (::listxattr(path.c_str(), nullptr, 0) <= 0) GTEST_SKIP() << "no extended attributes here";
-  Launcher(path, "other").run();
-  std::ofstream(path) << "my,own\n";  // the same file, so the label is still on it
+  std::ofstream(path) << "noise\n1\n";
   EXPECT_THROW(Launcher{path}, BadInput);
+}
+
+TEST(WholeFile, TheNextWriterClearsAwayWhatADeathHasLeft) {
+  const storage_rig::Scratch dir;
+  const auto write = [&](bool dies) {
+    WholeFile(dir / "map.png", {}).write([&](const std::string& path) {
+      std::ofstream(path) << "a picture";
+      if (dies) ::_exit(9);
+    });
+  };
+  EXPECT_EXIT(write(true), testing::ExitedWithCode(9), "");
+  write(false);
+  EXPECT_THAT(*storage::names_in(dir / ""), testing::ElementsAre("map.png"));
+}
+
+TEST(WholeFile, AWriterThatWasOnlySlowBeginsAgainAndTheFileIsStillTheOthers) {
+  const storage_rig::Scratch dir;
+  const WholeFile slow(dir / "map.png", {});
+  const WholeFile other(dir / "map.png", {});
+  const auto draw = [](const std::string& path) { std::ofstream(path) << "a picture"; };
+  int tries = 0;
+  slow.write([&](const std::string& path) {
+    if (++tries == 1) other.write(draw);
+    draw(path);
+  });
+  EXPECT_EQ(tries, 2);
+  EXPECT_TRUE(other.output()->is_published(other.output()->summary()));
+  EXPECT_THAT(*storage::names_in(dir / ""), testing::ElementsAre("map.png"));
 }
 
 TEST(StagedPiece, IsGarbageIfMadeBeforeItsBlocksRestoreAndNotCommitted) {

@@ -1,5 +1,7 @@
 #include "runtime/system.hpp"
 
+#include <sys/mman.h>
+
 #include <blockwork/errors.hpp>
 
 #include "storage_rig.hpp"
@@ -30,6 +32,21 @@ TEST(ReplaceFile, SaysWhyItCannot) {
   } catch (const JobFailed& error) {
     EXPECT_TRUE(std::string_view(error.what()).ends_with(std::strerror(ENOENT))) << error.what();
   }
+}
+
+TEST(InheritedFiles, AFileOfOursThatTakesAClosedOnesNumberStaysWritable) {
+  const auto open_new = [] { return Fd(memfd_create("file", 0)); };
+  const auto run = [&] {
+    const int number = [&] {
+      const Fd programs = open_new();
+      note_inherited_files();
+      return programs.get();
+    }();
+    const Fd ours = open_new();
+    unshare_file_offsets();
+    _exit(ours.get() == number && pwrite(number, "x", 1, 0) == 1 ? 0 : 1);
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

@@ -27,9 +27,9 @@ std::string stream_of(const auto& message) {
 }
 
 // A stranger without the secret, who takes one connection and passes its bytes on both ways.
-class Relay {
+class TcpRelay {
  public:
-  explicit Relay(Endpoint listener) : target_(std::move(listener)) {}
+  explicit TcpRelay(Endpoint listener) : target_(std::move(listener)) {}
 
   Endpoint endpoint() const { return bound_endpoint(listening_.get()); }
 

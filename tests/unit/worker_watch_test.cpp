@@ -9,7 +9,7 @@ using State = KernelSample::State;
 constexpr CallSite site{BlockId(5), Round(3), 1};
 
 struct TwoWorkers : RecordingNodeHost {
-  TwoWorkers() { watch.restart(2, 2, 100s); }
+  TwoWorkers() { watch.restart(2, 100s); }
   WorkerSample sample_worker(std::uint16_t slot) override { return samples.at(slot); }
   KernelSample ask_kernel(std::uint16_t) override { return kernel; }
 
@@ -26,7 +26,7 @@ std::string watch_for_40_seconds(void (*change)(std::uint64_t, WorkerSample&, Ke
     host.samples = {{{{}, second, second}, {{}, second, second}}};
     change(second, host.samples[1], host.kernel);
     if (host.watch.has_lost_one(100s + second * 1s))
-      return fmt::format("{} at {}", name_of(host.events.at(0)), second);
+      return fmt::format("{} at {}", host.events.at(0).name, second);
   }
   return "";
 }
@@ -93,7 +93,7 @@ TEST(WorkerWatch, TellsRunsAtOneSiteApartAndCountsOnlyThoseThatFinish) {
   host.samples[0].callback = {site, 2};
   watch.has_lost_one(120s);
   EXPECT_EQ(watch.times(125s).running->seconds, 24);
-  watch.restart(2, 2, 125s);
+  watch.restart(2, 125s);
   EXPECT_FALSE(watch.times(125s).running);
   EXPECT_EQ(watch.times(125s).finished_seconds, (std::map<std::uint32_t, float>{{site.step, 20}}));
 }

@@ -9,6 +9,7 @@ import re
 from pathlib import Path
 
 import cpp_reference
+import side_by_side
 from mkdocs.structure.files import File, Files
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -70,7 +71,7 @@ def markdown_of(path):
         return f"# {name}/\n\nThis folder is in Blockwork's repository. It holds:\n\n" + "".join(
             f"- `{entry.name}`\n" for entry in sorted(path.iterdir()) if entry.name != "__pycache__")
     if path.suffix == ".md":
-        return path.read_text()
+        return side_by_side.expanded(path.read_text(), path.parent)
     return f"# {name}\n\n````{LANGUAGES.get(path.suffix, 'text')}\n{path.read_text()}````\n"
 
 

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <blockwork/output.hpp>
 
 #include "blockwork/commands.hpp"
@@ -32,6 +34,16 @@ void write(const std::string& path, std::string_view text) {
   });
 }
 
+void print_waits(const report::Json& waits) {
+  if (!waits.empty()) fmt::print("the others waited for:\n");
+  for (const report::Json& wait : waits) {
+    const std::string time =
+        wait["seconds"].is_null() ? "?" : fmt::format("{:.2f}", wait["seconds"].get<double>());
+    fmt::print("{:>8} s  {} {}\n", time, wait["machine"].get<std::string>(),
+               wait["doing"].get<std::string>());
+  }
+}
+
 }  // namespace
 
 int report(const Words& words) {
@@ -50,6 +62,7 @@ int report(const Words& words) {
   const report::Json history = report::history_of(dirs);
   if (!page_file.empty()) write(page_file, page_of(history));
   if (!trace_file.empty()) write(trace_file, text_of(report::trace_of(history)));
+  print_waits(history["waits"]);
   return 0;
 }
 

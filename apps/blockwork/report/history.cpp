@@ -21,15 +21,22 @@ struct Logs {
   std::vector<bw::Profile> profiles;  // the oldest first
   std::vector<Json> events;           // likewise
   std::set<std::string> authors;      // one that died at once has a log, but no profile
+  // From the end of the job until its result was delivered, if that launcher's log is here.
+  std::optional<double> delivery_seconds;
 };
 
-void read_events(const fs::path& file, std::vector<Json>& events) {
+void read_events(const fs::path& file, Logs& logs) {
   std::ifstream lines(file);
+  std::optional<double> ended_at;
   for (std::string line; std::getline(lines, line);) {
     Json note = Json::parse(bw::EventLog::last_note_in(line), nullptr, false);
-    if (note.is_object() && note["time"].is_number() && note["event"].is_string()) {
-      events.push_back(std::move(note));
+    if (!note.is_object() || !note["time"].is_number() || !note["event"].is_string()) continue;
+    const double time = note["time"];
+    if (note["event"] == bw::Event::ended) ended_at = time;
+    if (note["event"] == bw::Event::delivered && ended_at) {
+      logs.delivery_seconds = logs.delivery_seconds.value_or(time - *ended_at);
     }
+    logs.events.push_back(std::move(note));
   }
 }
 
@@ -43,7 +50,7 @@ Logs read_logs(const std::vector<std::string>& dirs, const bw::Status& status) {
     for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
       const fs::path& file = entry.path();
       if (file.extension() == ".jsonl") {
-        read_events(file, logs.events);
+        read_events(file, logs);
         logs.authors.insert(file.stem());
       }
       if (file.extension() != bw::Profile::extension) continue;
@@ -154,6 +161,35 @@ void add_steps(Json& history, const Logs& logs) {
   }
 }
 
+// Every launcher has the same plan, so any profile can name another machine's step.
+std::string describe_step(std::uint32_t index, const Logs& logs) {
+  if (index == bw::Wait::silent) return "not answering";
+  if (index == bw::Wait::taking_output) return "receiving and writing the output";
+  if (index >= bw::CallSite::starting) return "loading its blocks";
+  if (logs.profiles.empty() || index >= logs.profiles[0].steps.size()) return "in a callback";
+  const bw::Profile::Step& step = logs.profiles[0].steps[index];
+  return fmt::format("in step {} ({})", step.number, step.name);
+}
+
+// The coordinator keeps these in the ledger, so they need no other machine's logs. Only the time
+// after the job's end is the writer's own knowledge, and is null without its log.
+void add_waits(Json& history, const bw::Status& status, const Logs& logs) {
+  Json& waits = history["waits"] = Json::array();
+  const auto add = [&](bw::MachineId machine, const std::string& doing, const Json& seconds) {
+    if (machine.value >= status.machines.size()) return;
+    waits.push_back(
+        {{"machine", status.machines[machine.value].name}, {"doing", doing}, {"seconds", seconds}});
+  };
+  for (const auto& [machine, step, seconds] : status.waits) {
+    add(machine, describe_step(step, logs), rounded(seconds));
+  }
+  if (status.state != bw::JobState::done) return;
+  add(status.record->outcome->log.holders.at(0), "finishing the output, after the job's end",
+      logs.delivery_seconds ? Json(rounded(*logs.delivery_seconds)) : Json());
+  std::stable_sort(waits.begin(), waits.end(),
+                   [](const Json& a, const Json& b) { return a["seconds"] > b["seconds"]; });
+}
+
 void add_blocks(Json& history, const bw::Status& status, const Logs& logs) {
   if (logs.profiles.empty()) return;
   const bw::Decomposition blocks(logs.profiles[0].grid);
@@ -219,6 +255,7 @@ Json history_of(const std::vector<std::string>& dirs) {
   add_machines(history, status, logs, origin);
   add_usage(history, logs);
   add_steps(history, logs);
+  add_waits(history, status, logs);
   add_blocks(history, status, logs);
   add_merges(history, status, logs);
   return history;

@@ -134,6 +134,11 @@ function showSteps() {
   for (const {name, color} of ACTIVITIES) addKey("activity-legend", color, name);
 }
 
+function showWaits() {
+  fillTable("waits", ["time", "machine", "it was"], job.waits.map(({seconds, machine, doing}) =>
+    [seconds === null ? "see its log" : duration(seconds), machine, doing]));
+}
+
 const busySeconds = ({activities, workers}) => (sum(activities) - activities[ABSENT] - activities[WAITING]) / workers;
 
 function showMachines() {
@@ -356,6 +361,7 @@ function showEvents() {
 
 showSummary();
 showCauses();
+showWaits();
 showSteps();
 showMachines();
 drawTimeline();

@@ -158,6 +158,11 @@ class FileSource : public Source {
     const bw::Box snapshot{{0, 0, 0, 0}, {1, cells[depth_axis], 1, 1}};
     const bool by_size = u().slice(snapshot).is_compressed();
     if (!by_size && (v().slice(snapshot).is_compressed() || is_remote())) return {};
+    // Whole slices tell nothing of where the land is, and a store would be asked for their index.
+    if (by_size && is_remote() && u().chunk_shape()[y_axis] >= cells[y_axis] &&
+        u().chunk_shape()[x_axis] >= cells[x_axis]) {
+      return std::vector<float>(lines.size() * cells[x_axis], 1);
+    }
     // Some models have a row or a column of faces fewer than of cells.
     const std::int64_t rows = std::min(cells[y_axis], v().shape()[y_axis]);
     const std::int64_t columns = std::min(cells[x_axis], u().shape()[x_axis]);

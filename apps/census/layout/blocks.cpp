@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <cmath>
 
 #include "census/kernel.hpp"
 
@@ -18,6 +19,11 @@ constexpr std::int64_t max_block_cells = INT32_MAX;
 constexpr std::int64_t max_block_columns = 2048;
 constexpr std::int64_t usual_block_rows = 300;
 constexpr std::int64_t min_block_rows = 32;
+
+// What a machine pays for the ghosts of a row that it shares with others, where the row costs 1.
+constexpr double cost_of_cutting_a_row = 0.25;
+// Two of this many are not counted on. They coordinate, hold the output, or replace dead machines.
+constexpr std::int64_t machines_for_two_spares = 32;
 
 void check_blocks(const bw::Coords& cells, const bw::Coords& blocks) {
   constexpr std::array names{"time", "depth", "y", "x"};
@@ -154,6 +160,15 @@ std::int64_t longest_between(std::span<const std::int64_t> edges) {
     longest = std::max(longest, edges[i] - edges[i - 1]);
   }
   return longest;
+}
+
+double RowShare::time() const { return rows + (is_whole ? 0 : cost_of_cutting_a_row); }
+
+RowShare share_rows(std::int64_t rows, std::int64_t machines) {
+  const std::int64_t working = machines - machines / machines_for_two_spares * 2;
+  const RowShare cut{static_cast<double>(rows) / static_cast<double>(working), false};
+  const RowShare whole{std::ceil(cut.rows), true};
+  return whole.time() <= cut.time() ? whole : cut;
 }
 
 }  // namespace census

@@ -36,4 +36,15 @@ std::vector<std::int64_t> edges_along(const bw::Grid& grid, Axis axis,
                                       std::optional<std::int64_t> max_cells = {});
 std::int64_t longest_between(std::span<const std::int64_t> edges);
 
+// How the rows of a window, which each hold the blocks of some snapshots, go to the machines of a
+// network. See journal/spare-machines.md.
+struct RowShare {
+  double rows;    // on the busiest machine
+  bool is_whole;  // no row is cut between machines, though some machines may then have none
+
+  // In the time for one row.
+  double time() const;
+};
+RowShare share_rows(std::int64_t rows, std::int64_t machines);
+
 }  // namespace census

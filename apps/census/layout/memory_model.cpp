@@ -62,13 +62,19 @@ double MemoryModel::batch_cells(const Portion& portion) const {
          static_cast<double>(cells_[depth_axis]);
 }
 
+double MemoryModel::machines_with(const Portion& portion) const {
+  const RowShare share = share_rows(portion.rows, resources_.machines);
+  return resources_.over_network && share.is_whole ? static_cast<double>(portion.rows) / share.rows
+                                                   : resources_.machines;
+}
+
 double MemoryModel::blocks(const Portion& portion) const {
-  return static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
+  return static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / machines_with(portion);
 }
 
 double MemoryModel::window_cells(const Portion& portion) const {
   const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
-  return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
+  return static_cast<double>(snapshots * per_snapshot(cells_)) / machines_with(portion);
 }
 
 MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
@@ -89,7 +95,7 @@ MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
                 window_cells(portion) * run_bytes_per_cell};
   if (source_.computes_cells()) {
     const double ground = columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
-    needs.fixed += std::min(ground / resources_.machines, workers * synthetic_cache_bytes);
+    needs.fixed += std::min(ground / machines_with(portion), workers * synthetic_cache_bytes);
     return needs;
   }
   if (!is_compressed_) {
@@ -151,8 +157,8 @@ bool MemoryModel::fits(const Portion& portion) const {
   return needs.within(needs.wanted_cache()) <= usable_bytes_;
 }
 
-// Enough for every worker and its decoding thread to have a chunk each, as far as the cache has
-// room for them.
+// Enough for every worker's decoding thread to have a chunk, as far as the cache has room for them.
+// More would only touch more fresh pages: see journal/fresh-pages.md.
 std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
   const MemoryNeeds needs = needs_of(portion);
   const double cache = cache_bytes(portion);
@@ -162,9 +168,7 @@ std::int64_t MemoryModel::batches_ahead(const Portion& portion) const {
     const double ahead = std::min(remote_bytes_per_worker * resources_.workers, cache / 2);
     return std::llround(std::clamp(ahead / needs.batch_input, 1.0, 4 * max_batches));
   }
-  const double for_workers = needs.decoding / decoding_overhead;
-  const double bytes = std::max(std::min(for_workers, cache), std::min(2 * for_workers, cache / 2));
-  const double wanted = bytes / needs.batch_input;
+  const double wanted = std::min(needs.decoding / decoding_overhead, cache) / needs.batch_input;
   return std::llround(std::clamp(wanted, 1.0, max_batches));
 }
 

@@ -67,7 +67,8 @@ class MemoryModel {
   std::string describe_spilling(const Portion& portion, const Portion& unsplit) const;
 
  private:
-  double blocks(const Portion& portion) const;  // on one machine
+  double machines_with(const Portion& portion) const;  // that have a full share of it
+  double blocks(const Portion& portion) const;         // on one machine
   double window_cells(const Portion& portion) const;
   double cache_bytes(const Portion& portion) const;
   std::int64_t max_chunks_along_block(Axis axis) const;

@@ -116,6 +116,8 @@ class Field {
     std::function<Values(const Box&)> read;
     // If set, it is told of a box whose parts are about to be read.
     std::function<void(const Box&)> prefetch{};
+    // If set, it says whether the cells come from a server. Then boxes are told much earlier.
+    std::function<bool()> is_remote{};
   };
 
   // `type` is that of a ValueType.
@@ -128,6 +130,10 @@ class Field {
 
   // Throws std::out_of_range if the box reaches outside the field, and whatever the reader throws.
   Values read(const Box& box) const;
+  // Says that the box is about to be read.
+  void prefetch(const Box& box) const {
+    if (reader_->prefetch) reader_->prefetch(box);
+  }
 
   // Reads a box in batches that fit a processor's cache, and calls `visit` with each. The batches
   // are consecutive in the C order of the box.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
+#include <blockwork/input.hpp>
 #include <chrono>
 #include <optional>
 #include <span>
@@ -67,8 +68,8 @@ class WorkerContext {
   // The block whose callback the calling thread is running, if it is running one.
   virtual std::optional<BlockId> running_block() const = 0;
   virtual const Decomposition& decomposition() const = 0;
-  // Whether the job checks that this file is unchanged before it writes its output.
-  virtual bool checks_file(const std::string& path) const = 0;
+  // The stamp that this file must still have when the job writes its output, or null.
+  virtual const FileStamp* checked_stamp(const std::string& path) const = 0;
 
   // The latest placement that this worker has heard of. Others may know an older or a newer one.
   virtual std::uint32_t epoch() const = 0;

@@ -10,7 +10,8 @@
 //   the order of the axes, a coordinate, other units   BadInput, with the file and the remedy
 //   the calendar; dates that fall or repeat            the same, unless `ignore_dates` is set
 //
-// What a file leaves unsaid contradicts nothing.
+// What a file leaves unsaid contradicts nothing. Large maps of coordinates are compared as the
+// cells on them are read, so that BadInput may come from a read.
 
 #include <blockwork/io/variable.hpp>
 #include <span>

@@ -8,7 +8,7 @@
 
 namespace bw {
 namespace io {
-class Destination;
+class WholeOutput;
 }
 
 class WholeFile {
@@ -16,16 +16,18 @@ class WholeFile {
   // Make it before the job runs. Throws BadInput if the job cannot, or may not, write `path`.
   WholeFile(const std::string& path, const Provenance& provenance);
 
-  // Texts that say how the file was made. Put them near its start, as they are and not compressed,
-  // since by them a later job knows that it may replace the file.
+  // Texts that say how the file was made.
   Attributes attributes() const;
 
+  std::shared_ptr<Output> output() const;  // for Job::declare_output
+
   // Calls `fill` with a temporary name, at which it makes the file, or the store if the path ends
-  // in .zarr. That then takes its name. Throws JobFailed, or whatever `fill` throws.
+  // in .zarr. That then takes its name. It is called again if another writer of that path has
+  // cleared it away. Throws JobFailed, or whatever `fill` throws.
   void write(const std::function<void(const std::string&)>& fill) const;
 
  private:
-  std::shared_ptr<io::Destination> destination_;
+  std::shared_ptr<io::WholeOutput> output_;
 };
 
 }  // namespace bw

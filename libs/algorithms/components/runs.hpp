@@ -1,6 +1,6 @@
 #pragma once
 
-// Comparing lists of runs, and packing them for a message.
+// Comparing lists of runs.
 
 #include <algorithm>
 #include <blockwork/algorithms/runs.hpp>
@@ -65,9 +65,5 @@ void for_each_neighbor(Runs a, const RowShift& shift, Runs b, const auto& visit)
   for_each_overlap(a, shift.offset, b,
                    [&](std::size_t i, std::size_t j, std::int64_t /*cells*/) { visit(i, j); });
 }
-
-// About three bytes for a run. Unpacking throws Malformed.
-Bytes pack_runs(Runs runs);
-std::vector<LabelRun> unpack_runs(const Bytes& bytes);
 
 }  // namespace bw::components

@@ -7,10 +7,13 @@
 #include <cmath>
 #include <set>
 
+#include "algorithms/statistics/keys.hpp"
+
 namespace bw {
 namespace {
 
-constexpr std::uint64_t sign_bit = 1ULL << 63;
+using statistics::key_of;
+using statistics::value_of;
 
 // These limit a merged value to 1 MB in the first pass, in which every block may fill all bins.
 // Later passes allow 64 MB, since each block then has few keys in the ranges that are left.
@@ -26,16 +29,6 @@ constexpr int filter_bits = 15;
 
 constexpr std::size_t max_waiting_keys = 1 << 12;
 constexpr std::size_t max_kept_keys = 1 << 20;
-
-// Zero has one key, whatever its sign.
-std::uint64_t key_of(double value) {
-  const auto bits = std::bit_cast<std::uint64_t>(value + 0.0);
-  return bits ^ (static_cast<std::uint64_t>(static_cast<std::int64_t>(bits) >> 63) | sign_bit);
-}
-
-double value_of(std::uint64_t key) {
-  return std::bit_cast<double>((key & sign_bit) != 0 ? key ^ sign_bit : ~key);
-}
 
 // Writes the keys of the values that are present, and returns how many those are.
 template <class T>

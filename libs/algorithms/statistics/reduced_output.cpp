@@ -39,6 +39,9 @@ ReducedOutput::ReducedOutput(const std::string& path, const Decomposition& decom
       reduction_(reduction),
       tiles_(tiles_of(decomposition, reduction)),
       file_(path, tiles_, std::move(dimensions)) {
+  if (reduction.statistics().size() > 1 || reduction.grid_shape() != decomposition.grid().cells) {
+    throw BadInput("a ReducedOutput is for one statistic, of cells that have the job's shape");
+  }
   if (file_.links()) throw std::logic_error("tiles of one shape must not share chunks");
 }
 

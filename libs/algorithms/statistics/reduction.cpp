@@ -1,174 +1,30 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/reduce.hpp>
-#include <blockwork/kernel.hpp>
 
-#include "algorithms/statistics/accumulators.hpp"
+#include "algorithms/statistics/group_runs.hpp"
+#include "algorithms/statistics/planes.hpp"
+#include "base/arithmetic.hpp"
 
 namespace bw {
 namespace {
 
-// An array of one kind of accumulator; see accumulators.hpp.
-template <class Kind>
-struct Planes {
-  using Sums = typename Kind::Sums;
-  using Number = typename Sums::value_type;
-  static constexpr std::size_t count = Kind::empty.size();
-
-  static std::vector<Number> make(std::size_t cells) {
-    std::vector<Number> numbers;
-    numbers.reserve(count * cells);
-    for (const Number number : Kind::empty) numbers.insert(numbers.end(), cells, number);
-    return numbers;
-  }
-  static Planes in(Numbers& numbers) {
-    auto* typed = std::get_if<std::vector<Number>>(&numbers);
-    if (typed == nullptr) throw BadInput("blocks gave a reduction cells of different types");
-    return {typed->data(), typed->size() / count};
-  }
-
-  [[gnu::always_inline]] Sums get(std::size_t cell) const {
-    Sums sums;
-    for (std::size_t i = 0; i < count; ++i) sums[i] = first[i * stride + cell];
-    return sums;
-  }
-  [[gnu::always_inline]] void set(std::size_t cell, const Sums& sums) const {
-    for (std::size_t i = 0; i < count; ++i) first[i * stride + cell] = sums[i];
-  }
-  Planes from(std::size_t cell) const { return {first + cell, stride}; }
-
-  Number* first;
-  std::size_t stride;
-};
-
-template <class Kind, class T>
-[[gnu::always_inline]] inline void add_each_inline(Planes<Kind> to, const T* row,
-                                                   std::size_t size) {
-#pragma GCC ivdep
-  for (std::size_t i = 0; i < size; ++i) {
-    typename Kind::Sums sums = to.get(i);
-    Kind::add(sums, row[i]);
-    to.set(i, sums);
-  }
-}
-
-template <class Kind>
-[[gnu::always_inline]] inline void merge_each_inline(Planes<Kind> to, Planes<Kind> later,
-                                                     std::size_t size) {
-#pragma GCC ivdep
-  for (std::size_t i = 0; i < size; ++i) {
-    typename Kind::Sums sums = to.get(i);
-    Kind::merge(sums, later.get(i));
-    to.set(i, sums);
-  }
-}
-
-// Adds each cell of a row to its own accumulator.
-template <class Kind, class T>
-BW_KERNEL void add_each(Planes<Kind> to, std::span<const T> row) {
-  add_each_inline(to, row.data(), row.size());
-}
-
-template <class Kind>
-BW_KERNEL void merge_each(Planes<Kind> to, Planes<Kind> later) {
-  merge_each_inline(to, later, to.stride);
-}
-
-// Adds all cells of a row to the first accumulator. A long row goes through a fixed number of
-// lanes, so that the order of the additions is the same on every processor.
-template <class Kind, class T>
-BW_KERNEL void add_all(Planes<Kind> to, std::span<const T> row) {
-  constexpr std::size_t lane_count = 16;
-  typename Kind::Sums sums = to.get(0);
-  std::size_t next = 0;
-  if (row.size() >= 4 * lane_count) {
-    std::array<typename Planes<Kind>::Number, Planes<Kind>::count * lane_count> numbers{};
-    const Planes<Kind> lanes{numbers.data(), lane_count};
-    for (std::size_t lane = 0; lane < lane_count; ++lane) lanes.set(lane, Kind::empty);
-    for (; next + lane_count <= row.size(); next += lane_count) {
-      add_each_inline(lanes, &row[next], lane_count);
-    }
-    for (std::size_t half = lane_count / 2; half > 0; half /= 2) {
-      merge_each_inline(lanes, lanes.from(half), half);
-    }
-    Kind::merge(sums, lanes.get(0));
-  }
-  for (; next < row.size(); ++next) Kind::add(sums, row[next]);
-  to.set(0, sums);
-}
-
-// Calls `use` with the kind of accumulator for a statistic of cells of type T.
-template <class T>
-void with_kind(Statistic statistic, const auto& use) {
-  switch (statistic) {
-    case Statistic::sum:
-      return use(statistics::Total());
-    case Statistic::mean:
-      return use(statistics::Mean());
-    case Statistic::standard_deviation:
-      return use(statistics::StandardDeviation());
-    case Statistic::min:
-      return use(statistics::Extreme<T, true>());
-    case Statistic::max:
-      return use(statistics::Extreme<T, false>());
-    case Statistic::count:
-      return use(statistics::Count());
-  }
-}
-
-// The same for the accumulators that `numbers` holds.
-void with_kind_of(const Numbers& numbers, Statistic statistic, const auto& use) {
-  std::visit([&]<class T>(const std::vector<T>&) { with_kind<T>(statistic, use); }, numbers);
-}
-
-// The offset in a box's array of the cell that stands for `cell`: an axis of length 1 is broadcast.
-std::int64_t broadcast_offset(const Box& box, Coords cell) {
-  for (int axis = 0; axis < cell.size(); ++axis) {
-    if (box.upper[axis] - box.lower[axis] == 1) cell[axis] = box.lower[axis];
-  }
-  return Values::offset_in(box, cell);
-}
-
-// Calls `visit(group, cells)` for each run of a row's cells that are in one group.
-template <class T>
-void for_each_run(const Array<std::int32_t>* groups, const Coords& first, std::span<const T> row,
-                  const auto& visit) {
-  if (groups == nullptr) return visit(0, row);
-  const Box& box = groups->box();
-  const std::int32_t* group = &groups->values()[broadcast_offset(box, first)];
-  const bool is_constant = box.shape()[first.size() - 1] == 1;
-  for (std::size_t begin = 0, end = 0; begin < row.size(); begin = end) {
-    end = is_constant ? row.size() : begin + 1;
-    while (end < row.size() && group[end] == group[begin]) ++end;
-    if (group[begin] >= 0) visit(group[begin], row.subspan(begin, end - begin));
-  }
-}
-
-Array<std::int32_t> read_groups(const Groups& groups, const Box& cells) {
-  Array<std::int32_t> of_cell(cells);
-  groups.field->read(cells).for_each_row(cells, [&](const Coords& first, auto row) {
-    std::ranges::transform(row, &of_cell[first], [&](auto value) {
-      const auto group = static_cast<double>(value);
-      if (group >= -1 && group < groups.count) return static_cast<std::int32_t>(group);
-      throw BadInput(fmt::format("a cell's group is {}, and must be from 0 to {}, or -1", group,
-                                 groups.count - 1));
-    });
-  });
-  return of_cell;
-}
+using statistics::Accumulator;
+using statistics::Planes;
 
 void check_groups(const Groups& groups, const Reduction& reduction) {
+  if (!reduction.reduces(groups.axis)) throw BadInput("the axis of the groups must be reduced");
   if (groups.field) {
-    if (groups.field->shape() == reduction.grid_shape() && reduction.reduces(groups.axis)) return;
-    throw BadInput("a field of groups must have the grid's shape, and their axis must be reduced");
+    if (groups.field->shape() == reduction.grid_shape()) return;
+    throw BadInput("a field of groups must have the grid's shape");
   }
   const Box& box = groups.of_cell.box();
-  bool fits = box.lower.size() == reduction.grid_shape().size() && reduction.reduces(groups.axis);
+  bool fits = box.lower.size() == reduction.grid_shape().size();
   for (int axis = 0; fits && axis < box.lower.size(); ++axis) {
-    const bool spans = box.upper[axis] == reduction.grid_shape()[axis] && reduction.reduces(axis);
-    fits = box.lower[axis] == 0 && (box.upper[axis] == 1 || spans);
+    fits = box.lower[axis] == 0 &&
+           (box.upper[axis] == 1 || box.upper[axis] == reduction.grid_shape()[axis]);
   }
-  if (!fits) throw BadInput("groups must span some reduced axes, and have length 1 along the rest");
+  if (!fits) throw BadInput("groups must span some axes, and have length 1 along the rest");
   const auto [least, greatest] = std::ranges::minmax(groups.of_cell.values());
   if (least < -1 || greatest >= groups.count || greatest < 0) {
     throw BadInput(
@@ -178,25 +34,104 @@ void check_groups(const Groups& groups, const Reduction& reduction) {
   }
 }
 
+void check_weights(const Field& weights, const Coords& grid_shape) {
+  const auto fits = [](std::int64_t own, std::int64_t grid) { return own == grid || own == 1; };
+  const int last = grid_shape.size() - 1;
+  if (std::ranges::equal(weights.shape(), grid_shape, fits) &&
+      weights.shape()[last] == grid_shape[last]) {
+    return;
+  }
+  throw BadInput("weights must have the grid's shape, or length 1 along axes other than the last");
+}
+
+Values read_weights(const Field& field, Box box) {
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    if (field.shape()[axis] > 1) continue;
+    box.lower[axis] = 0;
+    box.upper[axis] = 1;
+  }
+  Values weights = field.read(box);
+  if (field.type() != DataType::float64) weights = Values::of(weights.to_array<double>(box));
+  const auto has_nan = [](auto all) {
+    double found = 0;  // as a double, so that the loop is vectorized
+    for (const auto weight : all) found = std::isnan(weight) ? 1 : found;
+    return found > 0;
+  };
+  if (weights.visit(has_nan)) throw BadInput("a weight is NaN: replace those with 0");
+  return weights;
+}
+
+std::int64_t bytes_of(const std::vector<Reduction::Cells>& held) {
+  std::int64_t bytes = 0;
+  for (const Reduction::Cells& cells : held) {
+    bytes += cells.values().visit([](auto all) { return std::ssize(std::as_bytes(all)); });
+  }
+  return bytes;
+}
+
 }  // namespace
 
-Values Reduced::values() const {
+Values Reduced::values(std::size_t statistic) const {
+  return std::visit(
+      [&](const auto& all) { return Values(box, all.data() + statistic * box.cells()); }, numbers);
+}
+
+Values Reduction::Cells::values() const {
   return std::visit([&](const auto& all) { return Values(box, all.data()); }, numbers);
 }
 
-Reduction::Reduction(Statistic statistic, const Coords& grid_shape, std::vector<int> axes,
-                     std::optional<Groups> groups)
-    : statistic_(statistic), grid_shape_(grid_shape), axes_(std::move(axes)) {
+Reduction::Reduction(std::vector<Statistic> statistics, const Coords& grid_shape,
+                     std::vector<int> axes, std::optional<Groups> groups,
+                     std::optional<Field> weights)
+    : statistics_(std::move(statistics)),
+      grid_shape_(grid_shape),
+      axes_(std::move(axes)),
+      weights_(std::move(weights)) {
+  if (statistics_.empty()) throw BadInput("a reduction needs a statistic");
   if (axes_.empty()) throw BadInput("a reduction needs an axis to reduce");
   for (const int axis : axes_) {
     if (axis >= 0 && axis < grid_shape.size() && std::ranges::count(axes_, axis) == 1) continue;
     throw BadInput(fmt::format("a reduction names axis {} twice, or the grid lacks it", axis));
+  }
+  if (weights_) check_weights(*weights_, grid_shape_);
+  if (weights_ && has(Statistic::median)) throw BadInput("a median takes no weights");
+  const auto need = [&](Statistic statistic) {
+    const Accumulator accumulator = accumulator_for(statistic);
+    if (std::ranges::count(accumulators_, accumulator) == 0) accumulators_.push_back(accumulator);
+  };
+  for (const Statistic statistic : statistics_) need(statistic);
+  if (has(Statistic::median)) {
+    need(Statistic::min);
+    need(Statistic::max);
   }
   if (!groups) return;
   check_groups(*groups, *this);
   groups_ = std::make_shared<const Groups>(*std::move(groups));
   const auto all = groups_->of_cell.values();
   for (std::size_t i = 1; i < all.size(); ++i) group_changes_ += all[i] != all[i - 1] ? 1 : 0;
+}
+
+// Statistics share an accumulator only where that changes no bit of them.
+Accumulator Reduction::accumulator_for(Statistic statistic) const {
+  const bool has_mean = has(Statistic::mean) || (has(Statistic::sum) && has(Statistic::count));
+  switch (statistic) {
+    case Statistic::sum:
+    case Statistic::mean:
+      return weights_   ? Accumulator::weighted_mean
+             : has_mean ? Accumulator::mean
+                        : Accumulator::total;
+    case Statistic::standard_deviation:
+    case Statistic::variance:
+      return weights_ ? Accumulator::weighted_variance : Accumulator::variance;
+    case Statistic::min:
+      return Accumulator::min;
+    case Statistic::max:
+      return Accumulator::max;
+    case Statistic::count:
+    case Statistic::median:
+      break;
+  }
+  return has_mean && !weights_ ? Accumulator::mean : Accumulator::count;
 }
 
 Box Reduction::result_box(const Box& cells) const {
@@ -210,10 +145,19 @@ Box Reduction::result_box(const Box& cells) const {
 
 Coords Reduction::result_shape() const { return result_box({grid_shape_, grid_shape_}).upper; }
 
+// Of the accumulators for one cell of the result.
+std::int64_t Reduction::accumulator_bytes() const {
+  std::int64_t bytes = 0;
+  for (const Accumulator accumulator : accumulators_) {
+    statistics::with_kind<double>(accumulator,
+                                  [&]<class Kind>(Kind) { bytes += sizeof Kind::empty; });
+  }
+  return bytes;
+}
+
 // An upper bound on the size of all blocks' partial results together.
 std::int64_t Reduction::partial_bytes(const Coords& blocks) const {
-  std::int64_t bytes = 0;
-  with_kind<double>(statistic_, [&]<class Kind>(Kind) { bytes = sizeof Kind::empty; });
+  std::int64_t bytes = accumulator_bytes();
   if (groups_ && groups_->field) return bytes * result_shape().product() * blocks.product();
   std::int64_t sharers = 1;
   std::int64_t sharers_of_a_run = 1;  // of cells in one group
@@ -226,74 +170,195 @@ std::int64_t Reduction::partial_bytes(const Coords& blocks) const {
                           sharers + sharers_of_a_run * group_changes_);
 }
 
-void Reduction::check_fits(const Decomposition& decomposition) const {
-  if (decomposition.grid().cells == grid_shape_) return;
-  throw BadInput("a reduction was made for another shape than that of the job's grid");
+void Reduction::check_fits(const Decomposition& decomposition, const Field* field) const {
+  const Grid& grid = decomposition.grid();
+  const bool may_differ =
+      field != nullptr && !grid.windows && grid.cells.size() == grid_shape_.size();
+  if ((field != nullptr && field->shape() != grid_shape_) ||
+      (!may_differ && grid.cells != grid_shape_)) {
+    throw BadInput("a reduction was made for another shape than that of its cells");
+  }
 }
 
-Reduction::Partial Reduction::start(const Block& block) const {
+Box Reduction::cells_of(const Decomposition& decomposition, BlockId block) const {
+  Box box = decomposition.bounds(block);
+  for (int axis = 0; axis < grid_shape_.size(); ++axis) {
+    const std::int64_t length = decomposition.grid().cells[axis];
+    if (length == grid_shape_[axis]) continue;
+    box.lower[axis] = divide_up(box.lower[axis] * grid_shape_[axis], length);
+    box.upper[axis] = divide_up(box.upper[axis] * grid_shape_[axis], length);
+  }
+  return box;
+}
+
+Reduction::Partial Reduction::sum_up(const Block& block, const Batches& batches,
+                                     bool selects_medians) const {
   const Decomposition& decomposition = block.decomposition();
   if (decomposition.is_outside_windows() && !reduces(decomposition.grid().windows->axis)) {
     throw BadInput("a reduction that keeps the axis of the windows must stand inside each_window");
   }
-  Partial partial{result_box(block.bounds()), {}};
+  Partial partial{.box = result_box(cells_of(decomposition, block.id()))};
   if (groups_) partial.box.upper[groups_->axis] = 1;
+  const bool selects = has(Statistic::median) && selects_medians;
+  const bool may_hold = !selects && !weights_ && !(groups_ && groups_->field) &&
+                        !decomposition.grid().windows &&
+                        is_small_beside(partial, cells_of(decomposition, block.id()).cells() * 8);
+  batches([&](Values values, const Box& cells) {
+    // An integer has no NaN for a place at which a group has no cells.
+    if (groups_ && groups_->vary_along_kept_axes && values.type() != DataType::float32 &&
+        values.type() != DataType::float64) {
+      values = Values::of(values.to_array<double>(cells));
+    }
+    values.visit([&]<class T>(std::span<const T>) { partial.type = std::vector<T>(); });
+    Array<std::int32_t> groups = read_groups(cells);
+    if (!may_hold) add(partial, values, cells, groups);
+    if (!may_hold && !selects) return;
+    Cells& held = partial.held.emplace_back(Cells{cells, *partial.type, std::move(groups)});
+    values.for_each_row(cells, [&]<class T>(const Coords&, std::span<const T> row) {
+      auto& all = std::get<std::vector<T>>(held.numbers);
+      all.reserve(cells.cells());
+      all.insert(all.end(), row.begin(), row.end());
+    });
+  });
+  if (selects) select_medians(partial);
   return partial;
 }
 
-void Reduction::add(Partial& partial, const Values& values, const Box& cells) const {
-  const bool reduces_rows = reduces(grid_shape_.size() - 1);
-  const bool reads_groups = groups_ && groups_->field;
-  const auto read = reads_groups ? read_groups(*groups_, cells) : Array<std::int32_t>();
-  const Array<std::int32_t>* groups = reads_groups ? &read : groups_ ? &groups_->of_cell : nullptr;
-  values.for_each_row(cells, [&]<class T>(const Coords& first, std::span<const T> row) {
-    const std::int64_t offset = broadcast_offset(partial.box, first);
-    with_kind<T>(statistic_, [&]<class Kind>(Kind) {
-      for_each_run(groups, first, row, [&](std::int32_t group, std::span<const T> run) {
-        const auto [found, is_new] = partial.sums.try_emplace(group);
-        if (is_new) found->second = Planes<Kind>::make(partial.box.cells());
-        const auto sums = Planes<Kind>::in(found->second).from(offset);
-        reduces_rows ? add_all(sums, run) : add_each(sums, run);
-      });
+bool Reduction::is_small_beside(const Partial& partial, std::int64_t bytes) const {
+  return bytes < partial.box.cells() * accumulator_bytes();
+}
+
+Array<std::int32_t> Reduction::read_groups(const Box& cells) const {
+  if (!groups_ || !groups_->field) return {};
+  const Groups& groups = *groups_;
+  Array<std::int32_t> of_cell(cells);
+  groups.field->read(cells).for_each_row(cells, [&](const Coords& first, auto row) {
+    std::ranges::transform(row, &of_cell[first], [&](auto value) {
+      const auto group = static_cast<double>(value);
+      if (group >= -1 && group < groups.count) return static_cast<std::int32_t>(group);
+      throw BadInput(fmt::format("a cell's group is {}, and must be from 0 to {}, or -1", group,
+                                 groups.count - 1));
     });
   });
+  return of_cell;
+}
+
+const Array<std::int32_t>* Reduction::groups_or(const Array<std::int32_t>& read) const {
+  return !groups_ ? nullptr : groups_->field ? &read : &groups_->of_cell;
+}
+
+void Reduction::add(Partial& partial, const Values& values, const Box& cells,
+                    const Array<std::int32_t>& groups) const {
+  const std::optional<Values> weights =
+      weights_ ? std::optional(read_weights(*weights_, cells)) : std::nullopt;
+  const auto* all_weights = static_cast<const double*>(
+      weights ? weights->visit([](auto all) -> const void* { return all.data(); }) : nullptr);
+  const auto add_run = [&]<class T>(const statistics::Run& run, std::span<const T> row) {
+    const auto [found, is_new] = partial.sums.try_emplace(run.group);
+    const double* its_weights =
+        weights ? all_weights + statistics::broadcast_offset(weights->box(), run.row) + run.begin
+                : nullptr;
+    for (std::size_t i = 0; i < accumulators_.size(); ++i) {
+      statistics::with_kind<T>(
+          accumulators_[i], [&, &all = found->second, is_new = is_new]<class Kind>(Kind) {
+            if (is_new) all.emplace_back(Planes<Kind>::make(partial.box.cells()));
+            const auto sums = Planes<Kind>::in(all[i]).from(run.offset);
+            reduces_rows() ? add_all(sums, row, its_weights) : add_each(sums, row, its_weights);
+          });
+    }
+  };
+  statistics::for_each_run(values, cells, groups_or(groups), partial.box, reduces_rows(), add_run);
+}
+
+void Reduction::add_held(Partial& partial, std::vector<Cells>& held) const {
+  for (const Cells& cells : std::exchange(held, {}))
+    add(partial, cells.values(), cells.box, cells.groups);
 }
 
 void Reduction::merge(Partial& earlier, Partial later) const {
+  if (!earlier.type) earlier.type = later.type;
+  if (earlier.medians.empty()) earlier.medians = std::move(later.medians);
+  if (earlier.sums.empty() && later.sums.empty() &&
+      is_small_beside(earlier, bytes_of(earlier.held) + bytes_of(later.held))) {
+    std::ranges::move(later.held, std::back_inserter(earlier.held));
+    return;
+  }
+  add_held(earlier, earlier.held);
+  add_held(earlier, later.held);
   earlier.sums.merge(later.sums);  // the groups that both have stay in `later`
   for (auto& entry : later.sums) {
-    with_kind_of(entry.second, statistic_, [&]<class Kind>(Kind) {
-      merge_each(Planes<Kind>::in(earlier.sums.at(entry.first)), Planes<Kind>::in(entry.second));
+    for (std::size_t i = 0; i < accumulators_.size(); ++i) {
+      statistics::with_kind_of(entry.second[i], accumulators_[i], [&]<class Kind>(Kind) {
+        merge_each(Planes<Kind>::in(earlier.sums.at(entry.first)[i]),
+                   Planes<Kind>::in(entry.second[i]));
+      });
+    }
+  }
+}
+
+// Calls `visit(from, to, count)` for each run of one group's cells that is adjacent in the result:
+// with its offsets in the box of a Partial, and in that of the result.
+void Reduction::for_each_place(const Box& box, std::int32_t group, const Place& visit) const {
+  std::int64_t run = 1;
+  for (int axis = groups_ ? groups_->axis : 0; axis < grid_shape_.size(); ++axis) {
+    run *= groups_ && axis == groups_->axis ? 1 : box.shape()[axis];
+  }
+  const std::int64_t cells = result_box(box).cells() / group_count();
+  for (std::int64_t first = 0; first < cells; first += run) {
+    visit(first, first * group_count() + group * run, run);
+  }
+}
+
+// Writes one statistic of the groups that have been met, in the order of the result.
+template <class Number>
+void Reduction::write_results(Partial& partial, Statistic statistic, Number* results) const {
+  const Accumulator accumulator = accumulator_for(statistic);
+  const auto index = std::ranges::find(accumulators_, accumulator) - accumulators_.begin();
+  for (auto& entry : partial.sums) {
+    statistics::with_kind_of(entry.second[index], accumulator, [&]<class Kind>(Kind) {
+      const auto sums = Planes<Kind>::in(entry.second[index]);
+      for_each_place(partial.box, entry.first, [&](auto from, auto to, auto count) {
+        for (std::int64_t i = 0; i < count; ++i) {
+          results[to + i] = static_cast<Number>(Kind::result(sums.get(from + i), statistic));
+        }
+      });
     });
   }
 }
 
+std::vector<double> Reduction::results_of(Partial& partial, Statistic statistic) const {
+  std::vector<double> results(result_box(partial.box).cells());
+  write_results(partial, statistic, results.data());
+  return results;
+}
+
 Reduced Reduction::finish(Partial partial) const {
-  Reduced reduced{result_box(partial.box), {}};
-  if (partial.sums.empty()) {  // in a window that has no cells here, or none in any group
-    reduced.numbers = std::vector<double>(reduced.box.cells(), std::nan(""));
-    if (statistic_ == Statistic::count)
-      reduced.numbers = std::vector<std::int64_t>(reduced.box.cells());
-    return reduced;
-  }
-  const std::int64_t group_count = groups_ ? groups_->count : 1;
-  std::int64_t run = 1;  // so many cells of one group are adjacent in the result
-  for (int axis = groups_ ? groups_->axis : 0; axis < grid_shape_.size(); ++axis) {
-    run *= partial.box.shape()[axis];
-  }
-  with_kind_of(partial.sums.begin()->second, statistic_, [&]<class Kind>(Kind) {
-    using Number = typename Planes<Kind>::Number;
-    std::vector<Number> all(reduced.box.cells(), std::numeric_limits<Number>::quiet_NaN());
-    for (auto& [group, numbers] : partial.sums) {
-      const auto sums = Planes<Kind>::in(numbers);
-      for (std::int64_t first = 0; first < partial.box.cells(); first += run) {
-        Number* out = &all[first * group_count + group * run];
-        for (std::int64_t i = 0; i < run; ++i) out[i] = Kind::result(sums.get(first + i));
+  add_held(partial, partial.held);
+  Reduced reduced{result_box(partial.box), std::vector<double>()};
+  const auto is_extreme = [](Statistic one) {
+    return one == Statistic::min || one == Statistic::max;
+  };
+  if (partial.type && std::ranges::all_of(statistics_, is_extreme)) reduced.numbers = *partial.type;
+  if (statistics_ == std::vector{Statistic::count}) reduced.numbers = std::vector<std::int64_t>();
+  if (has(Statistic::median) && partial.medians.empty() && partial.type)
+    reduced.searches = start_searches(partial);
+  const std::int64_t cells = reduced.box.cells();
+  const auto fill = [&]<class Number>(std::vector<Number>& all) {
+    all.reserve(cells * statistics_.size());
+    for (const Statistic statistic : statistics_) {
+      if (statistic == Statistic::median && !partial.medians.empty()) {
+        all.insert(all.end(), partial.medians.begin(), partial.medians.end());
+        continue;
       }
-      numbers = {};
+      const bool starts_at_zero =
+          statistic == Statistic::count ||
+          (statistic == Statistic::sum && groups_ && groups_->vary_along_kept_axes);
+      all.resize(all.size() + cells, starts_at_zero ? 0 : std::numeric_limits<Number>::quiet_NaN());
+      if (statistic != Statistic::median)
+        write_results(partial, statistic, all.data() + all.size() - cells);
     }
-    reduced.numbers = std::move(all);
-  });
+  };
+  std::visit(fill, reduced.numbers);
   return reduced;
 }
 

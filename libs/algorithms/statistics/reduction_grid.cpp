@@ -19,6 +19,11 @@ constexpr std::int64_t partials_in_a_workers_memory = 8;
 // If they would be too large, this many workers share each chunk before all of them do.
 constexpr std::int64_t few_sharers = 4;
 
+// A median is quickest in blocks that hold all of their cells, twice over and perhaps as doubles.
+// Blocks that follow the chunks may be larger than planned, so these are well below the limit.
+constexpr std::int64_t usual_held_cells = Reduction::max_held_cells / 4;
+constexpr std::int64_t room_for_each_held_cell = 8;
+
 // Near equal parts, of whole chunks if there are enough of those.
 std::vector<std::int64_t> boundaries_of(std::int64_t parts, std::int64_t cells,
                                         std::span<const std::int64_t> chunk_boundaries) {
@@ -60,20 +65,25 @@ Grid Reduction::choose_grid(const std::vector<std::vector<std::int64_t>>& chunk_
       blocks[axis] = std::max(blocks[axis], std::min((goal + others - 1) / others, limits[axis]));
     }
   };
-  const std::int64_t to_fit = partial_bytes(one) / std::max<std::int64_t>(room, 1) + 1;
+  std::int64_t to_fit = partial_bytes(one) / std::max<std::int64_t>(room, 1) + 1;
+  std::int64_t series = 1;  // the cells that bear on one place in the result
+  for (const int axis : axes_) series *= grid_shape_[axis];
+  const std::int64_t max_held = std::min(max_held_cells, room / room_for_each_held_cell);
+  const bool holds = has(Statistic::median) && series <= max_held && 2 * (cells / series) >= needed;
+  if (holds) to_fit = std::max(to_fit, cells / std::min(max_held, usual_held_cells) + 1);
   divide(false, chunks, std::max(wanted, to_fit));
   divide(false, grid_shape_, to_fit);
 
   const Coords along_kept_axes = blocks;
   const auto max_partial_bytes =
       std::min<std::int64_t>(cells / min_cells_per_partial_byte, room * needed);
-  for (std::int64_t goal = wanted; goal * few_sharers >= needed; goal /= 2) {
+  for (std::int64_t goal = wanted; !holds && goal * few_sharers >= needed; goal /= 2) {
     divide(true, chunks, goal);
     if (partial_bytes(blocks) <= max_partial_bytes) break;
     blocks = along_kept_axes;
   }
   divide(false, grid_shape_, needed);
-  divide(true, grid_shape_, needed);
+  if (!holds) divide(true, grid_shape_, needed);
 
   Grid grid{.cells = grid_shape_, .blocks = blocks};
   for (int axis = 0; axis < std::ssize(chunk_boundaries); ++axis) {

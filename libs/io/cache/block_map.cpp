@@ -31,6 +31,15 @@ std::int64_t cells_spanned(const Box& box, const Box& chunk) {
   return cells + 1;
 }
 
+// How far the box goes beyond the bounds, added up over the axes.
+std::int64_t reach(const Box& box, const Box& bounds) {
+  std::int64_t cells = 0;
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    cells += std::max(bounds.lower[axis] - box.lower[axis], box.upper[axis] - bounds.upper[axis]);
+  }
+  return cells;
+}
+
 // What the blocks of one machine read of a chunk.
 struct Share {
   std::int64_t own_cells = 0;
@@ -70,12 +79,14 @@ BlockMap::BlockMap(const Coords& shape, const Decomposition& decomposition)
 std::optional<Box> BlockMap::bounds_meeting(BlockId block, const Box& box) const {
   const Box inside = box.intersect(covered_);
   if (inside.cells() == 0) return std::nullopt;
+  std::optional<Box> best;
   for (auto window = decomposition_.window_of(inside.lower); window <= last_window(inside);
        ++window) {
     const Box bounds = decomposition_.in_window(window).bounds(block);
-    if (bounds.intersect(inside).cells() > 0) return bounds;
+    if (bounds.intersect(inside).cells() == 0) continue;
+    if (!best || reach(inside, bounds) < reach(inside, *best)) best = bounds;
   }
-  return std::nullopt;
+  return best;
 }
 
 std::int64_t BlockMap::first_window(const Box& box) const {

@@ -29,7 +29,8 @@ class BlockMap {
   static bool fits(const Coords& shape, const Decomposition& decomposition);
   BlockMap(const Coords& shape, const Decomposition& decomposition);
 
-  // The bounds of that block, in the first window in which they meet the box.
+  // The bounds of that block that meet the box. A halo may reach them in several short windows, and
+  // then the middle one is meant. Taking another would widen the margin with every read ahead.
   std::optional<Box> bounds_meeting(BlockId block, const Box& box) const;
   std::int64_t first_window(const Box& box) const;
   std::int64_t last_window(const Box& box) const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/cache/range_allocator.hpp"
+#include "base/range_allocator.hpp"
 
 namespace bw::io {
 

@@ -3,52 +3,15 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <blockwork/errors.hpp>
-#include <cstring>
-#include <ranges>
-#include <thread>
-#include <vector>
 
-#include "base/require.hpp"
-#include "base/threads.hpp"
+#include "io/cache/batch_read.hpp"
 #include "io/file_index.hpp"
 
 namespace bw::io {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-// Chunks that are close in a file are read together, along with what lies between them, such as a
-// node of the index. A gap may also be another machine's chunks, so it must be a small share.
-constexpr std::int64_t max_gap_bytes = 64 << 10;
-constexpr std::int64_t min_bytes_per_gap_byte = 12;
-
-// An uncompressed chunk of this size is read straight into its place. A smaller one is read along
-// with its neighbors, and then copied.
-constexpr std::int64_t min_direct_bytes = 256 << 10;
-
-constexpr std::size_t max_searched_chunks = 64;  // for one that this process can decode
-
-// A job that needs no more than this is spared the cost of huge pages.
-constexpr std::size_t small_page_bytes = 7 << 20;
-
-bool is_read_directly(const Chunk& chunk) {
-  const StoredArray& array = *chunk.array;
-  return array.is_in_memory() || chunk.range_bytes > 0 ||
-         (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
-}
-
-EventCount::Topics topic_of(const ChunkKey& key) {
-  constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
-  return 1U << ((key.array + key.index) * golden_ratio >> 59);
-}
-
-bool is_bad_input(const std::exception_ptr& error) try {
-  std::rethrow_exception(error);
-} catch (const std::exception& thrown) {
-  return dynamic_cast<const BadInput*>(&thrown) != nullptr;
-}
 
 Cells load_privately(const Chunk& chunk, ByteRange range) {
   const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
@@ -57,55 +20,6 @@ Cells load_privately(const Chunk& chunk, ByteRange range) {
 }
 
 }  // namespace
-
-struct ChunkCache::Shared {
-  // The first process to come makes it. The memory's first word says how far that has got.
-  static Shared& in(Buffer memory, std::size_t disk_bytes) {
-    enum Stage : int { zeros, being_made, made };
-    constexpr std::size_t offset = 64;
-    static_assert(offset + sizeof(Shared) <= overhead_bytes - ChunkTable::index_bytes);
-    const std::atomic_ref stage(*reinterpret_cast<int*>(memory.data()));
-    if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
-      const Buffer index = memory.first(overhead_bytes).last(ChunkTable::index_bytes);
-      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
-      stage = made;
-    }
-    while (stage != made) std::this_thread::yield();
-    return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
-  }
-
-  SharedMonitor monitor{};
-  ChunkTable table;
-  std::atomic<std::uint64_t> read_steps = 0;
-  std::atomic<std::uint32_t> trims = 0;
-  std::int64_t first_bytes = 0;  // that were decoded
-  std::int64_t repeated_bytes = 0;
-  bool has_warned = false;
-};
-
-// A claimed chunk on its way from storage.
-struct ChunkCache::Read {
-  const Chunk* chunk = nullptr;
-  Entry* entry = nullptr;
-  ChunkLocation location{};
-
-  bool is_plain = false;  // The bytes are the cells, and go straight to their place.
-
-  bool is_direct() const { return location.bytes == 0; }  // also if it was never written
-  Buffer buffer() const { return is_plain ? entry->cells.first(location.bytes) : entry->stored; }
-
-  bool follows(const Read& before) const {
-    const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
-    return location.file->path() == before.location.file->path() && gap >= 0 &&
-           gap <= std::min(max_gap_bytes, location.bytes / min_bytes_per_gap_byte);
-  }
-};
-
-ChunkCache::ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray find_array)
-    : shared_(Shared::in(memory, spill_space.max_bytes)),
-      spilled_(spill_space.descriptor),
-      find_array_(find_array),
-      huge_pages_(memory, overhead_bytes + small_page_bytes) {}
 
 std::size_t ChunkCache::budget_bytes() const { return shared_.table.arena().capacity(); }
 
@@ -137,7 +51,7 @@ Cells ChunkCache::want_if_ready(const Chunk& chunk, ByteRange range, Lifetime li
   Entry* entry = shared_.table.find(key_of(chunk));
   if (entry == nullptr || entry->state() != State::ready) return nullptr;
   shared_.table.want(*entry, lifetime);
-  return take(lock, *entry, range);
+  return shared_.take(lock, *entry, range);
 }
 
 void ChunkCache::release(const Chunk& chunk, std::int64_t cells, Demand demand) {
@@ -161,16 +75,16 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
   Lock lock(shared_.monitor);
   if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {
     const State state = entry->state();
-    if (state == State::ready || state == State::spilled) return take(lock, *entry, range);
+    if (state == State::ready || state == State::spilled) return shared_.take(lock, *entry, range);
     if (state == State::queued || state == State::reading || state == State::decoding) return {};
     if (state == State::failed && entry->failed_at > known_version) {
       const std::string text(reinterpret_cast<char*>(entry->stored.data()), entry->stored.size());
       if (entry->is_bad_input) throw BadInput(text);
       throw std::runtime_error(text);
     }
-    if (fill(lock, *entry, chunk)) return take(lock, *entry, range);
+    if (fill(lock, *entry, chunk)) return shared_.take(lock, *entry, range);
     shared_.table.set_state(*entry, state == State::deferred ? state : State::absent);
-    if (is_room_coming(chunk.decoded_bytes())) {
+    if (shared_.is_room_coming(chunk.decoded_bytes())) {
       shared_.monitor.await_any_change(topic_of(key_of(chunk)));
       return {};
     }
@@ -186,37 +100,19 @@ Cells ChunkCache::try_decode(const Chunk& chunk, ByteRange range) {
   if (entry == nullptr) return nullptr;
   if (entry->state() == State::stored) fill(lock, *entry, chunk);
   const bool is_decoded = entry->state() == State::ready || entry->state() == State::spilled;
-  return is_decoded ? take(lock, *entry, range) : nullptr;
+  return is_decoded ? shared_.take(lock, *entry, range) : nullptr;
 }
 
 bool ChunkCache::decode_next() noexcept {
   Chunk chunk;
   Lock lock(shared_.monitor);
-  Entry* next = next_stored(chunk);
+  Entry* next = shared_.next_stored(chunk);
   if (next == nullptr) return false;
   try {
     fill(lock, *next, chunk);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): whoever views it will throw
   }
   return true;
-}
-
-// A stored chunk that this process can decode, or null. It cannot decode those of an array that
-// only another worker has opened.
-ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk) const {
-  for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
-    chunk = {find_array_(entry->key().array), entry->key().index};
-    if (chunk.array) return entry;
-  }
-  return nullptr;
-}
-
-// Chunks that are on their way can be spilled once they are decoded. Waiting for that costs less
-// than evicting them, or than decoding a chunk that nobody else will see.
-bool ChunkCache::is_room_coming(std::size_t bytes) const {
-  Chunk chunk;
-  return shared_.table.can_spill() && bytes <= budget_bytes() &&
-         (shared_.table.has_busy_buffers() || next_stored(chunk) != nullptr);
 }
 
 std::uint64_t ChunkCache::arrivals() const { return shared_.monitor.arrivals().count(); }
@@ -236,23 +132,24 @@ void ChunkCache::wake_decoders() {
 bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const bool is_stored = entry.state() == State::stored;
   shared_.table.set_state(entry, State::decoding);
-  if (!is_stored) entry.cells = allocate(lock, chunk.decoded_bytes(), Priority::now);
+  if (!is_stored) entry.cells = shared_.allocate(lock, chunk.decoded_bytes(), Priority::now);
   if (entry.cells.empty()) return false;
   entry.is_compressed = chunk.array->is_compressed();
   count_decoding(entry, chunk);
   lock.unlock();
   const Clock::time_point start = Clock::now();
-  huge_pages_.prepare(entry.cells, shared_.trims);
+  shared_.prepare(entry.cells);
   try {
-    is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
-              : chunk.load(entry.cells);
+    is_stored && !entry.stored.empty()
+        ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
+        : chunk.load(entry.cells);
   } catch (...) {
-    fail(entry, std::current_exception());
+    shared_.fail(entry, std::current_exception());
     throw;
   }
   lock.lock();
   entry.cost = Clock::now() - (is_stored ? start - entry.cost : start);
-  settle(entry, State::ready);
+  shared_.settle(entry, State::ready);
   return true;
 }
 
@@ -262,95 +159,16 @@ void ChunkCache::count_decoding(Entry& entry, const Chunk& chunk) {
   constexpr std::int64_t harmless_bytes = 128 << 20;
   if (!chunk.array->is_compressed()) return;
   const bool is_repeated = std::exchange(entry.was_decoded, true);
-  (is_repeated ? shared_.repeated_bytes : shared_.first_bytes) += chunk.decoded_bytes();
-  if (shared_.repeated_bytes < 2 * shared_.first_bytes + harmless_bytes) return;
-  if (std::exchange(shared_.has_warned, true)) return;
+  (is_repeated ? shared_.counts.repeated_bytes : shared_.counts.first_bytes) +=
+      chunk.decoded_bytes();
+  if (shared_.counts.repeated_bytes < 2 * shared_.counts.first_bytes + harmless_bytes) return;
+  if (std::exchange(shared_.counts.has_warned, true)) return;
   const std::string line = fmt::format(
       "blockwork: {}: its chunks of {:.1f} MB are being inflated again and again, since the read "
       "cache of {} MB cannot keep them; raise --read-cache, or choose blocks of whole chunks\n",
       chunk.array->file().path, static_cast<double>(chunk.decoded_bytes()) / (1 << 20),
       budget_bytes() >> 20);
   std::fputs(line.c_str(), stderr);
-}
-
-// For a claimed chunk. It lets go of the lock while it spills others.
-Buffer ChunkCache::allocate(Lock& lock, std::size_t bytes, Priority priority) {
-  ChunkTable& table = shared_.table;
-  if (bytes > table.max_bytes(priority)) return {};
-  while (true) {
-    if (const Buffer buffer = table.allocate(bytes, priority); !buffer.empty()) return buffer;
-    Entry* victim = table.begin_spill(priority);
-    if (victim == nullptr) break;
-    lock.unlock();
-    const bool is_written = spilled_.write(victim->place_on_disk(), victim->cells);
-    if (is_written) detail::input_counters().bytes_spilled += std::ssize(victim->cells);
-    lock.lock();
-    table.end_spill(*victim, is_written);
-    shared_.monitor.announce_change(EventCount::all_topics);
-  }
-  if (priority < Priority::now || is_room_coming(bytes)) return {};
-  return table.allocate(bytes, Priority::at_any_cost);
-}
-
-// Returns a range of a chunk that is ready or spilled, and may release the lock. If the chunk may
-// soon be spilled, a small range is copied, since a pin would hold the whole chunk in memory.
-Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
-  if (entry.state() == State::spilled) return read_spilled(lock, entry, range);
-  BW_REQUIRE(range.offset >= 0 && range.bytes >= 0 &&
-             range.offset + range.bytes <= std::ssize(entry.cells));
-  const Buffer cells = entry.cells.subspan(range.offset, range.bytes);
-  const bool should_copy =
-      shared_.table.may_be_spilled_soon(entry) && cells.size() < entry.cells.size() / 2;
-  shared_.table.pin(entry);
-  lock.unlock();
-  Cells pinned(cells.data(), [this, &entry](const std::byte*) {
-    if (is_abandoned_) return;
-    const Lock again(shared_.monitor);
-    shared_.table.unpin(entry);
-  });
-  if (!should_copy) return pinned;
-  const auto copy = std::make_shared<Bytes>(cells.size());
-  std::ranges::copy(cells, copy->data());
-  return {copy, copy->data()};
-}
-
-// Null if the disk has failed. The chunk is then absent once nobody else is reading it.
-Cells ChunkCache::read_spilled(Lock& lock, Entry& entry, ByteRange range) {
-  const auto bytes = std::make_shared<Bytes>(range.bytes);
-  shared_.table.pin(entry);
-  lock.unlock();
-  const bool is_intact =
-      spilled_.read(entry.place_on_disk(), range.offset, {bytes->data(), bytes->size()});
-  lock.lock();
-  if (!is_intact) shared_.table.lose_spilled(entry);
-  shared_.table.unpin(entry);
-  if (is_intact) return {bytes, bytes->data()};
-  shared_.monitor.announce_change(EventCount::all_topics);
-  return nullptr;
-}
-
-// Gives up a claim. Needs the lock.
-void ChunkCache::settle(Entry& entry, State state) {
-  shared_.table.set_state(entry, state);
-  shared_.monitor.announce_change(topic_of(entry.key()));
-}
-
-// Gives up a claim. If the error cannot be passed on, each waiter meets it by itself.
-void ChunkCache::fail(Entry& entry, const std::exception_ptr& error) {
-  std::string text;
-  try {
-    std::rethrow_exception(error);
-  } catch (const std::exception& thrown) {
-    text = thrown.what();
-  }
-  const Lock lock(shared_.monitor);
-  const Buffer copy =
-      text.empty() ? Buffer() : shared_.table.allocate(text.size(), Priority::at_any_cost);
-  settle(entry, copy.empty() ? State::absent : State::failed);
-  std::ranges::copy(std::as_bytes(std::span(text)).first(copy.size()), copy.begin());
-  entry.stored = copy;
-  entry.failed_at = version();
-  entry.is_bad_input = is_bad_input(error);
 }
 
 bool ChunkCache::claim_for_reading(const Chunk& chunk) {
@@ -366,136 +184,16 @@ void ChunkCache::defer(std::span<const Chunk> chunks) {
   const Lock lock(shared_.monitor);
   for (const Chunk& chunk : chunks) {
     Entry* entry = shared_.table.find(key_of(chunk));
-    if (entry != nullptr && entry->state() == State::queued) settle(*entry, State::deferred);
+    if (entry != nullptr && entry->state() == State::queued)
+      shared_.settle(*entry, State::deferred);
   }
-}
-
-ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
-  const Lock lock(shared_.monitor);
-  Entry* entry = shared_.table.find(key_of(chunk));
-  BW_REQUIRE(entry != nullptr && entry->state() == State::reading);
-  return *entry;
 }
 
 std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
-  enum class Next : std::uint8_t { nothing, defer, read };
-  std::vector<Read> all(chunks.size());
-  std::vector<Next> next(chunks.size());
-  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
-  in_parallel(chunks.size(), is_slow ? chunks.size() : 1, [&](std::size_t i) {
-    Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
-    try {
-      if (!locate_and_allocate(read)) {
-        next[i] = Next::defer;
-      } else if (read.is_direct()) {
-        load_directly(read);
-      } else {
-        next[i] = Next::read;
-      }
-    } catch (...) {
-      fail(*read.entry, std::current_exception());
-    }
-  });
-  std::vector<Read> reads;
-  std::vector<Chunk> deferred;
-  for (std::size_t i = 0; i < chunks.size(); ++i) {
-    if (next[i] == Next::defer) deferred.push_back(chunks[i]);
-    if (next[i] == Next::read) reads.push_back(std::move(all[i]));
-  }
-  std::ranges::sort(reads, {}, [](const Read& read) {
-    return std::tie(read.location.file->path(), read.location.offset);
-  });
-  std::vector<std::span<const Read>> groups;
-  for (std::span<const Read> rest = reads; !rest.empty();
-       rest = rest.subspan(groups.back().size())) {
-    std::size_t count = 1;
-    while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
-    groups.push_back(rest.first(count));
-  }
-  read_groups(groups);
-  return deferred;
+  return read_batch(shared_, chunks);
 }
 
-// Allocates room for both the decoded cells and the stored bytes. Otherwise stored chunks could
-// fill the memory and leave none in which to decode them. If there is no room, the chunk is
-// deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
-// may then use the reserve.
-bool ChunkCache::locate_and_allocate(Read& read) {
-  Entry& entry = *read.entry;
-  Lock lock(shared_.monitor);
-  entry.is_compressed = read.chunk->array->is_compressed();
-  entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
-  if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
-    lock.unlock();
-    read.location = read.chunk->array->locate(read.chunk->index);
-    lock.lock();
-    entry.skipped_codecs = read.location.skipped_codecs;
-    if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);
-  } else if (!entry.cells.empty() && read.chunk->array->is_remote()) {
-    lock.unlock();  // Its request is to go out along with the others.
-    read.location = read.chunk->array->locate_cells(read.chunk->index);
-    read.is_plain = read.location.file != nullptr;
-    if (read.is_plain && read.chunk->range_bytes > 0) {
-      read.location.offset += read.chunk->range_offset;
-      read.location.bytes = read.chunk->range_bytes;
-    }
-    return true;
-  }
-  const bool has_room = read.is_direct() ? !entry.cells.empty() : !entry.stored.empty();
-  if (!has_room) settle(entry, State::deferred);
-  return has_room;
-}
-
-void ChunkCache::load_directly(const Read& read) {
-  huge_pages_.prepare(read.entry->cells, shared_.trims);
-  const Clock::time_point start = Clock::now();
-  read.chunk->load(read.entry->cells);
-  const Lock lock(shared_.monitor);
-  read.entry->cost = Clock::now() - start;
-  settle(*read.entry, State::ready);
-}
-
-// Each group lies close together in one file.
-void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
-  const auto has_gaps = [](std::span<const Read> group) { return group.size() > 1; };
-  std::vector<std::byte> gaps(std::ranges::any_of(groups, has_gaps) ? max_gap_bytes : 0);
-  std::vector<InputFile::Range> ranges;
-  for (const std::span<const Read> group : groups) {
-    std::int64_t end = group[0].location.offset;
-    ranges.push_back({group[0].location.file.get(), end});
-    for (const Read& read : group) {
-      if (read.location.offset > end)
-        ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
-      huge_pages_.prepare(read.buffer(), shared_.trims);
-      ranges.back().outs.push_back(read.buffer());
-      end = read.location.offset + read.location.bytes;
-    }
-  }
-  std::vector<std::span<const Read>> singles;  // to find which chunks of a bad group are bad
-  Clock::time_point start = Clock::now();
-  InputFile::read_all(ranges, [&](std::size_t i, bool is_last, const std::exception_ptr& error) {
-    ++shared_.read_steps;
-    if (!is_last) return;
-    const Clock::time_point before = std::exchange(start, Clock::now());
-    if (!error) return finish_group(groups[i], start - before);
-    for (const Read& read : groups[i]) {
-      groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1))
-                                                  : fail(*read.entry, error);
-    }
-  });
-  if (!singles.empty()) read_groups(singles);
-}
-
-void ChunkCache::finish_group(std::span<const Read> group, std::chrono::nanoseconds cost) {
-  const Lock lock(shared_.monitor);
-  for (const Read& read : group) {
-    read.entry->cost = cost / group.size();
-    settle(*read.entry, read.is_plain ? State::ready : State::stored);
-  }
-  shared_.monitor.announce_arrivals(static_cast<int>(group.size()));
-}
-
-std::uint64_t ChunkCache::progress() const { return version() + shared_.read_steps; }
+std::uint64_t ChunkCache::progress() const { return version() + shared_.counts.read_steps; }
 
 std::uint64_t ChunkCache::version() const { return shared_.monitor.changes().count(); }
 
@@ -509,7 +207,7 @@ void ChunkCache::wait_for_change(std::uint64_t known_version, std::span<const Ch
 void ChunkCache::trim() {
   const Lock lock(shared_.monitor);
   shared_.table.trim();
-  ++shared_.trims;
+  ++shared_.counts.trims;
 }
 
 std::size_t ChunkCache::extent_bytes() {

@@ -1,26 +1,8 @@
 #pragma once
 
-#include <blockwork/detail/worker_context.hpp>
-#include <exception>
-
-#include "io/cache/chunk_table.hpp"
-#include "io/cache/shared_monitor.hpp"
-#include "io/huge_pages.hpp"
-#include "io/stored_array.hpp"
+#include "io/cache/shared_chunks.hpp"
 
 namespace bw::io {
-
-// Bytes of a decoded chunk, which is not evicted while any copy of this exists.
-using Cells = std::shared_ptr<const std::byte>;
-
-struct ByteRange {
-  std::int64_t offset = 0;
-  std::int64_t bytes = 0;
-};
-
-inline ChunkKey key_of(const Chunk& chunk) {
-  return {chunk.array->id(), chunk.index, chunk.range_offset, chunk.range_bytes};
-}
 
 // One process's access to the chunks of its machine. The thread that claims the reading or the
 // decoding of a chunk does that work for all the workers, without holding the lock. Any thread may
@@ -28,18 +10,18 @@ inline ChunkKey key_of(const Chunk& chunk) {
 class ChunkCache {
  public:
   using State = ChunkTable::State;
-  using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);  // or null
 
-  // The memory must be this much larger than the budget, for the ChunkTable's own containers. Few
-  // of those pages are ever touched.
-  static constexpr std::size_t overhead_bytes = detail::WorkerContext::index_bytes;
+  static constexpr std::size_t overhead_bytes = SharedChunks::overhead_bytes;
 
   // `memory` starts as zeros, and is shared with any other processes that use it in this way. So
   // is the file for spilling, if there is one.
-  ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray find_array);
+  ChunkCache(Buffer memory, detail::SpillSpace spill_space, FindArray find_array)
+      : shared_(memory, spill_space, find_array) {}
 
   std::size_t budget_bytes() const;
-  std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
+  std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const {
+    return shared_.find_array(id);
+  }
   State state(const Chunk& chunk);
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
@@ -87,36 +69,18 @@ class ChunkCache {
 
   // Call this in a forked child, so that it never takes the lock. A thread that the child does not
   // have may hold it, and the pins belong to the parent.
-  void abandon() { is_abandoned_ = true; }
+  void abandon() { shared_.abandon(); }
 
  private:
   using Entry = ChunkTable::Entry;
   using Priority = ChunkTable::Priority;
-  using Lock = std::unique_lock<SharedMonitor>;
-  struct Shared;
-  struct Read;
+  using Lock = SharedChunks::Lock;
 
-  Cells take(Lock& lock, Entry& entry, ByteRange range);
-  Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
-  Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
   bool fill(Lock& lock, Entry& entry, const Chunk& chunk);
   void count_decoding(Entry& entry, const Chunk& chunk);
-  Entry* next_stored(Chunk& chunk) const;
-  bool is_room_coming(std::size_t bytes) const;
-  Entry& claimed(const Chunk& chunk);
-  void settle(Entry& entry, State state);
-  void fail(Entry& entry, const std::exception_ptr& error);
-  bool locate_and_allocate(Read& read);
-  void load_directly(const Read& read);
-  void read_groups(std::span<const std::span<const Read>> groups);
-  void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);
 
-  Shared& shared_;
-  SpilledChunks spilled_;
-  FindArray find_array_;
-  HugePageMapper huge_pages_;
+  SharedChunks shared_;
   std::atomic<std::uint32_t> epoch_ = 0;
-  bool is_abandoned_ = false;
 };
 
 }  // namespace bw::io

@@ -5,7 +5,7 @@ namespace {
 
 // The Memo is cleared when it holds more than these.
 constexpr std::size_t max_variables = 256;
-constexpr std::size_t max_plans = 1 << 13;
+constexpr std::size_t max_plans = 1 << 17;  // a block of time series may read this many maps
 
 // Only a range of a chunk is read if that saves at least this much. A range needs a request of its
 // own, whereas whole chunks that are adjacent share one.
@@ -20,6 +20,12 @@ constexpr std::int64_t predicted_cells = 4 << 20;
 constexpr std::int64_t max_predicted_blocks = 64;
 
 }  // namespace
+
+ChunkCells cells_of(const ChunkPart& part) {
+  const ChunkPart whole = part.in_whole_chunk();
+  return {key_of(whole.chunk), whole.box, whole.offset, whole.strides,
+          whole.chunk.array->encoding().cell_bytes()};
+}
 
 ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
                            const VariableLayout& variable, const Box& box,
@@ -106,12 +112,12 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
 
   const Box chunk = whole_chunk(part);
-  ChunkFetcher::Order order{.machine = *planned.reader, .block = *block_, .part = part};
+  ChunkFetcher::Order order{.machine = *planned.reader, .block = *block_, .part = cells_of(part)};
   order.wanted.demand_cells = planned.cells_at_reader;
   order.wanted.lifetime = lifetime(part);
   const Box all = bounds_ ? known_->map.widened(*bounds_).intersect(chunk) : part.box;
   if (bounds_ && all.intersect(part.box) == part.box) {
-    order.part = variable_.chunks_in(all).front();
+    order.part = cells_of(variable_.chunks_in(all).front());
     const bool has_own_cells = bounds_->intersect(chunk).cells() > 0;
     order.wanted.released_cells = has_own_cells ? known_->map.cells_read(*bounds_, chunk) : 0;
   }

@@ -4,10 +4,14 @@
 #include <map>
 
 #include "io/cache/block_map.hpp"
-#include "io/cache/chunk_fetcher.hpp"
 #include "io/cache/read_predictor.hpp"
+#include "io/cache/shared_chunks.hpp"
+#include "io/fetching/chunk_fetcher.hpp"
+#include "io/variable_layout.hpp"
 
 namespace bw::io {
+
+ChunkCells cells_of(const ChunkPart& part);  // in the whole chunk, if `part` has only a range
 
 // Decides, for one call of a Variable, where each chunk comes from and how long it is kept. Outside
 // a callback, or if the variable does not have the shape of the job's grid, every chunk is read

@@ -56,6 +56,41 @@ std::size_t lookahead(const ChunkPart& part) {
                                  max_lookahead_chunks);
 }
 
+ChunkView view_of(const ChunkFetcher::Fetch& fetch, const ChunkPart& part) {
+  const ChunkCells found = fetch.locate(part.box);
+  const ChunkPart fetched{part.in_whole_chunk().chunk, part.box, found.offset, found.strides};
+  return fetched.view(
+      {std::make_shared<const Bytes>(fetch.cells), fetch.cells.data() + found.offset});
+}
+
+// From a chunk's first slice to its last, a narrow part spans nearly all of the chunk. That costs
+// nothing in memory, but from the disk it is better to read each slice's share by itself.
+std::optional<int> axis_of_sparse_slices(const ChunkPart& part) {
+  const Coords shape = part.box.shape();
+  int outer = 0;
+  const auto reach = [&](int axis) { return (shape[axis] - 1) * part.strides[axis]; };
+  for (int axis = 1; axis < shape.size(); ++axis) outer = reach(axis) > reach(outer) ? axis : outer;
+  constexpr std::int64_t min_gap_bytes = 16 << 10;  // which take as long as a read of their own
+  const std::int64_t gap_bytes = part.strides[outer] - (part.span_bytes() - reach(outer));
+  return shape[outer] > 1 && gap_bytes >= min_gap_bytes ? std::optional(outer) : std::nullopt;
+}
+
+std::optional<ChunkView> try_get_slices(ChunkCache& cache, const ChunkPart& part, int axis,
+                                        std::uint64_t began_at) {
+  const std::int64_t count = part.box.shape()[axis];
+  const std::int64_t slice_bytes = part.span_bytes() - (count - 1) * part.strides[axis];
+  const auto slices = std::make_shared<Bytes>(count * slice_bytes);
+  for (std::int64_t i = 0; i < count; ++i) {
+    const Cells cells =
+        cache.try_get(part.chunk, {part.offset + i * part.strides[axis], slice_bytes}, began_at);
+    if (!cells) return std::nullopt;
+    std::copy_n(cells.get(), slice_bytes, slices->data() + i * slice_bytes);
+  }
+  ChunkView view = part.view({slices, slices->data()});
+  view.strides[axis] = slice_bytes;
+  return view;
+}
+
 }  // namespace
 
 // A part that has been asked for.
@@ -74,11 +109,7 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
       decoders_(cache_, decoder_threads(worker)) {
   if (worker == nullptr) return;
   Scratch::keep_at_most(cache_.budget_bytes() / 4 / worker->workers());
-  const auto max_fetched_bytes =
-      static_cast<std::int64_t>(cache_.budget_bytes() / 2 / worker->workers());
-  network_.emplace(
-      Network{{*worker, max_fetched_bytes, [this](const auto& order) { read_here(order); }},
-              {*worker, cache_, read_ahead_, decoders_}});
+  network_.emplace(*worker, cache_, read_ahead_, decoders_);
 }
 
 void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
@@ -141,18 +172,18 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   cache_.release(part.chunk, part.box.cells(), planner.demand(part));
   if (!planner.block()) return;
   mapped_.release(part.chunk, *planner.block());
-  const bool was_fetched = network_->fetcher.release(*planner.block(), part.in_whole_chunk());
+  const bool was_fetched = network_->fetcher().release(*planner.block(), cells_of(part));
   if (!was_fetched && may_use_network() && cache_.state(part.chunk) != State::absent) {
     if (const auto reader = planner.reader_elsewhere(part)) {
-      network_->fetcher.decline(reader->machine,
-                                {key_of(part.chunk), part.box.cells(), reader->demand_cells});
+      network_->fetcher().decline(reader->machine,
+                                  {key_of(part.chunk), part.box.cells(), reader->demand_cells});
     }
   }
   const std::pair place(worker_->epoch(), planner.window());
   if (std::exchange(epoch_and_window_, place) == place) return;
   cache_.on_epoch(worker_->epoch());
   cache_.reach_window(planner.window());
-  network_->fetcher.forget_windows_before(planner.window() - 1);
+  network_->fetcher().forget_windows_before(planner.window() - 1);
 }
 
 // Sees to it that each part is mapped, asked of another machine, or wanted from the cache.
@@ -172,7 +203,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     const bool is_cached = !pending.at_hand &&
                            (MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
                            read_ahead_.is_at_hand(part.chunk);
-    if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
+    if (may_map && is_cached && worker_->checked_stamp(part.chunk.array->file().path) != nullptr) {
       pending.at_hand = mapped_.add(part, *planner.block());
     }
     if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
@@ -192,20 +223,13 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
 // False if the chunk is to be read on this machine.
 bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need need) {
   if (!planner.block()) return false;
-  ChunkFetcher& fetcher = network_->fetcher;
-  if (const Fetch earlier = fetcher.find(pending.part->in_whole_chunk())) {
-    if (need == Need::now) fetcher.hurry(*earlier);
-    if (earlier->state != FetchState::abandoned) pending.fetch = earlier;
-    return pending.fetch != nullptr;
-  }
-  std::optional<ChunkFetcher::Order> order = planner.order_for(pending.part->in_whole_chunk());
-  if (!order || !fetcher.is_worth_asking(order->machine)) return false;
-  if (cache_.state(pending.part->chunk) != State::absent) return false;
-  order->wanted.is_awaited = need == Need::now;
-  if (need == Need::now || fetcher.has_room_for(order->part))
-    pending.fetch = fetcher.ask(std::move(*order));
-  if (need == Need::now) fetcher.hurry(*pending.fetch);
-  return true;
+  const ChunkPart part = pending.part->in_whole_chunk();
+  const auto source = network_->fetcher().request(cells_of(part), need == Need::now, [&] {
+    const std::optional<ChunkFetcher::Order> order = planner.order_for(part);
+    return order && cache_.state(pending.part->chunk) == State::absent ? order : std::nullopt;
+  });
+  pending.fetch = source.fetch;
+  return source.is_peer;
 }
 
 std::optional<ChunkView> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
@@ -213,29 +237,22 @@ std::optional<ChunkView> ChunkReader::try_get(ChunkPlanner& planner, Pending& pe
   const ChunkPart& part = *pending.part;
   if (pending.at_hand) return part.view(pending.at_hand);
   if (pending.fetch && pending.fetch->state == FetchState::arrived) {
-    return pending.fetch->view(part.box);
+    return view_of(*pending.fetch, part);
   }
   if (pending.fetch && pending.fetch->state == FetchState::asked) return std::nullopt;
   if (std::exchange(pending.fetch, nullptr)) {
     cache_.want(part.chunk, planner.lifetime(part), /*queue=*/false);
   }
 
+  const std::optional<int> axis = axis_of_sparse_slices(part);
+  if (axis && cache_.state(part.chunk) == State::spilled) {
+    return try_get_slices(cache_, part, *axis, began_at);
+  }
   const std::uint64_t version = cache_.version();
   Cells cells = cache_.try_get(part.chunk, {part.offset, part.span_bytes()}, began_at);
   if (!cells) return std::nullopt;
   if (cache_.version() != version) serve();  // that may have taken a while
   return part.view(std::move(cells));
-}
-
-// The network has turned out too slow for these cells. Of an uncompressed chunk, the block will
-// read only its own rows.
-void ChunkReader::read_here(const ChunkFetcher::Order& order) {
-  const Chunk& chunk = order.part.chunk;
-  if (!chunk.array->is_compressed()) return;
-  if (cache_.want(chunk, order.wanted.lifetime, read_ahead_.is_available()) != State::queued)
-    return;
-  decoders_.start();
-  read_ahead_.add({chunk}, Need::later);
 }
 
 bool ChunkReader::may_use_network() const { return worker_ != nullptr && worker_->can_poll(); }
@@ -244,7 +261,7 @@ bool ChunkReader::may_use_network() const { return worker_ != nullptr && worker_
 bool ChunkReader::serve() {
   if (!may_use_network()) return false;
   const bool has_heard = worker_->poll({});
-  return network_->server.step() || has_heard;
+  return network_->server().step() || has_heard;
 }
 
 void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_version) {
@@ -261,34 +278,21 @@ void ChunkReader::wait(std::span<const Pending> parts, std::uint64_t known_versi
   const Clock::time_point start = Clock::now();
   worker_->poll(poll_interval);
   // If this machine was itself paused, that time must not count against the machine that it asked.
-  network_->fetcher.on_waited(std::min<Duration>(Clock::now() - start, 100 * poll_interval));
+  network_->fetcher().on_waited(std::min<Duration>(Clock::now() - start, 100 * poll_interval));
 }
 
 void ChunkReader::on_message(detail::Peer from, const Bytes& header, const Bytes& payload) {
-  const auto message = from_bytes<ChunkMessage>(header);
-  if (const auto* wanted = std::get_if<CellsWanted>(&message)) {
-    cache_.on_epoch(worker_->epoch());
-    return network_->server.on_request(from, *wanted);
-  }
-  if (const auto* declined = std::get_if<CellsDeclined>(&message)) {
-    return network_->server.on_declined(*declined);
-  }
-  network_->fetcher.on_heard(from.machine);
-  if (const auto* given = std::get_if<CellsGiven>(&message)) {
-    network_->fetcher.on_cells(from, *given, payload);
-  } else if (const auto* deferred = std::get_if<CellsDeferred>(&message)) {
-    network_->fetcher.on_deferred(from, *deferred);
-  }
+  network_->on_message(from, header, payload);
 }
 
 void ChunkReader::on_lost(std::uint16_t machine) {
-  network_->fetcher.on_lost(machine);
-  network_->server.on_lost(machine);
+  network_->fetcher().on_lost(machine);
+  network_->server().on_lost(machine);
 }
 
 std::optional<Duration> ChunkReader::step(bool is_idle) {
-  if (network_->server.step() || (is_idle && decoders_.stand_in())) return Duration();
-  if (network_->server.has_pending() || (!decoders_.are_running() && read_ahead_.is_busy()))
+  if (network_->server().step() || (is_idle && decoders_.stand_in())) return Duration();
+  if (network_->server().has_pending() || (!decoders_.are_running() && read_ahead_.is_busy()))
     return poll_interval;
   return trim_if_unused();
 }

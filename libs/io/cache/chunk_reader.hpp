@@ -3,9 +3,8 @@
 #include <functional>
 
 #include "io/cache/chunk_planner.hpp"
-#include "io/cache/chunk_server.hpp"
-#include "io/cache/decoders.hpp"
 #include "io/cache/mapped_chunks.hpp"
+#include "io/cache/worker_fetch_host.hpp"
 
 namespace bw::io {
 
@@ -23,7 +22,7 @@ namespace bw::io {
 //   MappedChunks              uncompressed chunks that the system has in memory, and need no copy
 //   ChunkPlanner, BlockMap    which machine reads a chunk, and when it is no longer needed
 //   ReadPredictor             which blocks will read next, if the job does not say
-//   ChunkFetcher, ChunkServer the two ends of a request between machines
+//   ChunkFetcher, ChunkServer the two ends of a request between machines, in io/fetching/
 //
 // Any thread may call it, but only a callback's own thread gets cells from other machines.
 class ChunkReader final : public detail::InputService {
@@ -56,16 +55,11 @@ class ChunkReader final : public detail::InputService {
  private:
   using Fetch = std::shared_ptr<const ChunkFetcher::Fetch>;
   struct Pending;
-  struct Network {
-    ChunkFetcher fetcher;
-    ChunkServer server;
-  };
 
   bool may_use_network() const;
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
   std::optional<ChunkView> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
-  void read_here(const ChunkFetcher::Order& order);
   bool serve();
   void wait(std::span<const Pending> parts, std::uint64_t known_version);
   void release(ChunkPlanner& planner, const ChunkPart& part);
@@ -78,7 +72,7 @@ class ChunkReader final : public detail::InputService {
   MappedChunks mapped_{static_cast<std::int64_t>(cache_.budget_bytes()) /
                        (worker_ != nullptr ? worker_->workers() : 1)};
   ChunkPlanner::Memo memo_;
-  std::optional<Network> network_;                                  // if there is a worker
+  std::optional<WorkerFetchHost> network_;                          // if there is a worker
   std::pair<std::uint32_t, std::int64_t> epoch_and_window_{0, -1};  // of the last release
   std::uint64_t seen_version_ = 0;
   std::optional<std::chrono::steady_clock::time_point> trim_at_;

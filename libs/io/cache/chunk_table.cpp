@@ -45,7 +45,7 @@ bool holds_the_right_buffers(const ChunkTable::Entry& entry) {
   const State state = entry.state();
   const bool is_on_disk = entry.place_on_disk().chunk_bytes > 0;
   if (is_claimed(state)) return !is_on_disk;
-  return entry.stored.empty() == (state != State::stored) &&
+  return (entry.stored.empty() || state == State::stored) &&
          entry.cells.empty() == (state != State::stored && state != State::ready) &&
          is_on_disk == (state == State::spilled);
 }

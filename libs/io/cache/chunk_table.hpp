@@ -1,57 +1,20 @@
 #pragma once
 
 #include <chrono>
-#include <compare>
 #include <cstdint>
 #include <list>
 
 #include "io/cache/buffer_arena.hpp"
 #include "io/cache/spilled_chunks.hpp"
+#include "io/fetching/chunk_state.hpp"
 
 namespace bw::io {
-
-// Names a chunk in the same way in every process of a job.
-struct ChunkKey {
-  std::uint64_t array = 0;
-  std::int64_t index = 0;
-  std::int64_t range_offset = 0;  // as in Chunk
-  std::int64_t range_bytes = 0;
-  friend auto operator<=>(const ChunkKey&, const ChunkKey&) = default;
-};
-
-// How many of a chunk's cells must be released before its buffer may be reused.
-struct Demand {
-  std::int64_t cells = 0;  // a cell counts once for every block that reads it
-  // If the chunk is wanted again after a guessed demand was met, the guess was wrong. From then on,
-  // meeting the demand does not make the chunk the first to be evicted.
-  bool is_guess = true;
-};
-
-// How long a chunk will be needed.
-struct Lifetime {
-  std::int64_t last_window = INT64_MAX;  // that has cells of it
-  bool is_long = false;  // blocks will come back to it in later steps, for other cells
-};
 
 // Which chunks a machine has, and which of them give way to new ones. It lies in memory that the
 // machine's workers share, does no I/O, and leaves the locking to its caller.
 class ChunkTable {
  public:
-  // absent -> queued -> reading -> stored -> decoding -> ready, though steps may be skipped. One
-  // thread has claimed a chunk that is being read or decoded, and the others wait for it. They also
-  // wait for one that is queued, but not for one that is deferred: that is read ahead only if room
-  // is found for it. A chunk that is ready may be spilled to the disk.
-  enum class State : std::uint8_t {
-    absent,
-    deferred,
-    queued,
-    reading,
-    stored,
-    decoding,
-    ready,
-    spilled,
-    failed
-  };
+  using State = ChunkState;
 
   // What may be displaced to make room for a new buffer.
   enum class Priority : std::uint8_t {
@@ -67,8 +30,9 @@ class ChunkTable {
     State state() const { return state_; }
     const SpilledChunks::Place& place_on_disk() const { return place_on_disk_; }
 
-    Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
-    Buffer cells;   // from `reading` or `decoding` on
+    // From `reading` to `decoding`, unless the page cache has them; or the text of an error.
+    Buffer stored;
+    Buffer cells;                     // from `reading` or `decoding` on
     std::chrono::nanoseconds cost{};  // of reading and decoding it
     std::uint32_t skipped_codecs = 0;
     std::uint64_t failed_at = 0;  // the cache's version then

@@ -282,7 +282,7 @@ void add_array(FileIndex& index, VariableInfo variable, const std::string& direc
   storage.directory = directory;
   if (const std::string path = directory + "/" + document; !objects::is_url(path)) {
     if (const auto file = InputFile::open_if_present(path))
-      storage.metadata = {path, file->stamp()};
+      storage.metadata = {{path, file->stamp()}};
   }
   try {
     if (storage.unreadable.empty()) {

@@ -39,6 +39,13 @@ class StoreReader {
     } catch (const Malformed& error) {
       invalid(error.what());
     }
+    for (Storage& storage : index_.storage) {
+      for (const auto& [url, stamp] : remote_documents_) {
+        const std::string folder = url.substr(0, url.rfind('/'));
+        if (folder == root_ || folder == storage.directory)
+          storage.metadata.emplace_back(url, stamp);
+      }
+    }
     return std::move(index_);
   }
 
@@ -84,6 +91,7 @@ class StoreReader {
     if (document.error) std::rethrow_exception(document.error);
     if (!document.stamp) return std::nullopt;
     document_ = root_ + "/" + key;
+    if (objects::is_url(root_)) remote_documents_[document_] = *document.stamp;
     FileStamp& stamp = index_.version.stamp;
     stamp = {stamp.bytes + document.stamp->bytes,
              std::max(stamp.modified_ns, document.stamp->modified_ns)};
@@ -170,6 +178,7 @@ class StoreReader {
   std::string root_;
   std::string document_;  // the one that was read last, which any error is about
   std::map<std::string, Document> fetched_;
+  std::map<std::string, FileStamp> remote_documents_;  // those that were used
   FileIndex index_;
 };
 

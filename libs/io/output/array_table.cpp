@@ -19,10 +19,12 @@ constexpr std::int64_t max_chunk_rows = 1 << 17;
 // One column of a chunk of `length` rows, as ArrayWriter::write_chunk takes it.
 Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t column,
                  ElementType type, std::int64_t length) {
-  thread_local std::vector<std::byte> chunk;
-  chunk.assign(length * type.bytes, {});
+  Bytes chunk(length * type.bytes);
+  std::size_t filled = 0;  // only the table's last chunk is short, and that at its end
+  for (const RowSlice& slice : slices) filled += (slice.end() - slice.begin()) * type.bytes;
+  std::fill(chunk.data() + filled, chunk.data() + chunk.size(), std::byte{});
   fill_chunk(slices, column, type.bytes, blosc_decode, chunk.data());
-  return encode_chunk(format, true, chunk, type);
+  return format == Format::zarr ? blosc_encode({chunk.data(), chunk.size()}, type.bytes) : chunk;
 }
 
 class ColumnSink final : public ChunkSink {
@@ -104,7 +106,7 @@ class ArrayTable final : public TableBase {
   }
 
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
-    return open_chunked_table_writer(destination(), max_chunk_rows,
+    return open_chunked_table_writer(destination(), {max_chunk_rows},
                                      std::make_unique<ColumnSink>(*this, attempt, description_));
   }
 
@@ -120,7 +122,7 @@ class ArrayTable final : public TableBase {
 
   std::string dimension_;
   DatasetDescription description_;
-  RowRouter router_{max_chunk_rows, 0, std::bind_front(&ArrayTable::finish, this)};
+  RowRouter router_{{max_chunk_rows}, 0, std::bind_front(&ArrayTable::finish, this)};
 };
 
 }  // namespace

@@ -80,11 +80,9 @@ std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
 }
 
 // A table's chunks are encoded by its one writer, which deflate would slow down tenfold.
-Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> values,
-                   ElementType type) {
+Bytes encode_chunk(Format format, std::span<const std::byte> values, ElementType type) {
   if (format == Format::zarr) return blosc_encode(values, type.bytes);
-  if (!is_table) return shuffle_and_deflate(values, type.bytes);
-  return Bytes::copy_of({reinterpret_cast<const char*>(values.data()), values.size()});
+  return shuffle_and_deflate(values, type.bytes);
 }
 
 void check_name(const Destination& destination, const std::string& name) {

@@ -45,9 +45,8 @@ std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
                                                const std::string& attempt,
                                                DatasetDescription description);
 
-// A whole chunk as write_chunk takes it.
-Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> values,
-                   ElementType type);
+// A whole chunk of a field, as write_chunk takes it.
+Bytes encode_chunk(Format format, std::span<const std::byte> values, ElementType type);
 
 // These throw BadInput if the format cannot hold such a thing.
 void check_name(const Destination& destination, const std::string& name);

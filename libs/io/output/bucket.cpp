@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/threads.hpp"
 #include "objects/signing.hpp"
 
 namespace bw::io {
@@ -28,8 +29,7 @@ std::string claim_url(const Destination& destination) {
 }
 
 std::string claim_text(const Destination& destination) {
-  return fmt::format("{} is being published by the job {}\n", destination.mark(),
-                     destination.context().job);
+  return fmt::format("This store is being published by the job {}\n", destination.context().job);
 }
 
 Hash md5_of(const Bytes& bytes) {
@@ -51,9 +51,14 @@ void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents) {
 }
 
 void remove_all(std::span<const std::string> urls) {
-  std::vector<objects::Request> requests;
-  for (const std::string& url : urls) requests.push_back({"DELETE", url});
-  send(requests);
+  const std::size_t threads =
+      std::min(urls.size() / requests_at_once + 1, commands_at_once / requests_at_once);
+  in_parallel(threads, threads, [&](std::size_t first) {
+    std::vector<objects::Request> requests;
+    for (std::size_t i = first; i < urls.size(); i += threads)
+      requests.push_back({"DELETE", urls[i]});
+    send(requests);
+  });
 }
 
 std::vector<std::string> urls_under(const std::string& prefix) {
@@ -64,19 +69,20 @@ std::vector<std::string> urls_under(const std::string& prefix) {
   return urls;
 }
 
-std::vector<std::string> names_under(const std::string& prefix) {
-  const objects::Client client;
-  const objects::Listing listing = client.list(prefix, {.is_shallow = true});
-  std::vector<std::string> names;
+std::optional<std::string> seal_of_store(const Destination& destination, std::string_view root,
+                                         Depth depth) {
+  const std::string prefix = destination.path() + "/";
+  objects::ListOptions options;
+  if (depth == Depth::quick) options.max_pages = max_files_in_a_quick_look / options.page_objects;
+  const objects::Listing listing = objects::Client().list(prefix, options);
+  if (!listing.is_complete) return std::nullopt;
+  std::string all(root);
   for (const objects::Object& object : listing.objects) {
-    if (object.url != prefix) names.push_back(object.url.substr(prefix.size()));
+    const std::string key = object.url.substr(prefix.size());
+    const bool is_folder = key.empty() || key.ends_with('/');
+    if (!is_folder && !key.starts_with('.') && key != "zarr.json") all += key + object.etag;
   }
-  for (const std::string& folder : listing.folders) {
-    // Some servers list a folder that has been emptied.
-    if (client.list(folder, {.max_pages = 1}).objects.empty()) continue;
-    names.push_back(folder.substr(prefix.size(), folder.size() - prefix.size() - 1));
-  }
-  return names;
+  return objects::md5_in_hex(all);
 }
 
 std::string stamp_of_store(const Destination& destination) {

@@ -10,13 +10,17 @@
 namespace bw::io {
 
 inline constexpr std::size_t requests_at_once = 32;
+// For copies and deletes, which carry no bytes, and which one machine sends by the thousand after
+// the job's last row.
+inline constexpr std::size_t commands_at_once = 128;
 
 // In an attempt.
 inline constexpr const char* alive_name = "alive";
 inline constexpr std::string_view upload_prefix = "upload-";
 
-// The header that labels a CSV as a job's. See Occupant.
-inline constexpr const char* label_header = "x-amz-meta-blockwork";
+// The header that holds an output's seal. An object can be edited only by sending it again, and
+// then it has lost that. A Zarr store's root has it, with the value of seal_of_store().
+inline constexpr const char* seal_header = "x-amz-meta-blockwork";
 
 // While a Zarr store is being published, it has this object, which names the job.
 std::string claim_url(const Destination& destination);
@@ -31,10 +35,14 @@ void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);
 void remove_all(std::span<const std::string> urls);
 
 std::vector<std::string> urls_under(const std::string& prefix);
-std::vector<std::string> names_under(const std::string& prefix);  // as in a folder
 
 // Of all of a Zarr store's objects, since the metadata of two runs may be the same.
 std::string stamp_of_store(const Destination& destination);
+
+// A hash of the root's metadata and of the other objects' names and ETags, which move with a store.
+// Nothing if a quick look finds too many.
+std::optional<std::string> seal_of_store(const Destination& destination, std::string_view root,
+                                         Depth depth);
 
 // Deletes the objects of an attempt, apart from `alive`, and aborts its uploads.
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix);

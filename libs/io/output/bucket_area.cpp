@@ -155,35 +155,30 @@ class BucketArea final : public StagingArea {
             path.starts_with("/" + own.key + "/"));
   }
 
-  static Occupant known_by(const objects::Object& object) {
-    const auto head = [url = object.url](std::size_t max_bytes) {
-      return read_excerpt(url, 0, max_bytes).value_or(Excerpt()).bytes;
-    };
-    return {.head = head, .stamp = [etag = object.etag] { return etag; }};
-  }
-
   std::optional<Occupant> occupying_file() const {
     const std::optional<objects::Object> object = client_.head(url());
     if (!object) return std::nullopt;
-    Occupant found = known_by(*object);
-    found.is_empty = object->bytes == 0;
-    // An object can be edited only by sending it again, and then it has lost its label.
-    found.is_edited = objects::send_one({"HEAD", url()}, {}).header(label_header).empty();
-    found.is_labelled = destination_.format() == Format::csv && !found.is_edited;
-    return found;
+    const auto is_sealed = [this](Depth /*depth*/) {
+      return !objects::send_one({"HEAD", url()}, {}).header(seal_header).empty();
+    };
+    return Occupant{.is_empty = object->bytes == 0,
+                    .is_sealed = is_sealed,
+                    .stamp = [etag = object->etag] { return etag; }};
+  }
+
+  std::optional<Occupant> occupying_store() const {
+    if (client_.list(url() + "/", {.max_pages = 1}).objects.empty()) return std::nullopt;
+    return Occupant{.is_sealed = std::bind_front(&BucketArea::is_store_sealed, this),
+                    .stamp = [this] { return stamp_of_store(destination_); }};
   }
 
   // A store that is being published has its claim from before its first object until after its
   // last, so the questions are asked in this order.
-  std::optional<Occupant> occupying_store() const {
-    if (client_.list(url() + "/", {.max_pages = 1}).objects.empty()) return std::nullopt;
-    const bool is_claimed = client_.head(claim_url(destination_)).has_value();
-    const std::string root_metadata = url() + "/zarr.json";
-    Occupant found = known_by(client_.head(root_metadata).value_or(objects::Object{root_metadata}));
-    found.is_labelled = is_claimed;
-    found.entries = [this] { return names_under(url() + "/"); };
-    found.stamp = [this] { return stamp_of_store(destination_); };
-    return found;
+  bool is_store_sealed(Depth depth) const {
+    if (client_.head(claim_url(destination_))) return true;
+    const objects::Reply root = objects::send_one({"GET", url() + "/zarr.json"}, {});
+    const std::string seal = root.header(seal_header);
+    return !seal.empty() && seal == seal_of_store(destination_, root.body, depth).value_or(seal);
   }
 
   const Destination& destination_;

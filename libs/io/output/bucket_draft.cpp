@@ -10,7 +10,6 @@
 #include "io/output/bucket.hpp"
 #include "io/output/files.hpp"
 #include "io/output/piece.hpp"
-#include "io/output/replacing.hpp"
 
 namespace bw::io {
 namespace {
@@ -42,9 +41,7 @@ class BucketDraft : public Draft {
   void publish() final {
     asking_the_store(destination_, [&] {
       if (!local_.empty()) send(local_);
-      if (const std::string objection = objection_to_replacing(destination_); !objection.empty()) {
-        destination_.fail(objection);
-      }
+      destination_.check_before_publishing();
       check_alive();
       destination_.set_stamp(take_name());
     });
@@ -84,10 +81,7 @@ class FileDraft final : public BucketDraft {
   using BucketDraft::BucketDraft;
 
   void put_range(std::int64_t index, const Part& part) override {
-    if (index >= max_upload_parts) {
-      destination_.fail(fmt::format("a CSV in an object store can have {} GB at most; write Zarr",
-                                    max_upload_parts * range_bytes / 1'000'000'000));
-    }
+    if (index >= max_upload_parts) destination_.fail("it is too large for one object; write Zarr");
     asking_the_store(destination_, [&] {
       objects::Part sent{static_cast<int>(index + 1), ""};
       const auto copy = [&](const std::string& from) {
@@ -106,7 +100,7 @@ class FileDraft final : public BucketDraft {
   objects::Upload upload() {
     const std::lock_guard lock(mutex_);
     if (upload_) return *upload_;
-    const objects::Upload begun = client_.begin_upload(destination_.path(), {{label_header, "1"}});
+    const objects::Upload begun = client_.begin_upload(destination_.path(), {{seal_header, "1"}});
     client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), begun.id);
     return upload_.emplace(begun);
   }
@@ -128,11 +122,21 @@ class FileDraft final : public BucketDraft {
     const std::vector<objects::Upload> earlier = client_.list_uploads(destination_.path());
     const objects::Upload own = upload();
     std::ranges::sort(parts_, {}, &objects::Part::number);
-    std::string etag = client_.complete_upload(own, parts_).value_or("");
+    std::string etag = join_parts(own);
     for (const objects::Upload& one : earlier) {
       if (one.url == own.url && one.id != own.id) client_.abort_upload(one);
     }
     return etag;
+  }
+
+  // A store may copy all the bytes again before it replies. A successor would wait as long, so for
+  // a second with each part the wait counts as progress, and the writer keeps its role.
+  std::string join_parts(const objects::Upload& own) const {
+    using Clock = std::chrono::steady_clock;
+    const auto wait = [this, until = Clock::now() + std::chrono::seconds(parts_.size())] {
+      if (Clock::now() < until) destination_.count_progress();
+    };
+    return objects::Client({.while_waiting = wait}).complete_upload(own, parts_).value_or("");
   }
 
   std::optional<objects::Upload> upload_;  // guarded by `mutex_`, as is the next
@@ -152,9 +156,13 @@ class StoreDraft final : public BucketDraft {
  private:
   using File = std::pair<std::string, Part>;
 
-  Part stage(const Bytes& contents) const {
+  Part stage(const Bytes& contents, const objects::Headers& headers = {}) const {
     const std::string url = attempt_ + random_word();
-    asking_the_store(destination_, [&] { client_.put(url, contents.text()); });
+    asking_the_store(destination_, [&] {
+      const objects::Reply reply =
+          objects::send_one({"PUT", url, {}, headers, contents.text()}, {});
+      if (!reply.is_ok()) objects::refuse(url, reply);
+    });
     return {{}, url.substr(area_.size()), 0, contents.size(), md5_of(contents)};
   }
 
@@ -182,7 +190,11 @@ class StoreDraft final : public BucketDraft {
     }
     copy_all(chunks);
     copy_all(arrays);
-    copy_all({{root, files_.at(root)}});
+    const Bytes metadata = read_part(destination_, files_.at(root));
+    const std::string seal = seal_of_store(destination_, metadata.text(), Depth::full).value_or("");
+    const Part sealed = stage(metadata, {{seal_header, seal}});
+    check_alive();
+    copy_all({{root, sealed}});
     std::string stamp = stamp_of_store(destination_);
     check_alive();
     client_.remove(claim);
@@ -225,7 +237,7 @@ class StoreDraft final : public BucketDraft {
   }
 
   void copy_all(const std::vector<File>& files) {
-    in_parallel(files.size(), requests_at_once, [&](std::size_t i) {
+    in_parallel(files.size(), commands_at_once, [&](std::size_t i) {
       const std::string& url = files[i].first;
       const auto copy = [&](const std::string& from) { return client_.copy(from, url); };
       if (!copy_checked(files[i].second, copy) &&

@@ -48,8 +48,7 @@ std::int64_t offset_in(const Box& box, const Coords& cell) {
 
 }  // namespace
 
-ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells,
-                     bool keeps_axes_whole)
+ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells)
     : decomposition_(std::move(decomposition)) {
   const Grid& grid = decomposition_.grid();
   chunk_ = counts_ = grid.cells;
@@ -65,12 +64,7 @@ ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells,
     has_shared_chunks_ = has_shared_chunks_ || !must_divide[axis];
   }
   // Large chunks are divided along the slowest axes, so that whole rows stay together.
-  std::vector<int> axes(chunk_.size());
-  std::iota(axes.begin(), axes.end(), 0);
-  if (keeps_axes_whole) {
-    std::ranges::stable_partition(axes, [&](int axis) { return chunk_[axis] < grid.cells[axis]; });
-  }
-  for (const int axis : axes) {
+  for (int axis = 0; axis < chunk_.size(); ++axis) {
     const std::int64_t whole = chunk_[axis];
     std::int64_t length =
         std::clamp<std::int64_t>(max_chunk_cells / (chunk_.product() / whole), 1, whole);

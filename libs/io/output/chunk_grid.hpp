@@ -12,9 +12,7 @@ namespace bw::io {
 
 class ChunkGrid {
  public:
-  // With `keeps_axes_whole`, an axis that the blocks leave whole is the last to be divided.
-  ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells,
-            bool keeps_axes_whole = false);
+  ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells);
 
   // Makes each chunk span as many whole chunks of the present shape as that limit allows.
   void join_chunks(std::int64_t max_chunk_cells);

@@ -7,18 +7,18 @@ namespace {
 
 class ChunkedTableWriter final : public OutputWriter {
  public:
-  ChunkedTableWriter(const Destination& destination, std::int64_t chunk_rows,
+  ChunkedTableWriter(const Destination& destination, ChunkCuts cuts,
                      std::unique_ptr<ChunkSink> sink)
       : destination_(destination),
-        chunk_rows_(chunk_rows),
+        cuts_(cuts),
         sink_(std::move(sink)),
         pool_(destination.area().threads()) {}
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
     if (const auto chunk = from_bytes<TableHeader>(piece.header)) {
-      count(chunk->index * chunk_rows_, (chunk->index + 1) * chunk_rows_);
-      return begun(chunk_rows_).take(*chunk, piece.parts, pool_);
+      count(cuts_.begin_of(chunk->index), cuts_.end_of(chunk->index));
+      return begun(cuts_.first_rows).take(*chunk, piece.parts, pool_);
     }
     const bool is_here = piece.parts.at(0).file.empty();
     unread_.push_back(std::move(piece.parts[0]));
@@ -30,9 +30,10 @@ class ChunkedTableWriter final : public OutputWriter {
   // Only the last chunk may be left unfinished, and it must reach to the last row.
   void publish() override {
     read_rows();
+    const std::int64_t last = cuts_.chunk_at(rows_);
     const bool is_whole = end_ == rows_ &&
-                          unfinished_.size() == (rows_ % chunk_rows_ > 0 ? 1 : 0) &&
-                          (unfinished_.empty() || unfinished_.contains(rows_ / chunk_rows_));
+                          unfinished_.size() == (rows_ > cuts_.begin_of(last) ? 1 : 0) &&
+                          (unfinished_.empty() || unfinished_.contains(last));
     if (!is_whole) destination_.fail("some of its rows are missing");
     begun(std::max<std::int64_t>(rows_, 1));
     if (!unfinished_.empty()) finish(unfinished_.begin()->first);
@@ -57,7 +58,7 @@ class ChunkedTableWriter final : public OutputWriter {
   }
 
   void take(const PackedRows& rows) {
-    for (const RowSlice& slice : slices_of(rows, rows_, chunk_rows_)) take(slice);
+    for (const RowSlice& slice : slices_of(rows, rows_, cuts_)) take(slice);
   }
 
   void take(const RowSlice& slice) {
@@ -65,12 +66,13 @@ class ChunkedTableWriter final : public OutputWriter {
     chunk.slices.push_back(slice);
     chunk.rows += slice.end() - slice.begin();
     count(slice.begin(), slice.end());
-    if (chunk.rows == chunk_rows_) finish(slice.chunk);
+    if (chunk.rows == cuts_.end_of(slice.chunk) - cuts_.begin_of(slice.chunk)) finish(slice.chunk);
   }
 
   void finish(std::int64_t chunk) {
     std::vector<RowSlice> slices = std::move(unfinished_.extract(chunk).mapped().slices);
-    begun(chunk_rows_).finish(std::make_shared<std::vector<RowSlice>>(std::move(slices)), pool_);
+    begun(cuts_.first_rows)
+        .finish(std::make_shared<std::vector<RowSlice>>(std::move(slices)), pool_);
   }
 
   void count(std::int64_t begin, std::int64_t end) {
@@ -84,7 +86,7 @@ class ChunkedTableWriter final : public OutputWriter {
   }
 
   const Destination& destination_;
-  const std::int64_t chunk_rows_;
+  const ChunkCuts cuts_;
   const std::unique_ptr<ChunkSink> sink_;
   bool has_begun_ = false;
   std::vector<Part> unread_;
@@ -97,9 +99,9 @@ class ChunkedTableWriter final : public OutputWriter {
 }  // namespace
 
 std::unique_ptr<OutputWriter> open_chunked_table_writer(const Destination& destination,
-                                                        std::int64_t chunk_rows,
+                                                        ChunkCuts cuts,
                                                         std::unique_ptr<ChunkSink> sink) {
-  return std::make_unique<ChunkedTableWriter>(destination, chunk_rows, std::move(sink));
+  return std::make_unique<ChunkedTableWriter>(destination, cuts, std::move(sink));
 }
 
 }  // namespace bw::io

@@ -1,6 +1,6 @@
 #pragma once
 
-// The launcher's side of a table whose chunks are all of one length. It passes on the chunks that
+// The launcher's side of a table whose chunks have fixed lengths. It passes on the chunks that
 // blocks have finished, and gathers the rows of the others.
 
 #include "base/task_pool.hpp"
@@ -24,7 +24,7 @@ class ChunkSink {
 
 // The destination must outlive it.
 std::unique_ptr<OutputWriter> open_chunked_table_writer(const Destination& destination,
-                                                        std::int64_t chunk_rows,
+                                                        ChunkCuts cuts,
                                                         std::unique_ptr<ChunkSink> sink);
 
 }  // namespace bw::io

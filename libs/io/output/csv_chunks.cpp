@@ -49,14 +49,14 @@ Bytes loose_text(std::string_view text, std::int64_t lines) {
 }
 
 RowRouter make_text_router(const std::string& header) {
-  return {Draft::range_bytes, std::ssize(header),
+  return {csv_ranges, std::ssize(header),
           [](std::span<const RowSlice> slices) { return piece_of(slices, {text_of(slices)}); }};
 }
 
 std::unique_ptr<OutputWriter> open_text_joiner(TableBase& table, const std::string& attempt,
                                                const std::string& header) {
   std::unique_ptr<OutputWriter> writer = open_chunked_table_writer(
-      table.destination(), Draft::range_bytes, std::make_unique<TextSink>(table, attempt));
+      table.destination(), csv_ranges, std::make_unique<TextSink>(table, attempt));
   writer->write(loose_text(header, 0));
   return writer;
 }

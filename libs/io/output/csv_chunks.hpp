@@ -9,6 +9,10 @@
 
 namespace bw::io {
 
+// A store joins at most 10,000 ranges. These reach beyond its largest object, of 5 TiB, and the
+// later ones have at most a 500th of the file.
+inline constexpr ChunkCuts csv_ranges{.first_rows = Draft::range_bytes, .chunks_to_double = 1000};
+
 Bytes loose_text(std::string_view text, std::int64_t lines);  // a piece for the router
 RowRouter make_text_router(const std::string& header);
 

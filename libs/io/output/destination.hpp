@@ -33,16 +33,16 @@ class Destination {
   const Provenance& provenance() const { return provenance_; }
   const OutputContext& context() const { return context_; }
 
-  // A text near the start of the output, by which a later job knows that a job wrote it. A CSV has
-  // no place for one, so its header serves.
-  const std::string& mark() const { return mark_; }
-  void set_mark(std::string mark) { mark_ = std::move(mark); }
+  // Throws JobFailed if what has the name now must stay.
+  void check_before_publishing() const;
+
+  std::string stamp_of_occupant() const;  // empty if there is none, or it is empty itself
 
   // That of the Occupant which this job has published, once it has.
   const std::string& stamp() const { return stamp_; }
   void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
 
-  // Adds the mark and the provenance to the attributes of a whole file.
+  // Adds the provenance to the attributes of a whole file.
   Attributes with_provenance(Attributes attributes) const;
 
   // For Output::progress. Any thread may call these.
@@ -59,7 +59,6 @@ class Destination {
   Provenance provenance_;
   OutputContext context_;
   std::unique_ptr<StagingArea> area_;
-  std::string mark_;
   mutable std::string stamp_;
   mutable std::atomic<std::uint64_t> progress_ = 0;
 };

@@ -57,7 +57,7 @@ class ChunkEmitter {
     add_encoded(variable, layout, chunk,
                 format == Format::zarr && !layout.background.empty()
                     ? blosc_encode_runs(values, layout.type.bytes)
-                    : encode_chunk(format, false, values, layout.type));
+                    : encode_chunk(format, values, layout.type));
   }
 
   void add_sparse(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
@@ -171,8 +171,6 @@ FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposi
 
 void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(max_cells); }
 
-void FieldOutput::keep_axes_whole() { file_->keep_axes_whole(); }
-
 void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
                              std::int64_t period) {
   if (iterations < 1 || period < 1) {
@@ -184,6 +182,16 @@ void FieldOutput::along_loop(const std::string& dimension, std::int64_t iteratio
 void FieldOutput::variable(const std::string& name, std::optional<ElementType> type,
                            Attributes attributes) {
   file_->add_variable({name, type, std::move(attributes)});
+}
+
+void FieldOutput::dimension(const std::string& name, std::int64_t length) {
+  file_->add_dimension(name, length);
+}
+
+void FieldOutput::shaped_variable(const std::string& name, std::vector<std::string> dimensions,
+                                  std::vector<std::int64_t> chunk, Attributes attributes) {
+  file_->add_variable(
+      {name, std::nullopt, std::move(attributes), std::move(dimensions), std::move(chunk)});
 }
 
 void FieldOutput::coordinate(const std::string& name, std::vector<std::string> dimensions,
@@ -201,10 +209,13 @@ void FieldOutput::deferred_coordinate(const std::string& name, std::vector<std::
 
 std::shared_ptr<Output> FieldOutput::output() const { return file_; }
 
-std::optional<Links> FieldOutput::links() const { return file_->chunks().links(); }
+std::optional<Links> FieldOutput::links() const {
+  return file_->is_on_grid() ? file_->chunks().links() : std::nullopt;
+}
 
 void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
                        const EmitPiece& emit) const {
+  BW_REQUIRE(file_->is_on_grid());
   const Box bounds = block.bounds();
   io::check_cells(*file_, cells, bounds);
   const io::ChunkGrid& chunks = file_->chunks();
@@ -235,6 +246,20 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
   for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
     if (cells[variable].background == nullptr) continue;
     io::send_sparse(variable, cells[variable], bounds, chunks, outbox, emitter);
+  }
+  emitter.flush();
+}
+
+void FieldOutput::send(std::span<const WholeChunk> chunks, const Block&, Outbox<Bytes>*,
+                       const EmitPiece& emit) const {
+  BW_REQUIRE(!file_->is_on_grid());
+  io::ChunkEmitter emitter(*file_, 0, emit);
+  for (const WholeChunk& chunk : chunks) {
+    const io::FieldFile::Variable& variable = file_->variables().at(chunk.variable);
+    io::check_type(file_->destination(), variable.name, chunk.type);
+    emitter.add(chunk.variable, {chunk.type, {}}, chunk.number,
+                {static_cast<const std::byte*>(chunk.values),
+                 static_cast<std::size_t>(io::product(variable.chunk)) * chunk.type.bytes});
   }
   emitter.flush();
 }

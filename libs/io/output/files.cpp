@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -10,10 +9,22 @@
 #include <random>
 
 namespace bw::io {
+namespace {
+
+Fd open_draft(const fs::path& name) {
+  constexpr int flags = O_WRONLY | O_CLOEXEC;
+  Fd nameless(::open(name.parent_path().c_str(), flags | O_TMPFILE, 0666));
+  return nameless ? std::move(nameless) : Fd(::open(name.c_str(), flags | O_CREAT | O_EXCL, 0666));
+}
+
+}  // namespace
 
 OpenFile::OpenFile(const Destination& destination, const fs::path& path, int flags)
-    : destination_(destination), fd_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
-  destination.check(fd() >= 0);
+    : OpenFile(destination, Fd(::open(path.c_str(), flags | O_CLOEXEC, 0666))) {}
+
+OpenFile::OpenFile(const Destination& destination, Fd fd)
+    : destination_(destination), fd_(std::move(fd)) {
+  destination.check(fd_.get() >= 0);
 }
 
 std::uint64_t OpenFile::size() const {
@@ -51,25 +62,33 @@ void OpenFile::sync() const {
   destination_.count_progress();
 }
 
-DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
-    : destination_(destination),
-      draft_(std::move(draft)),
-      events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
-  if (events_) ::inotify_add_watch(events_.get(), draft_.c_str(), IN_CLOSE_WRITE);
+DraftFile::DraftFile(const Destination& destination, fs::path name)
+    : OpenFile(destination, open_draft(name)), name_(std::move(name)) {
+  struct stat about {};
+  destination.check(::fstat(fd(), &about) == 0);
+  mode_ = about.st_mode & ALLPERMS;
+  if (about.st_nlink == 0) path_ = fmt::format("/proc/self/fd/{}", fd());
 }
 
-// A draft that is gone has been fenced, which publishing finds out by itself.
-void DraftWatch::check(const OpenFile& file) const {
-  inotify_event event{};
-  const bool is_written = events_ && ::read(events_.get(), &event, sizeof event) > 0 &&
-                          (event.mask & IN_CLOSE_WRITE) != 0;
+// Some file systems have no modes, so this may fail.
+void DraftFile::protect() const { ::fchmod(fd(), S_IRUSR); }
+
+// If the attempt has been fenced, its folder is gone and this fails.
+void DraftFile::finish() const {
+  sync();
+  if (path_ != name_) {
+    const int linked =
+        ::linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, name_.c_str(), AT_SYMLINK_FOLLOW);
+    destination_.check(linked == 0 || errno == EEXIST);
+  }
   struct stat ours {};
   struct stat named {};
-  const bool is_replaced = ::fstat(file.fd(), &ours) == 0 && ::lstat(draft_.c_str(), &named) == 0 &&
-                           ours.st_ino != named.st_ino;
-  if (!is_written && !is_replaced) return;
-  destination_.fail("another process has changed " + draft_.native() +
-                    "; to write it again: blockwork resume");
+  destination_.check(::fstat(fd(), &ours) == 0 && ::lstat(name_.c_str(), &named) == 0);
+  if (ours.st_ino != named.st_ino) {
+    destination_.fail("another process has changed " + name_.native() +
+                      "; to write it again: blockwork resume");
+  }
+  ::fchmod(fd(), mode_);
 }
 
 void sync_directory(const Destination& destination, const fs::path& dir) {

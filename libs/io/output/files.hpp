@@ -10,6 +10,7 @@ namespace bw::io {
 class OpenFile {
  public:
   OpenFile(const Destination& destination, const fs::path& path, int flags);  // those of open(2)
+  OpenFile(const Destination& destination, Fd fd);
 
   int fd() const { return fd_.get(); }
   std::uint64_t size() const;
@@ -24,26 +25,30 @@ class OpenFile {
   void keep_disk_near(std::uint64_t offset, std::uint64_t max_unwritten_bytes = 256 << 20) const;
   void sync() const;
 
- private:
+ protected:
   const Destination& destination_;
+
+ private:
   Fd fd_;
 };
 
-// Notices that another process of this machine has written to a draft, or put another file in its
-// place. Times could not tell that from the writer's own writes. But the writer keeps the file
-// open, so whoever closes it after writing is somebody else. Without inotify it sees only a
-// replacement.
-class DraftWatch {
+// The file of a draft, which nobody else can change while it is being written: it has no name until
+// it is finished. Where the file system cannot do that, as NFS cannot, it is read-only instead.
+class DraftFile : public OpenFile {
  public:
-  DraftWatch(const Destination& destination, fs::path draft);
+  DraftFile(const Destination& destination, fs::path name);
 
-  // Call it before the writer closes any descriptor of its own. `file` is one of them.
-  void check(const OpenFile& file) const;
+  // The writer may open the file again by this path, until it calls protect().
+  const fs::path& path() const { return path_; }
+  void protect() const;
+
+  // Syncs the file, and gives it its name and its usual mode.
+  void finish() const;
 
  private:
-  const Destination& destination_;
-  const fs::path draft_;
-  const Fd events_;
+  const fs::path name_;
+  fs::path path_ = name_;
+  mode_t mode_ = 0;
 };
 
 void sync_directory(const Destination& destination, const fs::path& dir);

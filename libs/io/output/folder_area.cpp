@@ -53,7 +53,7 @@ void refuse_planted_links(const std::string& output, const fs::path& folder, int
 class FolderArea final : public StagingArea {
  public:
   explicit FolderArea(const Destination& destination)
-      : destination_(destination), target_(fs::absolute(behind_links(destination.path()))) {
+      : destination_(destination), target_(fs::absolute(destination.path())) {
     refuse_planted_links(destination.path(), target_.parent_path());
     std::error_code absent;
     destination.refuse_if_in_store(fs::canonical(target_.parent_path(), absent));
@@ -72,7 +72,7 @@ class FolderArea final : public StagingArea {
   Hash checksum(const Bytes& bytes) const override { return hash_of(bytes); }
 
   std::optional<Occupant> occupant() const override {
-    return occupant_of(target_, destination_.format(), own_.st_uid);
+    return occupant_of(destination_, target_, own_.st_uid);
   }
 
   // If the marker cannot be made, nothing is staged.
@@ -235,8 +235,8 @@ class FolderArea final : public StagingArea {
   }
 
   const Destination& destination_;
-  const fs::path target_;  // the output, behind the user's own links
-  struct stat own_ {};     // of a private folder that we have made beside it
+  const fs::path target_;
+  struct stat own_ {};  // of a private folder that we have made beside it
   bool has_entered_ = false;
   bool is_shared_ = false;
   std::chrono::steady_clock::time_point next_look_{};

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -12,22 +11,12 @@
 #include "base/task_pool.hpp"
 #include "io/output/files.hpp"
 #include "io/output/piece.hpp"
-#include "io/output/replacing.hpp"
+#include "io/output/seal.hpp"
 
 namespace bw::io {
 namespace {
 
 constexpr const char* name_in_attempt = "output.part";
-
-// Where the file system has extended attributes, a file is labelled with its size, which outlasts a
-// rewriting in place. So a table with other columns may replace a CSV, and an edited file is kept.
-constexpr const char* label_name = "user.blockwork";
-
-std::optional<off_t> size_on_label(const fs::path& file) {
-  std::array<char, 32> label{};
-  if (::lgetxattr(file.c_str(), label_name, label.data(), label.size() - 1) <= 0) return {};
-  return std::strtoll(label.data(), nullptr, 10);
-}
 
 // Whether `input` is the file or folder `found`, or lies in it, under whatever name.
 bool lies_in(const std::string& input, const struct stat& found) {
@@ -65,11 +54,6 @@ std::string stamp_of(const fs::path& output, Format format) {
   for (std::string& name : entries) name = fmt::format("{} {}", name, size_and_time(output / name));
   return fmt::format("{} {}", size_and_time(main_file(output, format)),
                      short_hash(fmt::format("{}", fmt::join(entries, "/"))));
-}
-
-Bytes head_of(const fs::path& file, std::size_t max_bytes) {
-  const Fd fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  return read_from(fd, 0, max_bytes).value_or(Bytes());
 }
 
 class FolderDraft final : public Draft {
@@ -111,15 +95,9 @@ class FolderDraft final : public Draft {
     for (const Copied& copied : copied_) pool.add([&] { verify(copied); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
-    const OpenFile output(destination_, output_, O_RDONLY);
-    if (destination_.format() != Format::zarr) {
-      const std::string label = std::to_string(output.size());
-      ::fsetxattr(output.fd(), label_name, label.data(), label.size(), 0);
-    }
-    output.sync();
-    if (const std::string objection = objection_to_replacing(destination_); !objection.empty()) {
-      destination_.fail(objection);
-    }
+    seal(destination_, output_);
+    if (destination_.format() == Format::zarr) sync_directory(destination_, output_);
+    destination_.check_before_publishing();
     std::string stamp = stamp_of(output_, destination_.format());
     take_name();
     destination_.set_stamp(std::move(stamp));
@@ -217,31 +195,26 @@ bool withdraw_draft(const fs::path& folder) {
   return ::rename((folder / name_in_attempt).c_str(), withdrawn.c_str()) == 0 || errno == ENOENT;
 }
 
-std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t owner) {
+std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,
+                                    uid_t owner) {
+  const Format format = destination.format();
   struct stat found {};
   if (::lstat(target.c_str(), &found) != 0) {
     if (errno == ENOENT) return std::nullopt;
     return Occupant{std::generic_category().message(errno)};
   }
   const bool is_store = format == Format::zarr;
-  if (S_ISLNK(found.st_mode)) return Occupant{"it has become a symbolic link"};
+  if (S_ISLNK(found.st_mode)) return Occupant{"it is a symbolic link"};
   if (found.st_uid != owner) {
     return Occupant{fmt::format("it belongs to another account (uid {})", found.st_uid)};
   }
   if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
   if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
   if ((found.st_mode & S_IWUSR) == 0) return Occupant{"it is write-protected"};
-  // A CSV that has only been cut short holds nothing of the user's.
-  const off_t written = size_on_label(target).value_or(-1);
-  const bool is_csv = format == Format::csv;
-  const bool is_edited = is_csv ? found.st_size > written : found.st_size != written;
   std::error_code unreadable;
   return Occupant{.is_empty = fs::is_empty(target, unreadable),
-                  .is_edited = written >= 0 && is_edited,
-                  .is_labelled = is_csv && found.st_size == written,
                   .holds = [found](const std::string& input) { return lies_in(input, found); },
-                  .head = std::bind_front(head_of, main_file(target, format)),
-                  .entries = [target] { return names_in(target); },
+                  .is_sealed = std::bind_front(is_sealed, std::cref(destination), target),
                   .stamp = std::bind_front(stamp_of, target, format)};
 }
 

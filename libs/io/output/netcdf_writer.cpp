@@ -146,7 +146,7 @@ class NetcdfWriter final : public ArrayWriter {
       : destination_(destination),
         description_(std::move(description)),
         draft_(destination.area().open(attempt)),
-        handle_(destination, draft_->path(), O_WRONLY | O_CREAT | O_EXCL) {}
+        handle_(destination, draft_->path()) {}
 
   ~NetcdfWriter() override {
     const std::lock_guard lock(libraries_mutex);
@@ -159,14 +159,19 @@ class NetcdfWriter final : public ArrayWriter {
     for (const ArrayDescription& array : description_.arrays) bytes += array.values.size();
     for (const auto& [name, value] : description_.attributes) bytes += value.text.size();
     reserve(bytes);
-    Layout(destination_, draft_->path()).write(description_);
+    // HDF5 refuses a path that realpath() cannot resolve. Linux makes up a name for a file that has
+    // none, so an empty file of that name is put in the attempt's folder.
+    if (is_symlink(handle_.path())) {
+      const OpenFile stand_in(destination_, read_symlink(handle_.path()), O_WRONLY | O_CREAT);
+    }
+    Layout(destination_, handle_.path()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
-    file_ = checked(H5Fopen(draft_->path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    file_ = checked(H5Fopen(handle_.path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
     for (const ArrayDescription& array : description_.arrays) {
       arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
     }
     lengths_.resize(arrays_.size());
-    watch_.emplace(destination_, draft_->path());
+    handle_.protect();
   }
 
   void write_chunk(std::size_t array, const Shape& position, const Part& part) override {
@@ -197,11 +202,10 @@ class NetcdfWriter final : public ArrayWriter {
     for (std::size_t i = 0; description_.is_table && i < arrays_.size(); ++i) {
       checked(H5Dset_extent(arrays_[i], &length));
     }
-    if (watch_) watch_->check(handle_);
     if (!close()) destination_.fail("HDF5 could not close it");
     destination_.check(::ftruncate(handle_.fd(), static_cast<off_t>(handle_.size())) ==
                        0);  // frees what was reserved
-    handle_.sync();
+    handle_.finish();
     draft_->publish();
   }
 
@@ -238,8 +242,7 @@ class NetcdfWriter final : public ArrayWriter {
   const Destination& destination_;
   const DatasetDescription description_;
   const std::unique_ptr<Draft> draft_;
-  const OpenFile handle_;
-  std::optional<DraftWatch> watch_;  // once the NetCDF library has closed the file
+  const DraftFile handle_;
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;
   std::vector<hsize_t> lengths_;  // of a table's columns

@@ -22,14 +22,14 @@ void RowRouter::send(std::span<const Bytes> pieces, const Place& place, std::uin
   std::map<std::int64_t, std::vector<RowSlice>> chunks;
   for (const Bytes& piece : pieces) {
     const PackedRows rows = rows_in(piece);
-    for (RowSlice& slice : slices_of(rows, own_end, chunk_rows_)) {
+    for (RowSlice& slice : slices_of(rows, own_end, cuts_)) {
       chunks[slice.chunk].push_back(std::move(slice));
     }
     own_end += rows.count;
   }
   for (const auto& [chunk, slices] : chunks) {
-    const std::int64_t begin = chunk * chunk_rows_;
-    const std::int64_t end = begin + chunk_rows_;
+    const std::int64_t begin = cuts_.begin_of(chunk);
+    const std::int64_t end = cuts_.end_of(chunk);
     if (begin >= own_begin && end <= own_end) {
       emit(finish_(slices));
     } else if (begin >= step_begin && end <= step_end) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The blocks' side of a table whose chunks are all of one length. Once a scan has numbered the
+// The blocks' side of a table whose chunks have fixed lengths. Once a scan has numbered the
 // rows, it brings those of each chunk to one block, which finishes it. Only the chunks at the two
 // ends of a step are left to the writer (chunked_table_writer.hpp).
 
@@ -14,8 +14,8 @@ class RowRouter final : public RowChunker {
   using Finish = std::function<Bytes(std::span<const RowSlice>)>;
 
   // The writer itself gives the first `skipped` rows.
-  RowRouter(std::int64_t chunk_rows, std::int64_t skipped, Finish finish)
-      : chunk_rows_(chunk_rows), skipped_(skipped), finish_(std::move(finish)) {}
+  RowRouter(ChunkCuts cuts, std::int64_t skipped, Finish finish)
+      : cuts_(cuts), skipped_(skipped), finish_(std::move(finish)) {}
 
   std::int64_t count_rows(const Bytes& piece) const override;
   void send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
@@ -23,7 +23,7 @@ class RowRouter final : public RowChunker {
   void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const override;
 
  private:
-  std::int64_t chunk_rows_;
+  ChunkCuts cuts_;
   std::int64_t skipped_;
   Finish finish_;
 };

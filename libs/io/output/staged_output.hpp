@@ -59,10 +59,11 @@ class StagedOutput : public Interface {
   }
 
   bool is_published(const Bytes& summary) const final {
-    const std::optional<Occupant> occupant = destination_.area().occupant();
-    const std::string stamp = occupant && occupant->stamp ? occupant->stamp() : "";
+    const std::string stamp = occupant();
     return !stamp.empty() && stamp == from_bytes<Summary>(summary).stamp;
   }
+
+  std::string occupant() const final { return destination_.stamp_of_occupant(); }
 
  protected:
   Destination destination_;

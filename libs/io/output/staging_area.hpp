@@ -24,15 +24,17 @@ struct Part {
   Hash hash{};
 };
 
+// Every machine of a job looks at an earlier store before it starts, and a store may have a million
+// chunks. So a quick look leaves the large arrays to the one machine that publishes.
+enum class Depth : std::uint8_t { quick, full };
+inline constexpr std::size_t max_files_in_a_quick_look = 2000;
+
 // Whatever has an output's name now. See replacing.hpp.
 struct Occupant {
   std::string obstacle{};  // why no output can take its place, whoever wrote it; or empty
   bool is_empty = false;
-  bool is_edited = false;    // the storage itself shows that it has changed since a job wrote it
-  bool is_labelled = false;  // the storage itself has a note that a job wrote it as it is now
   std::function<bool(const std::string& input)> holds{};  // it is that input, or contains it
-  std::function<Bytes(std::size_t max_bytes)> head{};     // of the file, or of a store's metadata
-  std::function<std::vector<std::string>()> entries{};    // at the top of a store
+  std::function<bool(Depth)> is_sealed{};  // a job wrote it, and it has not changed since
   // It differs from that of any other output that has had the name, or that has lost a chunk.
   std::function<std::string()> stamp{};
 };
@@ -48,7 +50,7 @@ class Draft {
 
   // Or else it hands over the output's parts, which are checked if they were staged. Threads may
   // call these at once. The first adds a file to a Zarr store. The second is for a single file in
-  // an object store, whose ranges must all have `range_bytes`, except the last.
+  // an object store, whose ranges must have at least `range_bytes`, except the last.
   static constexpr std::int64_t range_bytes = 8 << 20;
   virtual void put(const std::string& /*key*/, const Part& /*part*/) { BW_REQUIRE(false); }
   virtual void put_range(std::int64_t /*index*/, const Part& /*part*/) { BW_REQUIRE(false); }

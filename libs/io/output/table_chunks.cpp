@@ -2,6 +2,19 @@
 
 namespace bw::io {
 
+std::int64_t ChunkCuts::begin_of(std::int64_t chunk) const {
+  if (chunks_to_double == 0) return chunk * first_rows;
+  const std::int64_t rows = first_rows << chunk / chunks_to_double;
+  return (rows - first_rows) * chunks_to_double + chunk % chunks_to_double * rows;
+}
+
+std::int64_t ChunkCuts::chunk_at(std::int64_t row) const {
+  std::int64_t chunk = 0;
+  while (chunks_to_double > 0 && begin_of(chunk + chunks_to_double) <= row)
+    chunk += chunks_to_double;
+  return chunk + (row - begin_of(chunk)) / (end_of(chunk) - begin_of(chunk));
+}
+
 Bytes piece_of(const LooseRows& rows) {
   return make_piece(to_bytes(TableHeader()), {to_bytes(rows)}, Use::copy);
 }
@@ -11,11 +24,10 @@ Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns
   return make_piece(to_bytes(TableHeader(chunk)), std::move(columns), Use::adopt);
 }
 
-std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,
-                                std::int64_t chunk_rows) {
+std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row, ChunkCuts cuts) {
   std::vector<RowSlice> slices;
   for (std::int64_t row = first_row; row < first_row + rows.count; row = slices.back().end()) {
-    slices.push_back({rows, first_row, row / chunk_rows, chunk_rows});
+    slices.push_back({rows, first_row, cuts.chunk_at(row), cuts});
   }
   return slices;
 }
@@ -32,7 +44,8 @@ void fill_chunk(std::span<const RowSlice> slices, std::size_t column, std::size_
                 Unpack unpack, std::byte* chunk) {
   thread_local std::vector<std::byte> values;
   for (const RowSlice& slice : slices) {
-    std::byte* const place = chunk + slice.begin() % slice.chunk_rows * value_bytes;
+    std::byte* const place =
+        chunk + (slice.begin() - slice.cuts.begin_of(slice.chunk)) * value_bytes;
     const std::size_t bytes = (slice.end() - slice.begin()) * value_bytes;
     if (slice.end() - slice.begin() == slice.rows.count) {
       unpack(slice.rows.columns.at(column), {place, bytes});

@@ -1,13 +1,23 @@
 #pragma once
 
-// How the rows of a table travel on their way to chunks that are all of one length. The chunks of
-// a CSV are of one length in bytes, so there a "row" is one byte of its text.
+// How the rows of a table travel on their way to chunks of fixed lengths. The chunks of
+// a CSV have those in bytes, so there a "row" is one byte of its text.
 
 #include <variant>
 
 #include "io/output/piece.hpp"
 
 namespace bw::io {
+
+// Where a table is cut into chunks. That must be known before the length of the table is.
+struct ChunkCuts {
+  std::int64_t first_rows = 0;
+  std::int64_t chunks_to_double = 0;  // after each so many, chunks are twice as long; 0 for never
+
+  std::int64_t begin_of(std::int64_t chunk) const;
+  std::int64_t end_of(std::int64_t chunk) const { return begin_of(chunk + 1); }
+  std::int64_t chunk_at(std::int64_t row) const;
+};
 
 // Some rows as a block has made them, with each column compressed for the way.
 struct PackedRows {
@@ -21,10 +31,10 @@ struct RowSlice {
   PackedRows rows;
   std::int64_t first_row = 0;  // of `rows`, in the table
   std::int64_t chunk = 0;
-  std::int64_t chunk_rows = 0;
+  ChunkCuts cuts;
 
-  std::int64_t begin() const { return std::max(first_row, chunk * chunk_rows); }
-  std::int64_t end() const { return std::min(first_row + rows.count, (chunk + 1) * chunk_rows); }
+  std::int64_t begin() const { return std::max(first_row, cuts.begin_of(chunk)); }
+  std::int64_t end() const { return std::min(first_row + rows.count, cuts.end_of(chunk)); }
 };
 
 // Rows that the writer must put into chunks itself. PackedRows follow the rows of the piece before,
@@ -43,8 +53,7 @@ Bytes piece_of(const LooseRows& rows);
 Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns);
 
 // A slice for each chunk that the rows reach into.
-std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,
-                                std::int64_t chunk_rows);
+std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row, ChunkCuts cuts);
 
 std::int64_t lines_that_begin_in(std::span<const RowSlice> chunk);
 

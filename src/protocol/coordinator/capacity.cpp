@@ -17,12 +17,10 @@ constexpr double max_cores_of_a_replica = 2;
 // Those are rough figures, and equal shares fit a grid and its merges best. So they only reserve a
 // machine whose roles take this share of it. A lighter load shows in its measured speed.
 constexpr double heavy_load = 0.4;
-constexpr double noise_of_speeds = 1.15;
 constexpr double min_gain_from_unequal_shares = 1.05;
 
 bool is_heavy(double role_cores, const WorkerGroup& group) {
-  const double wanted = std::min<double>(group.cores, static_cast<double>(group.ports.size()));
-  return 1 - (group.cores - role_cores) / wanted >= heavy_load;
+  return 1 - (group.cores - role_cores) / group.cores_in_use() >= heavy_load;
 }
 
 double cores_to_coordinate(const View& view, bool has_outputs) {
@@ -32,13 +30,10 @@ double cores_to_coordinate(const View& view, bool has_outputs) {
 }
 
 double cores_to_replicate(const View& view) {
-  std::size_t cores = 0;
-  for (const Member& member : view.members) {
-    if (member.alive)
-      cores += std::min<std::size_t>(member.worker_group.cores, member.worker_group.ports.size());
-  }
-  return std::min(static_cast<double>(cores) / job_cores_for_a_replicas_core,
-                  max_cores_of_a_replica);
+  double cores = 0;
+  for (const Member& member : view.members)
+    cores += member.alive ? member.worker_group.cores_in_use() : 0;
+  return std::min(cores / job_cores_for_a_replicas_core, max_cores_of_a_replica);
 }
 
 std::vector<MachineId> in_best_standing(const ClusterSnapshot& cluster, const View& view,
@@ -90,9 +85,7 @@ Capacity measured_capacity(const View& view, MachineId machine, const Slowness& 
   const WorkerGroup& group = view.member(machine).worker_group;
   const auto workers = static_cast<std::uint16_t>(group.ports.size());
   const double speed = slowness.contains(machine) ? 1 / slowness.at(machine) : 1;
-  const bool is_usual = std::max(speed, 1 / speed) < noise_of_speeds;
-  return {machine, workers, is_usual ? 1 : speed,
-          std::max(1.0, static_cast<double>(workers) / group.cores)};
+  return {machine, workers, speed, workers / group.cores_in_use()};
 }
 
 std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
@@ -101,15 +94,20 @@ std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& vie
   const double to_coordinate = cores_to_coordinate(view, cluster.has_outputs());
   const double to_replicate = cores_to_replicate(view);
   std::vector<Capacity> machines;
+  std::map<MachineId, double> loads;
   for (const MachineId machine : in_best_standing(cluster, view, health)) {
     const Member& member = view.member(machine);
     const bool coordinates =
         member.node.instance == view.coordinator.instance || machine == standby;
     const bool replicates = std::ranges::count(burdens.output_replicas, machine) > 0;
-    const double roles = (coordinates ? to_coordinate : 0) + (replicates ? to_replicate : 0);
+    const double roles = loads[machine] =
+        (coordinates ? to_coordinate : 0) + (replicates ? to_replicate : 0);
     machines.push_back(measured_capacity(view, machine, burdens.slowness));
     if (is_heavy(roles, member.worker_group)) machines.back().speed = 0;
   }
+  // Where there are fewer groups than machines, the last ones get none.
+  if (cluster.plan.hints.group > 1)
+    std::ranges::stable_sort(machines, {}, [&](const Capacity& one) { return loads[one.machine]; });
   if (std::ranges::all_of(machines, [](const Capacity& one) { return one.speed == 0; })) {
     for (Capacity& one : machines) one.speed = 1;
   }

@@ -7,7 +7,7 @@
 
 namespace bw {
 
-// For the machines that have been timed: how many times as long as the usual one they take.
+// For the machines that are slow: how many times as long as the usual one they take.
 using Slowness = std::map<MachineId, double>;
 
 // What the record does not say of the machines.

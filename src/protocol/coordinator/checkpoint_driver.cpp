@@ -93,6 +93,11 @@ void CheckpointDriver::on_progress(const Progress& total,
   state_ = Replicating{announced(), *saving->reached_at, now_, *saved_bytes};
 }
 
+void CheckpointDriver::on_states_replicated() {
+  std::optional<Time>& since = std::get<Replicating>(state_).replicated_at;
+  since = since.value_or(now_);
+}
+
 void CheckpointDriver::hurry() { announced().checkpoint.urgent = true; }
 
 Checkpoint CheckpointDriver::checkpoint() const {
@@ -119,7 +124,7 @@ CheckpointPolicy::Timing CheckpointDriver::timing() const {
   return {.bytes = last->saved_bytes,
           .latency = now_ - last->asked_at,
           .age = now_ - last->reached_at,
-          .replication = now_ - last->saved_at};
+          .replication = last->replicated_at.value_or(now_) - last->saved_at};
 }
 
 }  // namespace bw

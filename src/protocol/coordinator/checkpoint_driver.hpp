@@ -36,9 +36,10 @@ class CheckpointDriver {
   // While asking: announces the round, once every worker has answered.
   void on_answers(Round furthest);
 
-  // These three are for a checkpoint that has been announced. `saved_bytes` is given once every
+  // These four are for a checkpoint that has been announced. `saved_bytes` is given once every
   // machine has saved its blocks, and is the most that any has saved.
   void on_progress(const Progress& total, std::optional<std::uint64_t> saved_bytes);
+  void on_states_replicated();  // The commit may still wait for the output.
   // The job is about to be stopped, so blocks are to wait for the commit.
   void hurry();
   // Whether to give up waiting for the end of a window, and take another checkpoint now.
@@ -65,6 +66,7 @@ class CheckpointDriver {
     Time reached_at;
     Time saved_at;
     std::uint64_t saved_bytes = 0;
+    std::optional<Time> replicated_at{};
   };
 
   const Open* open() const;

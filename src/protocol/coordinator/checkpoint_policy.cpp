@@ -12,7 +12,7 @@ constexpr double max_share_of_run = 0.1;
 
 // A smaller checkpoint says nothing about the cost of a byte. It spends its time waiting for disks
 // and round trips, while the blocks run on.
-constexpr std::uint64_t min_bytes_to_time = 4 << 20;
+constexpr std::uint64_t min_bytes_to_time = 16 << 20;
 constexpr double best_bytes_per_second = 200e6;
 
 // Latency varies with how far apart the blocks happen to be, so a long one is forgotten slowly.
@@ -49,7 +49,7 @@ void CheckpointPolicy::on_rollback() { history_.unsaved = {}; }
 
 void CheckpointPolicy::on_commit(const Timing& timing) {
   history_.since_commit = {};
-  history_.unsaved = timing.age;
+  history_.unsaved = history_.last_wait = timing.age;
   history_.latency = std::max(timing.latency, history_.latency * latency_decay);
   history_.failures_since_commit = 0;
   if (timing.bytes < min_bytes_to_time) return;
@@ -71,8 +71,10 @@ bool CheckpointPolicy::is_due(Size size, std::uint64_t unsaved_rounds) const {
          history_.unsaved >= std::min(cost_at_best(size), interval);
 }
 
+// It is asked for early, since it then still has to wait for the end of a window.
 bool CheckpointPolicy::is_due_between_windows(Size size) const {
-  return history_.since_commit >= cost_at_best(size) * (1 / max_share_of_run - 1) ||
+  return history_.since_commit + history_.latency >=
+             cost_at_best(size) * (1 / max_share_of_run - 1) ||
          is_due(size, UINT64_MAX);
 }
 

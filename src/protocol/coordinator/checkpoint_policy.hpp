@@ -20,7 +20,7 @@ class CheckpointPolicy {
     std::uint64_t bytes = 0;  // saved by the machine that had the most
     Seconds latency{};        // since it was asked for
     Seconds age{};            // since the slowest block reached its round
-    Seconds replication{};    // since every machine had saved its blocks
+    Seconds replication{};    // from when every machine had saved its blocks, without the output
   };
 
   // `history` is the previous coordinator's, or empty. Saving is taken to go at

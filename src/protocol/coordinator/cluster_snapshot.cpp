@@ -2,22 +2,15 @@
 
 namespace bw {
 
-// A record that was read from the ledger has new pointers even to what has not changed. Taking its
-// commit for a new one does no harm.
-void RecordVersions::on_record(const Record& before, const Record& after) {
-  if (!before.view || before.view->epoch != after.view->epoch) view = after.version;
-  if (before.commit != after.commit) commit = after.version;
-}
-
 ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,
-                                 RecordVersions versions, const FailureDetector& detector,
+                                 std::uint64_t commit_version, const FailureDetector& detector,
                                  const Standings& standings)
     : plan(context.plan),
       settings(context.settings),
       now(context.now),
       record(record),
       view(*record.view),
-      versions(versions),
+      commit_version(commit_version),
       detector(detector),
       standings(standings),
       absences(detector.absences(view)),

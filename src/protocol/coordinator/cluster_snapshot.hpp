@@ -4,15 +4,6 @@
 
 namespace bw {
 
-// The first versions of the record that had the present view and the present commit. A node whose
-// record is at least that new need not be sent them again.
-struct RecordVersions {
-  std::uint64_t view = 0;
-  std::uint64_t commit = 0;
-
-  void on_record(const Record& before, const Record& after);
-};
-
 struct MemberHeartbeat {
   MachineId machine;
   const Heartbeat& heartbeat;
@@ -21,7 +12,7 @@ struct MemberHeartbeat {
 // All that the coordinator knows at the moment of one decision: the record, the latest heartbeat of
 // each node, and the time. It refers to those and copies none, so it lasts for that decision only.
 struct ClusterSnapshot {
-  ClusterSnapshot(const NodeContext& context, const Record& record, RecordVersions versions,
+  ClusterSnapshot(const NodeContext& context, const Record& record, std::uint64_t commit_version,
                   const FailureDetector& detector, const Standings& standings);
 
   // A member's latest heartbeat, if that speaks for its admitted workers in this generation.
@@ -44,7 +35,7 @@ struct ClusterSnapshot {
   const Time now;
   const Record& record;
   const View& view;
-  const RecordVersions versions;
+  const std::uint64_t commit_version;  // the first version of the record with the present commit
 
   const FailureDetector& detector;
   const Standings& standings;

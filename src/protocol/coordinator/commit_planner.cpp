@@ -115,6 +115,7 @@ std::optional<Commit> CommitPlanner::replicate(const ClusterSnapshot& cluster, s
     }
   }
   driver_.on_progress(*cluster.total, all_saved ? std::optional(saved_bytes) : std::nullopt);
+  if (all_saved && all_replicated) driver_.on_states_replicated();
   commit.round = driver_.checkpoint().round;
   if (cluster.has_outputs()) {
     commit.output = output_.synced_through(commit.round, cluster.heartbeats);

@@ -31,20 +31,20 @@ void FailureDetector::on_view(const View& view, Generation generation) {
         peers_.try_emplace(node.name, PeerState{.node = node, .heard_at = context_.now})
             .first->second;
     peer.machine = MachineId(i);
-    index_[node.name] = &peer;
+    index_[node.name] = by_instance_[peer.node.instance.value] = &peer;
   }
   observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;
 }
 
-void FailureDetector::on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay) {
+bool FailureDetector::on_heartbeat(Heartbeat heartbeat, const Address& relay) {
   PeerState& peer = peers_[heartbeat.node.name];
-  if (!peer.heartbeat) index_[heartbeat.node.name] = &peer;
   if (peer.heartbeat && peer.node.instance == heartbeat.node.instance) {
-    if (heartbeat.serial <= peer.heartbeat->serial) return;
+    if (heartbeat.serial <= peer.heartbeat->serial) return false;
   } else if (present(peer) && peer.node.address != heartbeat.node.address) {
-    return;  // Two nodes use the same name, and the first keeps it.
+    return false;  // Two nodes use the same name, and the first keeps it.
   } else {
-    ++peer.processes;
+    by_instance_.erase(peer.node.instance.value);
+    index_[heartbeat.node.name] = by_instance_[heartbeat.node.instance.value] = &peer;
     if (peer.node.instance != heartbeat.node.instance) peer.suspicions.clear();
     // A restart is not counted as an arrival, or a node that keeps restarting could delay the start
     // for ever.
@@ -52,18 +52,38 @@ void FailureDetector::on_heartbeat(Heartbeat heartbeat, const std::optional<Addr
   }
   if (!peer.heartbeat || peer.heartbeat->incarnation != heartbeat.incarnation)
     peer.incarnation_began_at = context_.now;
+  const bool has_news = !peer.heartbeat || is_news(heartbeat, *peer.heartbeat);
   peer.node = heartbeat.node;
-  peer.relay = relay;
+  peer.relay =
+      relay == Address() || relay == peer.node.address ? std::nullopt : std::optional(relay);
   peer.spoke_at = context_.now;
   peer.heartbeat = std::move(heartbeat);
   if (peer.heartbeat->worker_group) peer.returned_at.reset();
   if (!peer.heartbeat->coordinator_unreachable) hear(peer);
+  return has_news;
+}
+
+// Nothing is known of a node whose last whole heartbeat was lost, until its next turn.
+void FailureDetector::on_folded(const Heartbeats& batch) {
+  for (const auto& [instance, serial] : batch.folded) {
+    PeerState* peer = find(instance);
+    if (peer == nullptr || !peer->heartbeat || peer->heartbeat->serial != serial) continue;
+    Progress& progress = peer->heartbeat->progress;
+    if (progress.slowest && progress.slowest < batch.slowest)
+      std::tie(progress.slowest, progress.fraction) = std::tie(batch.slowest, batch.fraction);
+    peer->relay = batch.relay;
+    peer->spoke_at = context_.now;
+    if (!peer->heartbeat->coordinator_unreachable) hear(*peer);
+  }
 }
 
 void FailureDetector::on_answer(NodeInstanceId from) {
-  for (auto& [name, peer] : peers_) {
-    if (peer.node.instance == from) hear(peer);
-  }
+  if (PeerState* peer = find(from)) hear(*peer);
+}
+
+PeerState* FailureDetector::find(NodeInstanceId instance) {
+  const auto found = by_instance_.find(instance.value);
+  return found == by_instance_.end() ? nullptr : found->second;
 }
 
 void FailureDetector::hear(PeerState& peer) {
@@ -110,6 +130,11 @@ bool FailureDetector::on_suspicion(const Suspicion& suspicion) {
         context_.now - std::min(suspicion.silent_for, context_.timeouts().failure / 2);
   }
   if (urgent < 2 || peer.silent_at) return false;
+  // Among many machines, some will stall for longer than their own two observers have ever seen.
+  const auto has_seen_as_much = [&](const Peers::value_type& other) {
+    return present(other.second) && other.second.heartbeat->patience > suspicion.silent_for;
+  };
+  if (context_.settings.has_relays() && std::ranges::any_of(peers_, has_seen_as_much)) return false;
   peer.silent_at = context_.now;
   return true;
 }
@@ -121,35 +146,32 @@ void FailureDetector::on_broken(const Address& node) {
 }
 
 void FailureDetector::review(const View& view) {
-  // A new coordinator must hear from every member, so it does not wait for a relay that is
-  // suspected.
-  if (context_.settings.has_relays() && context_.now - began_at_ < context_.heartbeat_timeout()) {
-    for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
-      if (!peers_.at(group.back()->name).suspected_since) continue;
-      for (const NodeInfo* node : group) {
-        if (PeerState& peer = peers_.at(node->name); !peer.heartbeat && peer.probed_at == Time())
-          probe(peer);
-      }
-    }
+  for (const std::vector<const NodeInfo*>& group : groups_of(view, context_.settings)) {
+    const PeerState& relay = *index_.at(group.back()->name);
+    for (const NodeInfo* node : group) probe_if_in_doubt(*index_.at(node->name), relay);
   }
   for (auto& [name, peer] : peers_) {
     if (peer.node.instance == context_.self.instance) continue;
     const bool is_member = peer.machine && view.member(*peer.machine).alive;
-    if (is_member) probe_if_in_doubt(peer);
     if (!peer.silent_at && has_timed_out(peer, is_member)) peer.silent_at = context_.now;
   }
 }
 
-void FailureDetector::probe_if_in_doubt(PeerState& peer) {
-  const Duration unheard = context_.now - peer.heard_at;
-  const Duration interval = context_.timeouts().heartbeat();
-  const bool is_in_doubt = peer.broken_at || unheard > 3 * interval ||
-                           (peer.suspected_since && unheard > context_.timeouts().probe_interval());
-  if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
-  probe(peer);
-}
-
-void FailureDetector::probe(PeerState& peer) {
+// While a relay is late, only the relay is probed, or a slow path to each would have the
+// coordinator dial every member. But a new coordinator must hear from all, and does not wait for
+// one that fails.
+void FailureDetector::probe_if_in_doubt(PeerState& peer, const PeerState& relay) {
+  if (peer.node.instance == context_.self.instance) return;
+  const Time now = context_.now;
+  const Duration interval = context_.heartbeat();
+  const bool is_failing = relay.suspected_since || relay.broken_at || relay.silent_at;
+  if (&peer != &relay && !is_failing && now - relay.heard_at > interval * 3 / 2)
+    peer.excused_at = now;
+  const bool is_in_doubt =
+      peer.broken_at || now - std::max(peer.heard_at, peer.excused_at) > 3 * interval ||
+      (&peer != &relay && is_failing && !peer.heartbeat) ||
+      (peer.suspected_since && now - peer.heard_at > context_.timeouts().probe_interval());
+  if (!is_in_doubt || (peer.first_probed_at && now - peer.probed_at < interval)) return;
   peer.probed_at = context_.now;
   peer.relay.reset();
   if (!peer.first_probed_at) peer.first_probed_at = context_.now;

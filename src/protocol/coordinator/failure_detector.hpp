@@ -28,12 +28,12 @@ struct PeerState {
   // When it was last heard again after a silence for which it could have been evicted.
   std::optional<Time> returned_at{};
   std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
-  std::uint32_t processes = 0;     // how many node processes have been heard under this name
 
   // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
   std::map<NodeInstanceId, std::pair<Suspicion::Kind, Time>> suspicions{};
   std::optional<Time> suspected_since{};
   Time probed_at{};
+  Time excused_at{};  // when its heartbeats were last held up along with those of its relay
   // Since it was last heard: when it was first probed, its connection broke, and it became silent.
   std::optional<Time> first_probed_at{};
   std::optional<Time> broken_at{};
@@ -61,7 +61,8 @@ class FailureDetector {
   FailureDetector(NodeContext& context, const View& view, const PreviousCoordinator& previous);
 
   void on_view(const View& view, Generation generation);
-  void on_heartbeat(Heartbeat heartbeat, const std::optional<Address>& relay = {});
+  bool on_heartbeat(Heartbeat heartbeat, const Address& relay = {});  // Returns whether it is news.
+  void on_folded(const Heartbeats& batch);
   bool on_suspicion(const Suspicion& suspicion);  // Returns whether it has made the suspect silent.
   void on_answer(NodeInstanceId from);
   void on_broken(const Address& node);
@@ -94,15 +95,16 @@ class FailureDetector {
 
  private:
   void hear(PeerState& peer);
-  void probe_if_in_doubt(PeerState& peer);
-  void probe(PeerState& peer);
+  PeerState* find(NodeInstanceId instance);
+  void probe_if_in_doubt(PeerState& peer, const PeerState& relay);
   bool has_timed_out(const PeerState& peer, bool is_member) const;
   Duration time_left(const PeerState& peer) const;  // until a suspicion makes it silent
 
   NodeContext& context_;
   Peers peers_;
   // A decision looks up every member several times, and `peers_` is slow for that.
-  std::unordered_map<std::string, const PeerState*> index_;
+  std::unordered_map<std::string, PeerState*> index_;
+  std::unordered_map<std::uint64_t, PeerState*> by_instance_;
   Time began_at_;
   Time last_arrival_;
   Epoch epoch_;

@@ -80,7 +80,7 @@ std::vector<MachineId> FullStores::paused_for() const {
 
 Duration FullStores::retry_interval(Time now) const {
   const Duration paused = pause_ ? now - pause_->since : Duration();
-  return std::clamp(paused / 4, Timeouts::disk_retry, Timeouts::default_disk);
+  return std::clamp(paused / 4, Timeouts::disk_retry, Timeouts::max_disk_retry);
 }
 
 }  // namespace bw

@@ -35,10 +35,18 @@ bool LinkMonitor::was_away(const Sample& machine, const BrokenLink& link) const 
   return machine.returned_at && link.reported_at < *machine.returned_at + max_report_delay_;
 }
 
-// Chooses one end of every link. The machine that has been partitioned from the most others is
-// chosen first, because one with a bad network meets new peers in each epoch, and must not get each
-// of them evicted in turn. In a tie, a machine with blocks is chosen before one that only holds
-// replicas, and the coordinator's machine is chosen last.
+// Whether it is restoring a shard, and has been partitioned from every holder.
+bool LinkMonitor::is_stranded(const Sample& machine) const {
+  return std::ranges::any_of(machine.sources, [&](const std::vector<MachineId>& holders) {
+    return !holders.empty() && std::ranges::includes(partitioned_from(machine.machine), holders);
+  });
+}
+
+// Chooses one end of every link. A stranded machine is chosen first, since evicting a holder would
+// bring it no replica. Next comes the one that has been partitioned from the most others, because
+// one with a bad network meets new peers in each epoch, and must not get each of them evicted in
+// turn. In a tie, a machine with blocks is chosen before one that only holds replicas, and the
+// coordinator's machine is chosen last.
 std::vector<MachineId> LinkMonitor::choose_ends(std::vector<BrokenLink> links,
                                                 bool only_those_away) const {
   std::vector<MachineId> chosen;
@@ -49,11 +57,12 @@ std::vector<MachineId> LinkMonitor::choose_ends(std::vector<BrokenLink> links,
         if (!only_those_away || was_away(*end, link)) ++count[end];
       }
     }
-    const Sample* worst = std::ranges::max_element(count, {}, [&](const auto& entry) {
-                            const Sample& one = *entry.first;
-                            return std::tuple(partitioned_from(one.machine).size(), entry.second,
-                                              one.has_blocks, !one.is_coordinator);
-                          })->first;
+    const Sample* worst =
+        std::ranges::max_element(count, {}, [&](const auto& entry) {
+          const Sample& one = *entry.first;
+          return std::tuple(is_stranded(one), partitioned_from(one.machine).size(), entry.second,
+                            one.has_blocks, !one.is_coordinator);
+        })->first;
     chosen.push_back(worst->machine);
     std::erase_if(links, [&](auto& link) { return link.from == worst || link.to == worst; });
   }

@@ -23,6 +23,8 @@ class LinkMonitor {
     bool has_blocks = true;
     bool is_coordinator = false;
     std::optional<Time> returned_at{};  // if the coordinator could not hear it either, for a while
+    // For each shard that it is restoring, the machines that hold it.
+    std::vector<std::vector<MachineId>> sources{};
   };
 
   // Messages on a broken link may have been lost, so the blocks at one end must be restored.
@@ -57,6 +59,7 @@ class LinkMonitor {
 
   std::vector<BrokenLink> confirm_reports(std::span<const Sample> members, Time now);
   bool was_away(const Sample& machine, const BrokenLink& link) const;
+  bool is_stranded(const Sample& machine) const;
   std::vector<MachineId> choose_ends(std::vector<BrokenLink> links, bool only_those_away) const;
 
   Duration confirm_delay_;

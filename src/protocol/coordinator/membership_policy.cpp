@@ -141,8 +141,14 @@ bool MembershipPolicy::is_replay_hopeless(Seconds unsaved, Time now) const {
 }
 
 void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change) {
-  const LinkMonitor::Findings findings =
-      links_.review(cluster.detector.link_samples(cluster.view), cluster.now);
+  std::vector<LinkMonitor::Sample> samples = cluster.detector.link_samples(cluster.view);
+  for (LinkMonitor::Sample& sample : samples) {
+    if (sample.unreachable == nullptr || sample.unreachable->empty()) continue;
+    for (const Hash shard :
+         cluster.detector.of(cluster.view.member(sample.machine)).heartbeat->needs)
+      sample.sources.push_back(cluster.replicas.holders(shard));
+  }
+  const LinkMonitor::Findings findings = links_.review(samples, cluster.now);
   for (const MachineId machine : findings.partitioned) {
     standings_.add({Incident::Kind::cut_off, cluster.view.member(machine).node.name}, cluster.now);
     change.evict(machine, "is cut off from another");

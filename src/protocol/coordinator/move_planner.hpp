@@ -1,53 +1,70 @@
 #pragma once
 
+// Decides when blocks leave the worker that they are on. There is one rule: an uneven load is
+// believed once it has lost the job as much time as a replay would take, and is then remedied if
+// that will be repaid. See journal/one-rule-for-moves.md.
+//
+// There are two remedies. In a move, all blocks wait at a checkpoint, and the epoch that comes with
+// its commit restores some of them elsewhere. But a machine that is starved of processor time may
+// need seconds to reach a checkpoint, so it is evicted, and its blocks are replayed.
+
+#include "protocol/coordinator/capacity.hpp"
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/epoch_change.hpp"
-#include "protocol/coordinator/rebalancer.hpp"
-#include "protocol/coordinator/speed_meter.hpp"
-#include "protocol/coordinator/straggler_detector.hpp"
 
 namespace bw {
 
-// Moves blocks that stay hot, sit on a slow machine, or could go to an idle one. It feeds the
-// Rebalancer and the StragglerDetector, and carries out what they decide. A move is the same
-// operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
-// commit restores some of them elsewhere.
-//
-// Between two windows the blocks hold next to nothing. So a job that goes by windows is placed
-// anew, by the SpeedMeter's figures, as is one whose groups must be kept whole. Any other job
-// moves as few blocks as will do.
 class MovePlanner {
  public:
   MovePlanner(Host& host, Standings& standings, const CheckpointDriver& checkpoints, Time now)
-      : host_(host), standings_(standings), checkpoints_(checkpoints), rebalancer_(now) {}
+      : host_(host), standings_(standings), checkpoints_(checkpoints), observed_at_(now) {}
 
   // Call it before each decision.
   void observe(const ClusterSnapshot& cluster, const std::vector<MachineId>& output_replicas = {});
 
-  // Whether a move would repay the commit that it needs.
   bool move_pays(const ClusterSnapshot& cluster) const;
   // Adds the epoch of a move to `next`, which commits a checkpoint at which every block is waiting.
   void move_blocks(const ClusterSnapshot& cluster, Record& next);
-
-  // A starved machine may need seconds to reach a checkpoint, and the checkpoint may be too costly
-  // to take at all. A replay needs nothing of that machine, so this evicts it instead.
   std::optional<EpochChange> evict_straggler(const ClusterSnapshot& cluster);
 
+  // A machine still counts as slow for a while after its last block has left.
   const Slowness& slowness() const { return burdens_.slowness; }
 
  private:
-  void observe_iterations(const ClusterSnapshot& cluster);
-  void observe_windows(const ClusterSnapshot& cluster);
+  // The time that an uneven load has lost the job so far, and that it will still lose.
+  struct Loss {
+    Seconds so_far{};
+    Seconds ahead{};
+  };
+  struct Starved {
+    double slowness = 1;
+    Seconds loss{};
+    Seconds price_of_replay{};
+  };
+  // How a new placement of all blocks compares with the present one. That takes long to work out.
+  struct Comparison {
+    Epoch epoch;
+    std::vector<Capacity> machines;
+    double share_of_time = 1;
+  };
+
+  void find_slow_machines(const ClusterSnapshot& cluster);
+  void count_loss(const ClusterSnapshot& cluster, Seconds elapsed);
+  double share_of_time_if_placed_anew(const ClusterSnapshot& cluster,
+                                      const std::vector<Capacity>& machines);
+  void count_loss_by_starvation(const ClusterSnapshot& cluster, Seconds elapsed);
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;
   Standings& standings_;
   const CheckpointDriver& checkpoints_;
-  Rebalancer rebalancer_;
-  SpeedMeter speeds_;
-  StragglerDetector stragglers_;
+  Time observed_at_;
   Burdens burdens_;
-  Epoch judged_in_;  // the last whose placement was compared with a new one
+  std::map<MachineId, Time> found_slow_at_;
+  Loss loss_;
+  std::map<MachineId, Starved> starved_;
+  Comparison comparison_;
+  int moves_tried_ = 0;  // since the last recovery
   std::uint64_t recoveries_ = 0;
 };
 

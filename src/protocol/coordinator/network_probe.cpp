@@ -1,16 +1,17 @@
 #include "protocol/coordinator/network_probe.hpp"
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 
 NetworkProbe::NetworkProbe(NodeContext& context)
     : context_(context), serial_(context.self.instance.value) {}
 
+// In a large job these are the relays, since a first packet to any other node may take seconds.
 std::vector<Address> NetworkProbe::others(const View& view) const {
   std::vector<Address> nodes;
-  for (const Member& member : view.members) {
-    if (member.alive && member.node.instance != context_.self.instance)
-      nodes.push_back(member.node.address);
-  }
+  for (const auto& group : groups_of(view, context_.settings))
+    nodes.push_back(group.back()->address);
   return nodes;
 }
 

@@ -96,7 +96,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
 // The pause is not announced while some node may still find the replicas on its disk.
 void RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& missing) {
   const auto may_find_more = [&](const Heartbeat& one) {
-    return one.checking || one.version < cluster.versions.commit;
+    return one.checking || one.version < cluster.commit_version;
   };
   if (cluster.is_any_present(may_find_more) || missing == missing_) return;
   host_.note(Event::pause, fmt::format("{} blocks have no live replica", count_blocks(missing)));

@@ -5,6 +5,7 @@ namespace bw {
 ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
                        const View& view, const Record& record, Time now)
     : present_(view.members.size()), up_to_date_(view.members.size()) {
+  holders_.reserve(record.commit ? 2 * record.commit->shards.size() : 0);
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const PeerState& peer = detector.of(view.member(machine));
     if (!detector.present(peer)) continue;

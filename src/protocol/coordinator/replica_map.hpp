@@ -31,7 +31,10 @@ class ReplicaMap {
   std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit) const;
 
  private:
-  std::map<Hash, std::vector<MachineId>> holders_;
+  struct LowBits {
+    std::size_t operator()(const Hash& hash) const { return hash.low; }
+  };
+  std::unordered_map<Hash, std::vector<MachineId>, LowBits> holders_;
   std::vector<const PeerState*> present_;  // by machine; null if it is not
   std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation
   std::vector<MachineId> targets_;

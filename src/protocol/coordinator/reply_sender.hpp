@@ -1,14 +1,12 @@
 #pragma once
 
-#include <deque>
-
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
 
 namespace bw {
 
 // Sends each node its HeartbeatReply: at once if that has changed, and otherwise at the rate of
-// heartbeats. It also sends the record to any node that the relay tree has not brought up to date.
+// heartbeats.
 class ReplySender {
  public:
   // What the other policies want of the nodes.
@@ -30,24 +28,14 @@ class ReplySender {
   struct Sent {
     HeartbeatReply reply;
     Time reply_at{};
-    Time record_at{};             // directly, or down the tree
-    std::uint32_t processes = 0;  // see PeerState::processes
-    bool awaits_view = false;
   };
 
-  void send_to(const ClusterSnapshot& cluster, const Contents& contents, const PeerState& peer,
-               bool is_member, Sent& sent);
-  void send_record(const ClusterSnapshot& cluster, const PeerState& peer, bool is_member,
-                   Sent& sent);
-  void send_views(const ClusterSnapshot& cluster);
-  void send_update(const ClusterSnapshot& cluster, const PeerState& peer, Sent& sent);
+  void send_to(const ClusterSnapshot& cluster, const Contents& contents, const PeerState& peer);
 
   NodeContext& context_;
   std::unordered_map<const PeerState*, Sent> sent_;
   std::uint64_t serial_ = 0;                     // of the last reply
   std::map<Address, HeartbeatReplies> batches_;  // by relay, during send()
-  std::deque<const PeerState*> awaiting_view_;
-  Time views_sent_until_{};  // see Timeouts::view_time_per_member
 };
 
 }  // namespace bw

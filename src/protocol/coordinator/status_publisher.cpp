@@ -11,7 +11,7 @@ namespace {
 
 // Logging the first rounds shows where a job spends its time, and the limit bounds the log.
 constexpr Round last_noted_round(64);
-constexpr std::size_t max_long_callbacks_shown = 8;
+constexpr std::size_t max_shown = 8;
 
 // Empty unless some machine's blocks fit neither in its memory nor on its disk.
 std::string why_out_of_room(const ClusterSnapshot& cluster) {
@@ -25,7 +25,7 @@ std::string why_out_of_room(const ClusterSnapshot& cluster) {
 
 std::vector<LongCallback> describe(std::span<const LongCall> calls, const detail::Plan& plan) {
   std::vector<LongCallback> shown;
-  for (const LongCall& call : calls | std::views::take(max_long_callbacks_shown)) {
+  for (const LongCall& call : calls | std::views::take(max_shown)) {
     const CallSite& site = call.callback.site;
     const std::uint32_t step = site.step < CallSite::starting ? step_number(plan, site.step) : 0;
     shown.push_back(
@@ -34,9 +34,37 @@ std::vector<LongCallback> describe(std::span<const LongCall> calls, const detail
   return shown;
 }
 
+// What the others are waiting for, each with its share of one second. A machine that has gone
+// silent comes first, then those that still work, and last the first replica that lags.
+std::vector<Wait> awaited(const ClusterSnapshot& cluster) {
+  std::vector<Wait> silent, working, lagging;
+  double with_blocks = 0;
+  std::uint32_t rank = UINT32_MAX;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    const PeerState& peer = cluster.detector.of(cluster.view.member(machine));
+    const OutputReport& output = heartbeat.output;
+    with_blocks += heartbeat.progress.slowest ? 1 : 0;
+    if (peer.suspected_since || peer.silent_at) {
+      silent.push_back({machine, Wait::silent});
+    } else if (heartbeat.callbacks.step) {
+      working.push_back({machine, *heartbeat.callbacks.step});
+    } else if (!output.synced && output.rank.value_or(rank) < rank) {
+      rank = *output.rank;
+      lagging = {{machine, Wait::taking_output}};
+    }
+  }
+  const double idle = 1 - std::min(std::ssize(working) / std::max(with_blocks, 1.0), 1.0);
+  std::vector<Wait> waits = !silent.empty() ? silent : !working.empty() ? working : lagging;
+  for (Wait& wait : waits) wait.seconds = idle / std::ssize(waits);
+  return waits;
+}
+
 }  // namespace
 
-StatusPublisher::StatusPublisher(NodeHost& host, const Record& record) : host_(host) {
+StatusPublisher::StatusPublisher(NodeHost& host, const Record& record,
+                                 const std::vector<Wait>& earlier)
+    : host_(host) {
+  for (const auto& [machine, step, seconds] : earlier) waited_seconds_[{machine, step}] = seconds;
   if (record.commit) status_.round = record.commit->round;
 }
 
@@ -67,9 +95,22 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
-             .no_room = std::move(no_room)};
+             .no_room = std::move(no_room),
+             .waits = count_waits(cluster)};
   published_at_ = cluster.now;
   host_.ledger().write_status(to_bytes(status_));
+}
+
+std::vector<Wait> StatusPublisher::count_waits(const ClusterSnapshot& cluster) {
+  const Seconds elapsed = status_.sequence == 0 ? 0s : cluster.now - published_at_;
+  for (const auto& [machine, step, share] : awaited(cluster)) {
+    if (share > 0) waited_seconds_[{machine, step}] += share * elapsed.count();
+  }
+  std::vector<Wait> all, longest(std::min(max_shown, waited_seconds_.size()));
+  for (const auto& [key, seconds] : waited_seconds_)
+    all.push_back({key.first, key.second, seconds});
+  std::ranges::partial_sort_copy(all, longest, std::greater(), &Wait::seconds, &Wait::seconds);
+  return longest;
 }
 
 // Members that have not reported in this generation may be no further than they were last shown.

@@ -17,7 +17,7 @@ class StatusPublisher {
     const CheckpointDriver& checkpoints;
   };
 
-  StatusPublisher(NodeHost& host, const Record& record);
+  StatusPublisher(NodeHost& host, const Record& record, const std::vector<Wait>& earlier = {});
 
   // Writes at once if the job's state or epoch has changed, and otherwise at regular intervals.
   void publish(const ClusterSnapshot& cluster, const Situation& situation);
@@ -26,12 +26,14 @@ class StatusPublisher {
   bool is_due(Time now) const { return now - published_at_ >= Timeouts::status_interval; }
 
  private:
+  std::vector<Wait> count_waits(const ClusterSnapshot& cluster);
   Progress known_progress(const ClusterSnapshot& cluster) const;
   JobState job_state(const ClusterSnapshot& cluster, bool is_paused, bool is_restoring) const;
 
   NodeHost& host_;
   CoordinatorStatus status_;
   Time published_at_{};
+  std::map<std::pair<MachineId, std::uint32_t>, double> waited_seconds_;  // by machine and step
 };
 
 }  // namespace bw

@@ -38,7 +38,6 @@ void combine(Progress& total, const Progress& more) {
         std::min(load.min_seconds_per_weight, more.load->min_seconds_per_weight);
     load.mean_seconds_per_weight =
         std::min(load.mean_seconds_per_weight, more.load->mean_seconds_per_weight);
-    load.is_steady = load.is_steady && more.load->is_steady;
   } else {
     total.load.reset();
   }

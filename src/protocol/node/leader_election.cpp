@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/relay.hpp"
+
 namespace bw {
 namespace {
 
@@ -71,6 +73,13 @@ void LeaderElection::tick() {
   }
   if (is_paused_ && is_in_sample_) end_pause();
   watch_coordinator();
+  // A successor keeps its connections to the relays open, since it would need them all at once.
+  if (is_successor() && view->started() && context_.settings.has_relays() &&
+      context_.now >= warm_at_) {
+    warm_at_ = context_.now + Timeouts::path_goes_cold / 2;
+    for (const auto& group : groups_of(*view, context_.settings))
+      context_.probe_by_tcp(*group.back());
+  }
 }
 
 // The status in the ledger is a second witness: while it changes, the coordinator is alive, and it
@@ -88,7 +97,7 @@ void LeaderElection::watch_coordinator() {
   const Duration timeout =
       broken_ && is_successor
           ? context_.congestion().scaled_for_congestion(context_.timeouts().after_break())
-          : context_.heartbeat_timeout();
+          : std::max(context_.scaled_failure_timeout(), context_.heartbeat_timeout() / 2);
   const Duration time_left =
       wait + std::min(timeout - absence, context_.scaled_failure_timeout() - silence);
   const bool is_overdue = time_left <= 0s;
@@ -102,7 +111,11 @@ void LeaderElection::watch_coordinator() {
   const Duration stalled = ledger_.status_stalled_for();
   const bool is_urgent = is_successor && prober_.is_urgent(coordinator) &&
                          std::min(stalled, time_since_heard()) >= prober_.patience() + wait;
-  if (is_urgent || (is_overdue && stalled >= missed_statuses * Timeouts::status_interval)) {
+  // A node's replies may have ceased long before, for a fault of its relay. The successors go
+  // first.
+  const Duration head_start = context_.settings.has_relays() && !is_successor ? timeout : 0s;
+  if (is_urgent ||
+      (is_overdue && stalled >= missed_statuses * Timeouts::status_interval + head_start)) {
     take_over(Event::takeover, "it has stopped writing its status");
   } else if (is_overdue && is_in_sample_) {
     challenge_minority();
@@ -116,7 +129,7 @@ void LeaderElection::challenge_minority() {
   const std::size_t reached = ledger_.coordinator_status().reached;
   if (ledger_.coordinator_status().sequence > 0 && 2 * reached < sample.size() &&
       count_who_miss_coordinator(sample) > reached)
-    take_over(Event::takeover_with_votes, "this side of a partition is the larger");
+    take_over(Event::takeover_from_live, "this side of a partition is the larger");
 }
 
 // This node takes over if it hears both the coordinator and a holder of missing blocks that the
@@ -136,12 +149,12 @@ void LeaderElection::end_pause() {
     no_holder_at_ = context_.now;
   if (context_.now - no_holder_at_ >= context_.timeouts().healing() && ledger_.can_propose() &&
       took_over_from_.emplace(record.view->coordinator.instance, record.commit->generation).second)
-    take_over(Event::takeover_with_votes, "it cannot reach replicas that this machine can");
+    take_over(Event::takeover_from_live, "it cannot reach replicas that this machine can");
 }
 
 // Keeps asking these members, and counts those that have lately answered that they miss it.
 std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const Member*>& members) {
-  if (context_.now - polled_at_ >= context_.timeouts().heartbeat()) {
+  if (context_.now - polled_at_ >= context_.heartbeat()) {
     polled_at_ = context_.now;
     for (const Member* member : members) context_.probe_by_tcp(member->node);
   }
@@ -159,7 +172,7 @@ void LeaderElection::bootstrap() {
       ledger_.unreachable()
           ? Timeouts::ledger_backoff(context_.settings.machines, context_.self.instance.value)
           : Duration();
-  ledger_.refresh(backoff + std::min<Duration>(context_.now / 8, context_.timeouts().heartbeat()));
+  ledger_.refresh(backoff + std::min<Duration>(context_.now / 8, context_.heartbeat()));
   if (!ledger_.can_propose()) return;
   if (!is_bootstrap_node_ && context_.now < Timeouts::bootstrap_head_start) return;
   // Even a compare-and-swap that loses is a write to etcd, and hundreds at once stall it for

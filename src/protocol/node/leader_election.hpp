@@ -55,6 +55,7 @@ class LeaderElection {
   Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
   bool is_paused_ = false;
+  Time warm_at_{};  // when the paths to the relays are next used
   Time polled_at_{};
   std::map<Address, Time> missing_coordinator_;  // the nodes that have answered so, and when
   Time no_holder_at_{};  // when this node last knew of no holder that it alone could reach

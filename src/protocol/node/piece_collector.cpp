@@ -14,7 +14,7 @@ void PieceCollector::on_assignment(const OutputAssignment& assignment) {
 
 void PieceCollector::ask() {
   const Duration timeout =
-      context_.congestion().scaled_for_congestion(Timeouts::piece_list_timeout);
+      context_.congestion().scaled_for_congestion(Timeouts::min_transfer_timeout);
   for (auto& [node, list] : lists_) {
     if (list.known >= list.length) continue;
     if (list.asked_at && context_.now - *list.asked_at < timeout) continue;

@@ -151,6 +151,11 @@ void Prober::probe(Subject& subject) {
 
 Kind Prober::judge(const Subject& subject) const {
   if (waited_for(subject) < suspect_after()) return Kind::withdrawn;
+  // The whole ring is new when a job begins, and the coordinator of a large one could not take a
+  // report from every member. It probes those whose heartbeats cease in any case.
+  if (!subject.has_answered && !subject.is_witness && context_.settings.has_relays() &&
+      waited_for(subject) < context_.timeouts().first_contact())
+    return Kind::withdrawn;
   if (!subject.has_answered) return Kind::never_answered;
   // A machine whose incoming link is full cannot answer, but its own probes still arrive. Only a
   // machine that this one always probes is sure to send any.

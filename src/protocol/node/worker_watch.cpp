@@ -6,11 +6,8 @@ namespace bw {
 
 using State = KernelSample::State;
 
-void WorkerWatch::restart(std::size_t workers, std::size_t cores, Time now) {
+void WorkerWatch::restart(std::size_t workers, Time now) {
   workers_.assign(workers, {{}, now, now, now, now});
-  usable_cores_ = std::min(workers, cores);
-  sampled_at_ = now;
-  busy_ = {};
 }
 
 bool WorkerWatch::has_lost_one(Time now) {
@@ -26,10 +23,6 @@ bool WorkerWatch::has_lost_one(Time now) {
       return true;
     }
   }
-  const std::size_t busy =
-      std::ranges::count_if(workers_, [](auto& one) { return !!one.last.callback; });
-  busy_ += Seconds(now - std::exchange(sampled_at_, now)) * std::min(busy, usable_cores_) /
-           usable_cores_;
   return false;
 }
 
@@ -73,10 +66,11 @@ bool WorkerWatch::is_blocked(std::uint16_t slot, Time now) {
 
 CallbackTimes WorkerWatch::times(Time now) const {
   const auto seconds = [](Duration time) { return std::chrono::duration<float>(time).count(); };
-  CallbackTimes times{.busy_seconds = busy_.count()};
+  CallbackTimes times;
   if (now - last_finished_at_ < Timeouts::min_hang) times.recent_seconds = seconds(last_finished_);
   for (const auto& [step, time] : longest_finished_) times.finished_seconds[step] = seconds(time);
   for (const Watched& worker : workers_) {
+    if (worker.is_working()) times.step = worker.last.callback->site.step;
     if (!worker.last.callback || now - worker.callback_since < Timeouts::long_callback) continue;
     const float so_far = seconds(now - worker.callback_since);
     if (!times.running || so_far > times.running->seconds)

@@ -12,15 +12,12 @@ class WorkerWatch {
   WorkerWatch(NodeHost& host, const Timeouts& timeouts) : host_(host), timeouts_(timeouts) {}
 
   // Begins to watch new workers. The callbacks of the old ones did not finish, and so do not count.
-  void restart(std::size_t workers, std::size_t cores, Time now);
+  void restart(std::size_t workers, Time now);
 
   // Call it at every tick. Returns true if a worker is lost, after saying why in the log.
   bool has_lost_one(Time now);
 
-  bool is_any_working() const {
-    return std::ranges::any_of(
-        workers_, [](auto& one) { return one.last.callback && !one.last.awaits_peer; });
-  }
+  bool is_any_working() const { return std::ranges::any_of(workers_, &Watched::is_working); }
   // Leaves out whatever took less than Timeouts::long_callback.
   CallbackTimes times(Time now) const;
 
@@ -32,6 +29,8 @@ class WorkerWatch {
     Time active_at{};  // when its main thread last ran, wanted to, or was in a callback
     Time asked_at{};   // when the kernel was last asked about that thread
     std::uint64_t clock_ticks = 0;
+
+    bool is_working() const { return last.callback && !last.awaits_peer; }
   };
 
   void observe(Watched& worker, const WorkerSample& sample, Time now);
@@ -42,9 +41,6 @@ class WorkerWatch {
   const Timeouts& timeouts_;
   std::vector<Watched> workers_;                        // by slot
   std::map<std::uint32_t, Duration> longest_finished_;  // by step
-  std::size_t usable_cores_ = 1;
-  Time sampled_at_{};
-  Seconds busy_{};
   Duration last_finished_{};
   Time last_finished_at_{};
 };

@@ -22,8 +22,8 @@ std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& part
 }
 
 Bytes encode_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
-                   const void* state, const std::function<Bytes(std::size_t)>& allocate) {
-  Bytes bytes = allocate(write_block(plan, partial_values, state, nullptr));
+                   const void* state) {
+  Bytes bytes(write_block(plan, partial_values, state, nullptr));
   const std::size_t written = write_block(plan, partial_values, state, bytes.data());
   BW_REQUIRE(written == bytes.size());
   return bytes;

@@ -29,11 +29,8 @@ class SpilledBytes {
 // `out` it writes nothing.
 std::size_t write_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
                         const void* state, std::byte* out);
-Bytes encode_block(
-    const detail::Plan& plan, const std::vector<Bytes>& partial_values, const void* state,
-    const std::function<Bytes(std::size_t)>& allocate = [](std::size_t bytes) {
-      return Bytes(bytes);
-    });
+Bytes encode_block(const detail::Plan& plan, const std::vector<Bytes>& partial_values,
+                   const void* state);
 // Throws Malformed, or whatever the job's own code does.
 detail::State decode_block(const detail::Plan& plan, const Bytes& bytes,
                            std::vector<Bytes>& partial_values);

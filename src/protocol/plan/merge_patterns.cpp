@@ -12,21 +12,34 @@
 namespace bw {
 namespace {
 
-// A level of a merge. Before it, the block at every `stride`-th position holds the value of the
-// `stride` blocks from there on. Those holders that lie within one `span` form a group, and the
-// first of them is its leader.
-class GroupRound : public Pattern {
+// A level of a merge's tree. Before it, every `stride`-th block of a group of the order holds the
+// value of the `stride` blocks from there on. Those holders that lie within one `span` are folded
+// together: the first of them is their leader, and the others are its followers.
+class TreeRound : public Pattern {
  public:
-  GroupRound(const detail::Merge& merge, const BlockOrder& order, Stage from, Stage to)
-      : merge_(merge), order_(order), stride_(from.span), span_(to.span) {}
+  TreeRound(const detail::Merge& merge, const BlockOrder& order, std::uint64_t stride,
+            std::uint64_t span)
+      : merge_(merge), order_(order), stride_(stride), span_(span) {}
 
  protected:
-  bool follows(std::uint64_t position) const {
-    return position % stride_ == 0 && position % span_ != 0;
+  std::uint32_t rank_of(BlockId block) const {
+    return order_.position_of(block) % order_.group_size();
   }
-  std::size_t followers_of(std::uint64_t position) const {
-    if (position % span_ != 0) return 0;
-    return (std::min<std::uint64_t>(span_, order_.size() - position) - 1) / stride_;
+  bool follows(BlockId block) const {
+    const std::uint64_t rank = rank_of(block);
+    return rank % stride_ == 0 && rank % span_ != 0;
+  }
+  std::size_t count_followers(BlockId block) const {
+    const std::uint64_t rank = rank_of(block);
+    if (rank % span_ != 0) return 0;
+    return (std::min<std::uint64_t>(span_, order_.group_size() - rank) - 1) / stride_;
+  }
+  BlockId leader_of(BlockId block) const {
+    return order_.at(order_.position_of(block) - rank_of(block) % span_);
+  }
+  // They are numbered from 1.
+  BlockId follower_of(BlockId leader, std::size_t number) const {
+    return order_.at(order_.position_of(leader) + number * stride_);
   }
 
   const detail::Merge& merge_;
@@ -35,22 +48,17 @@ class GroupRound : public Pattern {
   std::uint64_t span_;
 };
 
-// Each group folds its values at its leader. In a scan the leader also keeps the single values,
+// Each leader folds its followers' values into its own. In a scan it also keeps the single values,
 // below their fold on its stack of partial values, since the way down needs them.
-class FoldRound final : public GroupRound {
+class FoldRound : public TreeRound {
  public:
-  using GroupRound::GroupRound;
+  using TreeRound::TreeRound;
 
-  std::size_t expects(BlockId block) const override {
-    return followers_of(order_.position_of(block));
-  }
+  std::size_t expects(BlockId block) const override { return count_followers(block); }
 
   void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
-    if (data.partial_values.empty()) return;
-    const std::uint64_t position = order_.position_of(block.id());
-    if (!follows(position)) return;
-    const BlockId leader = order_.at(position - position % span_);
-    out.push_back({block.round(), block.id(), leader, data.take_last()});
+    if (data.partial_values.empty() || !follows(block.id())) return;
+    out.push_back({block.round(), block.id(), leader_of(block.id()), data.take_last()});
   }
 
   void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
@@ -63,9 +71,8 @@ class FoldRound final : public GroupRound {
     const std::uint64_t first = order_.position_of(block.id());
     std::vector<bool> taken(values.size());
     for (Envelope& envelope : envelopes) {
-      const std::uint64_t position = order_.position_of(envelope.from);
-      const std::uint64_t member = (position - first) / stride_;
-      check_envelopes(follows(position) && member < values.size() && !taken[member]);
+      const std::uint64_t member = (order_.position_of(envelope.from) - first) / stride_;
+      check_envelopes(follows(envelope.from) && member < values.size() && !taken[member]);
       taken[member] = true;
       values[member] = std::move(envelope.body);
     }
@@ -75,28 +82,25 @@ class FoldRound final : public GroupRound {
   }
 };
 
-// A level of a scan's way down. Each leader knows the fold of all that comes before its group, and
+// A level of a scan's way down. Each leader knows the fold of all that comes before itself, and
 // sends each follower the fold of all that comes before that follower. For the root this is the
 // scan's initial value, so the root holds the total instead.
-class PrefixRound final : public GroupRound {
+class PrefixRound final : public TreeRound {
  public:
-  using GroupRound::GroupRound;
+  using TreeRound::TreeRound;
 
-  std::size_t expects(BlockId block) const override {
-    return follows(order_.position_of(block)) ? 1 : 0;
-  }
+  std::size_t expects(BlockId block) const override { return follows(block) ? 1 : 0; }
 
   void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
-    const std::uint64_t position = order_.position_of(block.id());
-    const std::size_t members = followers_of(position) + 1;
+    const std::size_t members = count_followers(block.id()) + 1;
     if (members == 1) return;
     BW_REQUIRE(data.partial_values.size() > members);
     Bytes own = data.take_last();
     std::vector<Bytes> prefixes;
-    descend(position == 0 ? merge_.scan->initial : own,
+    descend(block.id() == order_.root() ? merge_.scan->initial : own,
             std::span(data.partial_values).last(members), prefixes);
     for (std::size_t member = 1; member < members; ++member) {
-      out.push_back({block.round(), block.id(), order_.at(position + member * stride_),
+      out.push_back({block.round(), block.id(), follower_of(block.id(), member),
                      std::move(prefixes[member])});
     }
     data.partial_values.resize(data.partial_values.size() - members);
@@ -125,7 +129,77 @@ class PrefixRound final : public GroupRound {
   }
 };
 
+// A merge along axes folds each group's values up the tree to its first block, and broadcasts the
+// result down again. The way down is taken even if only that block wants the result, with empty
+// envelopes, so that in a loop no block can run far ahead of its group.
+template <class Level>
+class AlongAxes : public Level {
+ public:
+  AlongAxes(const detail::GroupMerge& step, std::shared_ptr<const BlockOrder> groups,
+            std::uint64_t stride)
+      : Level(step.merge, *groups, stride, stride * step.options.ways),
+        step_(step),
+        groups_(std::move(groups)) {}
+
+ protected:
+  const detail::GroupMerge& step_;
+  std::shared_ptr<const BlockOrder> groups_;
+};
+
+class ReduceLevel final : public AlongAxes<FoldRound> {
+ public:
+  using AlongAxes::AlongAxes;
+
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
+    if (stride_ == 1) data.partial_values.push_back(merge_.value_of(data.state.get(), block));
+    FoldRound::send(data, block, out);
+  }
+};
+
+class BroadcastLevel final : public AlongAxes<TreeRound> {
+ public:
+  using AlongAxes::AlongAxes;
+
+  std::size_t expects(BlockId block) const override { return follows(block) ? 1 : 0; }
+
+  void send(BlockData& data, const Block& block, std::vector<Envelope>& out) const override {
+    for (std::size_t number = 1; number <= count_followers(block.id()); ++number) {
+      out.push_back({block.round(), block.id(), follower_of(block.id(), number),
+                     is_for_all() ? data.partial_values.back() : Bytes()});
+    }
+  }
+
+  void receive(BlockData& data, const Block& block, std::span<Envelope> envelopes) const override {
+    for (Envelope& envelope : envelopes) {
+      check_envelopes(envelope.from == leader_of(block.id()));
+      data.partial_values.push_back(std::move(envelope.body));
+    }
+    if (stride_ > 1) return;
+    const Bytes result = data.take_last();
+    if (is_for_all() || rank_of(block.id()) == 0) step_.receive(data.state.get(), result, block);
+  }
+
+ private:
+  bool is_for_all() const { return step_.options.receivers == Receivers::all; }
+};
+
 }  // namespace
+
+Patterns rounds_of(const detail::GroupMerge& merge, const Decomposition& decomposition,
+                   const BlockOrder& order) {
+  const auto groups = std::make_shared<const BlockOrder>(order.grouped(decomposition, merge.axes));
+  Patterns rounds;
+  std::uint64_t stride = 1;
+  do {
+    rounds.push_back(std::make_unique<ReduceLevel>(merge, groups, stride));
+    stride *= merge.options.ways;
+  } while (stride < groups->group_size());
+  while (stride > 1) {
+    stride /= merge.options.ways;
+    rounds.push_back(std::make_unique<BroadcastLevel>(merge, groups, stride));
+  }
+  return rounds;
+}
 
 Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const BlockOrder& order) {
   const std::vector<Stage> stages = stages_of(choice, kind_of(merge), order.size());
@@ -137,13 +211,15 @@ Patterns rounds_of(const detail::Merge& merge, const MergeChoice& choice, const 
       rounds.push_back(std::make_unique<SwapRound>(merge, order, result_stride(choice),
                                                    stages[i - 1].span, stages[i].span));
     } else if (stages[i - 1].is_whole() && stages[i].is_whole()) {
-      rounds.push_back(std::make_unique<FoldRound>(merge, order, stages[i - 1], stages[i]));
+      rounds.push_back(
+          std::make_unique<FoldRound>(merge, order, stages[i - 1].span, stages[i].span));
     } else {
       rounds.push_back(std::make_unique<RadixRound>(merge, order, stages[i - 1], stages[i]));
     }
   }
   for (std::size_t i = stages.size() - 1; merge.scan && i > 0; --i) {
-    rounds.push_back(std::make_unique<PrefixRound>(merge, order, stages[i - 1], stages[i]));
+    rounds.push_back(
+        std::make_unique<PrefixRound>(merge, order, stages[i - 1].span, stages[i].span));
   }
   return rounds;
 }

@@ -103,13 +103,15 @@ double RoundSequence::iterations_left(Round round) const {
   const Cursor& cursor = at(round).cursor;
   double iterations = 0;
   std::size_t depth = 0;
+  bool is_in_window = false;
   for (std::uint32_t step = 0; step < cursor.step; ++step) {
     const auto* loop = std::get_if<detail::Loop>(&plan_.steps[step]);
     if (loop == nullptr || loop->end < cursor.step) continue;
     // A loop of unknown length is taken to be half done.
     const std::int64_t begun = cursor.iterations[depth++] + 1;
     const auto count = static_cast<double>(loop->count.value_or(2 * begun));
-    iterations = iterations * count + count - static_cast<double>(begun);
+    iterations = iterations * count + (is_in_window ? 0 : count - static_cast<double>(begun));
+    is_in_window = is_in_window || loop->over_windows;
   }
   return iterations;
 }

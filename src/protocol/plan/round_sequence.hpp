@@ -79,7 +79,8 @@ class RoundSequence {
   float fraction(Round round) const;
   // The same, with the local steps of `round`, and half of the step in which it sends.
   float fraction_after_sending(Round round) const;
-  // An estimate of how many iterations are still to come in the loops that `round` is in.
+  // An estimate of how many iterations are still to come in the loops that `round` is in. It
+  // leaves out the rest of a window, since blocks move only between two.
   double iterations_left(Round round) const;
 
  private:

@@ -80,12 +80,11 @@ void BlockTable::mark_finished(LocalBlock& block) {
   ++finished_count_;
 }
 
-Bytes BlockTable::encode(const LocalBlock& block,
-                         const std::function<Bytes(std::size_t)>& allocate) const {
+Bytes BlockTable::encode(const LocalBlock& block) const {
   BW_REQUIRE(block.phase == Phase::ready);
   const SpilledBytes* spilled = block.data.state.if_spilled();
   if (spilled != nullptr && block.data.partial_values.empty()) return spilled->read();
-  return encode_block(plan_, block.data.partial_values, block.data.state.get(), allocate);
+  return encode_block(plan_, block.data.partial_values, block.data.state.get());
 }
 
 std::size_t BlockTable::encoded_size(const LocalBlock& block) const {

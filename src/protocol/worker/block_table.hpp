@@ -41,7 +41,7 @@ class BlockTable {
 
   // A block in the form in which a checkpoint has it, and the size of that. Both run the job's own
   // code, which may throw. A spilled state is decoded only if the block also has partial values.
-  Bytes encode(const LocalBlock& block, const std::function<Bytes(std::size_t)>& allocate) const;
+  Bytes encode(const LocalBlock& block) const;
   std::size_t encoded_size(const LocalBlock& block) const;
 
  private:

@@ -40,7 +40,6 @@ std::optional<Load> LoadMeter::load() const {
     weight += weights.empty() ? 1 : weights[block.id.value];
   }
   Load load{seconds, seconds, heaviest * cost_scale()};
-  load.is_steady = worker_.cost.is_steady();
   if (weight > 0) {
     load.min_seconds_per_weight = seconds / weight;
     load.mean_seconds_per_weight = worker_.cost.mean_seconds() / weight;

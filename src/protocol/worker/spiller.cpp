@@ -63,7 +63,7 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
     spill_host_->return_free_memory();
     if (!blockage_) host_.note(Event::spill_failed, error.what());
     blockage_ = {error.what(), blockage_ ? blockage_->since : start, host_.now()};
-    rest_ = {host_.now() + Timeouts::worker_beat};
+    rest_ = {host_.now() + Timeouts::spill_retry};
   }
 }
 

@@ -15,9 +15,8 @@ class SteadyCost {
  public:
   void add(float seconds) { recent_[count_++ % recent_.size()] = seconds; }
 
-  // Whether there are enough measurements for a first estimate, and for a reliable one.
+  // Whether there are enough measurements for an estimate.
   bool known() const { return count_ >= recent_.size() / 2; }
-  bool is_steady() const { return count_ >= recent_.size(); }
 
   // Both are 0 before the first measurement.
   float seconds() const { return count_ == 0 ? 0 : std::ranges::min(figures()); }

@@ -22,7 +22,7 @@ void EventLog::write(Event event, std::string_view detail, Time at) {
   }
   const std::chrono::duration<double> time = at.time_since_epoch();
   const Json note = {
-      {"time", time.count()}, {"by", author_}, {"event", name_of(event)}, {"detail", detail}};
+      {"time", time.count()}, {"by", author_}, {"event", event.name}, {"detail", detail}};
   const std::string line = note.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
   if (::write(file_.get(), line.data(), line.size()) > 0) {
     bytes_left_ -= std::min<std::uint64_t>(bytes_left_, line.size());

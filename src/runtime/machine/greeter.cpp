@@ -8,8 +8,8 @@ namespace {
 // All have the same name, since any peer's greeting will do for any machine.
 constexpr const char* name = "greeting";
 
-std::unique_ptr<Connection> send(Transport& transport, const Address& to, Frame frame,
-                                 Transport::OnBroken on_broken) {
+std::unique_ptr<Connection> send(TcpTransport& transport, const Address& to, Frame frame,
+                                 OnBroken on_broken) {
   auto connection = transport.connect({name, to.host, to.port, Traffic::control}, on_broken);
   connection->send(std::move(frame), Flush::now);
   return connection;

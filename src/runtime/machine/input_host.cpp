@@ -120,14 +120,9 @@ std::optional<BlockId> InputHost::running_block() const {
   return block_.load(std::memory_order_relaxed);
 }
 
-std::set<std::string_view> InputHost::inspected_paths(const detail::Plan& plan) {
-  std::set<std::string_view> paths;
-  if (!plan.rereadable) return paths;
-  for (const auto& [path, stamp] : plan.rereadable->inspected) paths.insert(path);
-  return paths;
+const FileStamp* InputHost::checked_stamp(const std::string& path) const {
+  return checked_files_.contains(path) ? &checked_files_.at(path) : nullptr;
 }
-
-bool InputHost::checks_file(const std::string& path) const { return checked_files_.contains(path); }
 
 std::uint16_t InputHost::machine_of(BlockId block) const {
   return view_->placement.find(block).worker.machine.value;

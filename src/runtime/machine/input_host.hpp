@@ -1,7 +1,7 @@
 #pragma once
 
 #include <blockwork/detail/worker_context.hpp>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "protocol/messages/worker.hpp"
@@ -74,7 +74,7 @@ class InputHost final : public detail::WorkerContext {
   int spare_cores() const override { return job_.cores_per_worker() - 1; }
   std::optional<BlockId> running_block() const override;
   const Decomposition& decomposition() const override { return job_.plan.decomposition; }
-  bool checks_file(const std::string& path) const override;
+  const FileStamp* checked_stamp(const std::string& path) const override;
   std::uint32_t epoch() const override { return view_->epoch.value; }
   std::uint16_t machine() const override { return machine_.value; }
   std::uint16_t machine_of(BlockId block) const override;
@@ -87,7 +87,6 @@ class InputHost final : public detail::WorkerContext {
   Duration failure_timeout() const override;
 
  private:
-  static std::set<std::string_view> inspected_paths(const detail::Plan& plan);
   bool run_deferred();
   void tell_of_loss(MachineId machine);
 
@@ -106,7 +105,10 @@ class InputHost final : public detail::WorkerContext {
   std::vector<std::function<void()>> deferred_;
   std::vector<InputMessage> from_later_epochs_;
   std::uint64_t service_calls_ = 0;
-  std::set<std::string_view> checked_files_ = inspected_paths(job_.plan);
+  using Stamps = std::map<std::string_view, FileStamp>;
+  const std::optional<Rereadable>& input_ = job_.plan.rereadable;
+  Stamps checked_files_ =
+      input_ ? Stamps(input_->inspected.begin(), input_->inspected.end()) : Stamps();
 };
 
 // The input counters for the job's outcome, by name. Each is the sum of this process's and its

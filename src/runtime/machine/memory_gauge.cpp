@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
-#include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "protocol/timeouts.hpp"
 
@@ -58,11 +58,10 @@ ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   if (size.bytes() * processes < machine.limit_bytes() / 4 && walked_at_ == Clock::time_point()) {
     return {size.bytes(), size.anonymous_bytes};
   }
-  static const std::int64_t cores = usable_cores();
+  static const auto sharers =
+      std::lround(std::ceil(workers_per_core(static_cast<int>(machine.workers()))));
   const std::int64_t rest =
-      machine.is_filling_up()
-          ? rest_per_walk_near_limit
-          : rest_per_walk * divide_up(static_cast<std::int64_t>(machine.workers()), cores);
+      machine.is_filling_up() ? rest_per_walk_near_limit : rest_per_walk * std::max(sharers, 1L);
   if (const Clock::time_point now = Clock::now(); now - walked_at_ > walk_time_ * rest) {
     const auto processor_time = thread_processor_time();
     proportional_bytes_ = proportional_size(dir_).value_or(size.bytes());
@@ -81,8 +80,14 @@ ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   return {static_cast<std::uint64_t>(std::max<std::int64_t>(bytes, 0)), size.anonymous_bytes};
 }
 
-WorkerGauge::WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes)
-    : machine_(machine), slot_(slot), process_(getpid()), turn_bytes_(turn_bytes) {}
+WorkerGauge::WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes,
+                         std::size_t workers_on_host, fs::path root)
+    : machine_(machine),
+      slot_(slot),
+      process_(getpid()),
+      turn_bytes_(turn_bytes),
+      root_(std::move(root)),
+      log_share_bytes_(memory_bytes(root_) / 8 / workers_on_host) {}
 
 std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
   const Clock::time_point now = Clock::now();
@@ -116,9 +121,15 @@ std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
   return bytes_to_free_;
 }
 
-bool WorkerGauge::has_room_for_log(std::uint64_t bytes) const {
+bool WorkerGauge::has_room_for_log(std::uint64_t bytes) {
   constexpr std::uint64_t small_logs_in_share = 16;
-  return bytes_to_free_ == 0 || bytes <= share_bytes() / small_logs_in_share;
+  constexpr std::uint64_t step_bytes = 16 << 20;  // since each look at the host costs system calls
+  if (bytes_to_free_ > 0 && bytes > share_bytes() / small_logs_in_share) return false;
+  log_granted_bytes_ = std::min(log_granted_bytes_, bytes + step_bytes);
+  if (bytes <= std::max(log_share_bytes_, log_granted_bytes_)) return true;
+  if (!half_of_memory_is_free(root_)) return false;
+  log_granted_bytes_ = bytes + step_bytes;
+  return true;
 }
 
 }  // namespace bw

@@ -67,15 +67,18 @@ class ProcessGauge {
 // Decides how much one worker should free.
 class WorkerGauge {
  public:
-  // `turn_bytes` is what one block is declared to need, or 0.
-  WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes);
+  // `turn_bytes` is what one block is declared to need, or 0. `root` is as for memory_bytes().
+  WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes,
+              std::size_t workers_on_host, fs::path root = "/");
 
   // Implements SpillHost::bytes_to_free(). It measures more often as the machine nears its limit.
   std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes);
   void measure_again() { next_reading_ = {}; }
 
-  // When memory is short, a large replay log is dropped, since that costs less than spilling.
-  bool has_room_for_log(std::uint64_t bytes) const;
+  // When memory is short, a large replay log is dropped, since that costs less than spilling. Other
+  // programs use the host too, so a log grows beyond its share of an eighth of the host's memory
+  // only while half of that memory is free.
+  bool has_room_for_log(std::uint64_t bytes);
 
  private:
   std::uint64_t share_bytes() const { return machine_.limit_bytes() / machine_.workers(); }
@@ -87,6 +90,9 @@ class WorkerGauge {
   std::optional<std::uint64_t> before_turn_;  // its anonymous bytes, if the last call measured them
   std::uint64_t bytes_to_free_ = 0;
   Clock::time_point next_reading_{};
+  fs::path root_;
+  std::uint64_t log_share_bytes_;
+  std::uint64_t log_granted_bytes_ = 0;  // when the host's free memory was last looked at
 };
 
 }  // namespace bw

@@ -71,10 +71,9 @@ struct MachineSetup {
   fs::path log;
   // Shared with the launcher: the node's pid, then those of its present workers.
   std::span<std::atomic<pid_t>> pids;
-  // Shared with every worker of the host, among which this machine's begin at `first_worker`.
-  std::span<std::atomic<std::uint64_t>> log_claims;
-  std::size_t first_worker = 0;
+  // Those of every worker of the host, among which this machine's begin at `first_worker`.
   const WorkerProfiles* profiles = nullptr;
+  std::size_t first_worker = 0;
   std::span<Marks> marks;                 // by slot
   std::optional<MachineMemory> memory{};  // from when the machine is started
 };

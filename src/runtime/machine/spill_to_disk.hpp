@@ -12,7 +12,7 @@ class SpillToDisk final : public SpillHost {
   SpillToDisk(const JobSetup& job, const MachineSetup& machine, std::uint16_t slot, Heap& heap)
       : memory_(*machine.memory),
         heap_(heap),
-        gauge_(memory_, slot, job.plan.block_memory_bytes),
+        gauge_(memory_, slot, job.plan.block_memory_bytes, machine.profiles->workers().size()),
         file_(machine.store) {}
 
   std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes) override {
@@ -34,7 +34,7 @@ class SpillToDisk final : public SpillHost {
   }
   void release(SpillExtent extent) override { file_.release(extent); }
 
-  bool has_room_for_log(std::uint64_t bytes) const { return gauge_.has_room_for_log(bytes); }
+  bool has_room_for_log(std::uint64_t bytes) { return gauge_.has_room_for_log(bytes); }
   // How long an idle worker may sleep. It must wake to spill if other workers come to need its
   // memory.
   Duration max_sleep() const {

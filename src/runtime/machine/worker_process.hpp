@@ -3,7 +3,6 @@
 #include "protocol/host.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/machine/setup.hpp"
-#include "runtime/machine/staging_area.hpp"
 #include "transport/congestion_gauge.hpp"
 #include "transport/shm/ring_mesh.hpp"
 
@@ -31,7 +30,6 @@ struct WorkerSockets {
   Fd node;                // one end of a socket pair, whose other end the node has
   Fd remote;              // listens for the workers of other machines
   const RingMesh& local;  // reaches the other workers of its machine
-  StagingArea staging;
 };
 
 // The name that a worker must prove to have in a TLS handshake.

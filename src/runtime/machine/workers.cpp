@@ -16,23 +16,6 @@ namespace {
 // The rings between a machine's workers may take up to this fraction of its memory.
 constexpr std::uint64_t memory_per_ring_budget = 32;
 
-// The size of a worker's staging area, which is only address space. A state that does not fit goes
-// through the socket.
-std::size_t staging_bytes(const JobSetup& job) {
-  const std::size_t share = job.memory_bytes / job.workers;
-  // The area's first pages are never freed, so it is kept small where memory is tight.
-  if (share / 16 < StagingArea::resident_bytes) return share / 16;
-  return std::clamp<std::size_t>(memory_bytes() / 4 / job.workers, StagingArea::resident_bytes,
-                                 1 << 30);
-}
-
-FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
-  auto frame = from_bytes<WorkerFrame>(body);
-  auto* saved = std::get_if<Saved>(&frame.message);
-  if (saved != nullptr && frame.staged) saved->blob = staging.take(*frame.staged);
-  return std::move(frame.message);
-}
-
 }  // namespace
 
 Workers::Workers(asio::io_context& io, const JobSetup& job, const MachineSetup& machine,
@@ -66,31 +49,30 @@ std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
   widen_send_buffer(ours.get());
   widen_send_buffer(theirs.get());
   WorkerSockets sockets{std::move(theirs),
-                        listen_on(network.listen, {network.first_port, network.last_port}), mesh,
-                        StagingArea(staging_bytes(job_))};
+                        listen_on(network.listen, {network.first_port, network.last_port}), mesh};
   std::vector<int> descriptors = mesh.descriptors();
   descriptors.insert(descriptors.end(),
                      {sockets.node.get(), sockets.remote.get(), memory.spill_file->get()});
-  const pid_t pid = spawn(descriptors, [&] {
+  const auto work = [&] {
     run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
                memory);
-  });
+  };
+  const pid_t pid = spawn(descriptors, work, &machine_.pids[1 + slot]);
   machine_.pids[1 + slot] = pid;
-  sockets.staging.stop_inheriting();
 
   const auto channel = std::make_shared<Channel>(io_);
   processes_.push_back({pid, channel});
-  channel->open(adopt(io_, std::move(ours)),
-                {[this, slot, staging = sockets.staging](const Bytes& body) {
-                   handlers_.on_message(slot, open_frame(body, staging));
-                 },
-                 [this, slot](std::string_view) {
-                   processes_[slot].hung_up = true;
-                   // The worker may still be alive. If it has exited, this does not change its
-                   // status.
-                   kill(processes_[slot].pid, SIGKILL);
-                   check_exit(slot);
-                 }});
+  channel->open(adopt(io_, std::move(ours)), {[this, slot](const Bytes& body) {
+                                                handlers_.on_message(slot,
+                                                                     from_bytes<FromWorker>(body));
+                                              },
+                                              [this, slot](std::string_view) {
+                                                processes_[slot].hung_up = true;
+                                                // The worker may still be alive. If it has exited,
+                                                // this does not change its status.
+                                                kill(processes_[slot].pid, SIGKILL);
+                                                check_exit(slot);
+                                              }});
   return bound_port(sockets.remote);
 }
 
@@ -141,7 +123,8 @@ void Workers::sample_processors() {
   if (!in_callback.empty()) {
     const Process& process = *in_callback[samples_taken_++ % in_callback.size()];
     const char state = thread_state(process.pid, process.pid);
-    const bool is_throttled = state == 'T' && now - process.ran_at < Timeouts::replay_cost(0) / 2;
+    // A stop that is too short for an eviction only slows the machine.
+    const bool is_throttled = state == 'T' && now - process.ran_at < Timeouts().min_patience();
     sample.is_asleep = state != 'R' && !is_throttled;
   }
   processors_.add(sample);

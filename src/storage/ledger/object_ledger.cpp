@@ -7,8 +7,8 @@
 
 #include <atomic>
 #include <blockwork/serialize.hpp>
-#include <random>
 
+#include "base/random.hpp"
 #include "objects/client.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 #include "storage/ledger/checked_value.hpp"
@@ -75,8 +75,7 @@ class ObjectLedger final : public BlockingLedger {
   Ledger::CasResult compare_and_swap(std::uint64_t expected_version, const Bytes& record) override {
     if (expected_version < seen_version_) return Ledger::CasResult::lost;
     const std::uint64_t version = expected_version + 1;
-    std::random_device random;
-    const Bytes ours = to_bytes(Proposal{std::uint64_t{random()} << 32 | random(), record});
+    const Bytes ours = to_bytes(Proposal{random_number(), record});
     const std::optional<Bytes> winner = if_answered(
         [&]() -> std::optional<Bytes> {
           // A version is made only if the one before it exists.

@@ -59,9 +59,10 @@ class DirectoryRegisters final : public Registers {
 
 }  // namespace
 
-std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group) {
+std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group,
+                                          Duration queue) {
   if (place.is_in_object_store()) return object_registers(place);
-  if (!place.endpoints.empty()) return etcd_registers(place);
+  if (!place.endpoints.empty()) return etcd_registers(place, queue);
   claim_directory(place.dir, group);
   return directory_registers(place.dir / "registers");
 }

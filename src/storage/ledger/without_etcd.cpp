@@ -18,6 +18,6 @@ namespace {
 
 void check_etcd_place(const LedgerPlace&) { refuse(); }
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace&) { refuse(); }
-std::unique_ptr<Registers> etcd_registers(const LedgerPlace&) { refuse(); }
+std::unique_ptr<Registers> etcd_registers(const LedgerPlace&, Duration) { refuse(); }
 
 }  // namespace bw::storage

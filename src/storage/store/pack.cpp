@@ -10,7 +10,7 @@ namespace bw::storage {
 namespace {
 
 constexpr std::string_view magic = "\xb7\x77\x42lob1\n";
-constexpr std::uint64_t scan_window_bytes = 16 << 10;
+constexpr std::uint64_t scan_window_bytes = 4 << 10;
 constexpr std::uint64_t min_direct_bytes = 32 << 10;  // smaller blobs share a write
 constexpr std::uint64_t writeback_bytes = 4 << 20;
 

@@ -75,10 +75,10 @@ ShmTransport::ShmTransport(asio::io_context& io, const RingMesh& mesh, std::uint
   watch_wakeups();
 }
 
-std::unique_ptr<Connection> ShmTransport::connect(const Destination& to, OnBroken /*on_broken*/) {
-  BW_REQUIRE(!is_connected_.at(to.port));
-  is_connected_[to.port] = true;
-  return std::make_unique<Sender>(*this, to.port);
+std::unique_ptr<Connection> ShmTransport::connect(std::uint16_t slot) {
+  BW_REQUIRE(!is_connected_.at(slot));
+  is_connected_[slot] = true;
+  return std::make_unique<Sender>(*this, slot);
 }
 
 bool ShmTransport::poll() {

@@ -14,16 +14,16 @@ namespace bw {
 //
 // The io_context cannot see the rings. So frames move only in poll() and wait_until(), and whoever
 // would sleep in the io_context calls wait_until() instead. See journal/shared-memory.md.
-class ShmTransport final : public Transport {
+class ShmTransport {
  public:
   // The mesh must outlive the transport, and each slot has one transport in all the mesh's
   // incarnation.
   ShmTransport(asio::io_context& io, const RingMesh& mesh, std::uint16_t slot,
                FrameParser::OnBody on_body);
 
-  // Only `to.port` counts, which is the peer's slot. There is at most one connection to each. It
-  // never breaks: a node that loses one of its workers ends all the others.
-  std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
+  // There is at most one connection to each slot. It never breaks: a node that loses one of its
+  // workers ends all the others.
+  std::unique_ptr<Connection> connect(std::uint16_t slot);
 
   // Delivers the frames that have arrived, and writes what had found no room. It does not block.
   // Returns whether any bytes moved.

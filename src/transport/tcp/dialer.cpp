@@ -8,7 +8,7 @@ namespace bw {
 
 std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
                                      CongestionGauge& gauge, Target target, NextCaller next_caller,
-                                     Transport::OnBroken on_broken) {
+                                     OnBroken on_broken) {
   auto dialer = std::make_shared<Dialer>(io, secret, gauge, std::move(target),
                                          std::move(next_caller), std::move(on_broken));
   dialer->connect();
@@ -16,7 +16,7 @@ std::shared_ptr<Dialer> Dialer::dial(asio::io_context& io, const Secret& secret,
 }
 
 Dialer::Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, Target target,
-               NextCaller next_caller, Transport::OnBroken on_broken)
+               NextCaller next_caller, OnBroken on_broken)
     : secret_(secret),
       gauge_(gauge),
       target_(std::move(target)),

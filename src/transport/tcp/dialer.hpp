@@ -31,9 +31,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   // `on_broken` runs at most once, from the io_context, and never after close().
   static std::shared_ptr<Dialer> dial(asio::io_context& io, const Secret& secret,
                                       CongestionGauge& gauge, Target target, NextCaller next_caller,
-                                      Transport::OnBroken on_broken);
+                                      OnBroken on_broken);
   Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, Target target,
-         NextCaller next_caller, Transport::OnBroken on_broken);
+         NextCaller next_caller, OnBroken on_broken);
 
   void send(Frame frame, Flush when = Flush::now);
   void throttle(bool on);  // see set_throttle
@@ -57,7 +57,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   CongestionGauge& gauge_;
   Target target_;
   NextCaller next_caller_;
-  Transport::OnBroken on_broken_;
+  OnBroken on_broken_;
   Stage stage_ = Stage::connecting;
   Socket socket_;  // until the handshake is over and the channel takes it
   std::optional<TlsSession> tls_;
@@ -65,7 +65,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   // Counted in polls, so that time for which this process was paused does not count.
   Duration connect_waited_{};
   Duration handshake_waited_{};
-  Duration handshake_timeout_ = Timeouts::default_failure;  // It doubles with each try.
+  Duration handshake_timeout_ = Timeouts().control_unacknowledged();  // doubles with each try
   asio::steady_timer redial_timer_;
   Duration redial_delay_ = 5ms;
   asio::steady_timer watch_timer_;

@@ -11,13 +11,15 @@ namespace bw {
 
 // Carries frames between machines, over one TLS connection for each direction. It accepts frames
 // only from processes that know the job's secret. It must live for as long as its io_context runs.
-class TcpTransport final : public Transport {
+class TcpTransport {
  public:
   // `name` is what the other processes know this one by.
   TcpTransport(asio::io_context& io, const Secret& secret, CongestionGauge& gauge, std::string name,
                Fd listening, FrameParser::OnBody on_body, Timeouts timeouts = {});
 
-  std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
+  // It replaces an earlier one to that destination: nothing from the old one arrives after a frame
+  // of the new.
+  std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken);
 
  private:
   struct Incoming {

@@ -2,13 +2,14 @@
 # a copy of the protocol with bugs in it.
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
-set(protocol ${PROJECT_SOURCE_DIR}/src/protocol)
-set(copy ${CMAKE_CURRENT_BINARY_DIR}/protocol)
-file(GLOB_RECURSE originals CONFIGURE_DEPENDS ${protocol}/*.cpp)
-string(REPLACE ${protocol} ${copy} copies "${originals}")
+set(folders src/protocol libs/io/fetching)
+set(copy ${CMAKE_CURRENT_BINARY_DIR}/copy)
+list(TRANSFORM folders REPLACE ".+" "${PROJECT_SOURCE_DIR}/\\0/*.cpp" OUTPUT_VARIABLE patterns)
+file(GLOB_RECURSE originals CONFIGURE_DEPENDS ${patterns})
+string(REPLACE ${PROJECT_SOURCE_DIR}/ ${copy}/ copies "${originals}")
 add_custom_command(
   OUTPUT ${copies} ${copy}/planted.inc
-  COMMAND Python3::Interpreter plant.py bugs.toml ${protocol} ${copy}
+  COMMAND Python3::Interpreter plant.py bugs.toml ${PROJECT_SOURCE_DIR} ${copy} ${folders}
   DEPENDS plant.py bugs.toml ${originals}
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 
@@ -31,7 +32,9 @@ foreach(entry ${bugs})
   list(GET entry 0 bug)
   list(GET entry 1 checker)
   set(first 1)
-  if(bug MATCHES "inside-a-window|group")
+  if(bug MATCHES "^fetching-")
+    set(first ${first_seed_of_fetching})
+  elseif(bug MATCHES "inside-a-window|group")
     set(first ${first_seed_with_windows})
   elseif(bug MATCHES "machine")
     set(first ${first_seed_with_a_bad_machine})

@@ -1,6 +1,6 @@
 """Copies the protocol's sources, with the bugs of bugs.toml planted in them.
 
-    plant.py BUGS SOURCE_DIR OUTPUT_DIR
+    plant.py BUGS SOURCE_DIR OUTPUT_DIR FOLDER...
 
 Each bug lies behind `planted("its-name")`, so one build holds them all. A bug whose place has gone
 from the source does not break the build: it is left out of planted.inc, and its test says so.
@@ -23,8 +23,9 @@ def apply(sources, old, new):
     return True
 
 
-def main(bugs_file, source_dir, output_dir):
-    files = {path.relative_to(source_dir): path.read_text() for path in source_dir.rglob("*.cpp")}
+def main(bugs_file, source_dir, output_dir, *folders):
+    files = {path.relative_to(source_dir): path.read_text()
+             for folder in folders for path in (source_dir / folder).rglob("*.cpp")}
     planted = []
     for name, bug in tomllib.loads(bugs_file.read_text()).items():
         switch = f'planted("{name}")'

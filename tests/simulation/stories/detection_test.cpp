@@ -172,27 +172,27 @@ DeclaredJob merging_job(const JobShape& shape, Mischief& /*mischief*/) {
   return {detail::plan_of(job)};
 }
 
-TEST(Detection, Among1000SmallMachines) {
+void check_among_1000_small_machines(std::size_t victim) {
   constexpr std::uint32_t machines = 1000;
   Scenario scenario = short_iterations(machines);
   scenario.declare = merging_job;
   scenario.job_time = 3s;
   scenario.hardware.costs = Costs::of_small_machines();
-  scenario.settings.timeouts = Timeouts::for_job(machines);
   scenario.hardware.peers = 32;
   scenario.settings.schedule = {10, 10, 10};
   for (auto& [index, late] : scenario.late) late = struck_at - 4s;
-  for (const std::size_t victim : {500, 0}) {
-    const auto check = [&](const Ending& ending) {
-      fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n",
-                 victim, ending.to_recovery / 1ms, ending.to_takeover / 1ms, ending.datagrams);
-      evicts({victim}, 150ms, victim == 0 ? 2s : 1s)(ending);
-      EXPECT_LE(ending.to_takeover, 1s);
-      EXPECT_LE(ending.datagrams, 100);
-    };
-    check_seeds(scenario, death_of({victim}), check, 1);
-  }
+  const auto check = [&](const Ending& ending) {
+    fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n", victim,
+               ending.to_recovery / 1ms, ending.to_takeover / 1ms, ending.datagrams);
+    evicts({victim}, 150ms, victim == 0 ? 2s : 1s)(ending);
+    EXPECT_LE(ending.to_takeover, 1s);
+    EXPECT_LE(ending.datagrams, 100);
+  };
+  check_seeds(scenario, death_of({victim}), check, 1);
 }
+
+TEST(Detection, Among1000SmallMachinesOfAMember) { check_among_1000_small_machines(500); }
+TEST(Detection, Among1000SmallMachinesOfTheCoordinator) { check_among_1000_small_machines(0); }
 
 }  // namespace
 }  // namespace bw::sim

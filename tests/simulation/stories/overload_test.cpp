@@ -15,7 +15,7 @@ Scenario on_small_machines(std::uint32_t machines) {
                     .job_time = 3s};
   scenario.hardware.workers_by_machine.assign(machines, 1);
   scenario.hardware.costs = Costs::of_small_machines();
-  scenario.settings = {.machines = machines, .timeouts = Timeouts::for_job(machines)};
+  scenario.settings = {.machines = machines};
   return scenario;
 }
 

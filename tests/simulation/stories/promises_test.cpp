@@ -163,21 +163,24 @@ TEST(Promise, ThereIsNoBarrier) {
 }
 
 // Once every connection is made, each machine's link holds what comes in for 9.9 s.
-TEST(Promise, AJobFinishesWithRoundTripsOfNearly20Seconds) {
+// Each seed takes half a minute under a sanitizer, so each is a case of its own.
+class PromiseBySeed : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, PromiseBySeed, testing::Range<std::uint64_t>(1, 11));
+
+TEST_P(PromiseBySeed, AJobFinishesWithRoundTripsOfNearly20Seconds) {
   Scenario scenario = one_block_each(4, long_job, 20s);
   scenario.faults = {exemption};
-  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
-    scenario.settings.commit_every = scenario.seed % 2 * 10;
-    sim::Run run(scenario, false);
-    World& world = run.world();
-    world.timeline.at(Time() + 3s, nullptr, [&] {
-      for (Machine& machine : world.machines) machine.queue = 9900ms;
-    });
-    const Record& record = finish(run);
-    ASSERT_TRUE(record.outcome) << "seed " << scenario.seed;
-    EXPECT_EQ(record.outcome->kind, OutcomeKind::done);
-    EXPECT_GT(record.view->count_alive(), 1) << "seed " << scenario.seed;
-  }
+  scenario.seed = GetParam();
+  scenario.settings.commit_every = scenario.seed % 2 * 10;
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.at(Time() + 3s, nullptr, [&] {
+    for (Machine& machine : world.machines) machine.queue = 9900ms;
+  });
+  const Record& record = finish(run);
+  ASSERT_TRUE(record.outcome);
+  EXPECT_EQ(record.outcome->kind, OutcomeKind::done);
+  EXPECT_GT(record.view->count_alive(), 1);
 }
 
 TEST(Promise, OfTwoHalvesTheCoordinatorsGoesOn) {

@@ -90,7 +90,7 @@ TEST(Story, ACoordinatorThatLosesOnlyTheLedgerIsReplaced) {
   Scenario scenario = plain_job(3, 6);
   scenario.faults = {{.kind = "ledger-partition", .wait = 100ms, .aim = Aim::coordinator}};
   EventCounts reached = run_seeds(scenario, 20);
-  EXPECT_GE(reached["takeover"] + reached["takeover-with-votes"], 20);
+  EXPECT_GE(reached["takeover"] + reached["takeover-from-live"], 20);
 }
 
 // The first eviction may come before any packet has shown how slow the link is.
@@ -170,6 +170,13 @@ TEST(Story, ACoordinatorPartitionedFromBothHoldersGivesWayToOneThatReachesThem) 
     pauses += outcome.events.contains("pause") ? 1 : 0;
   }
   EXPECT_GT(pauses, 0);
+}
+
+// Its last holder has no blocks, and has met more partitions (journal/reviews/promises.md).
+TEST(Story, AMachineThatCannotReachTheLastHolderGivesUpItsBlocks) {
+  const RunResult outcome = sim::Run(draw_scenario(73011577), false).finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_TRUE(outcome.events.contains("transfer-timeout"));
 }
 
 std::size_t holders_of_result(Run& run) {

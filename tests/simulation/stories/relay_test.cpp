@@ -15,7 +15,7 @@ Scenario small_machines(std::uint32_t machines, Duration job_time) {
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.hardware.weigh = true;
   scenario.hardware.peers = 32;
-  scenario.settings = {.machines = machines, .timeouts = Timeouts::for_job(machines)};
+  scenario.settings = {.machines = machines};
   scenario.settings.save_bytes_per_second = 1e-3;  // With no commit, no loss can pause the job.
   // The stories inject their own faults. This one makes the checkers allow for that.
   scenario.faults = {{.kind = "clock-jump", .lasts = 2h}};
@@ -106,6 +106,8 @@ TEST(Relays, TheStartOfAJobWaitsForNoColdPath) {
   EXPECT_EQ(world.ledger.record()->counters.recoveries, 0);
   const auto has_called = [](Machine& machine) { return machine.node()->traffic.ledger_calls > 0; };
   EXPECT_LE(std::ranges::count_if(world.machines, has_called), 32 + 3);
+  // Nor do the cold paths of the ring bring every machine to the coordinator.
+  EXPECT_LE(world.machines[0].node()->traffic.peers.size(), 70);
 }
 
 TEST(Relays, AStarTakesThreeTimesAsMuch) {

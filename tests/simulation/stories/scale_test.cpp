@@ -47,7 +47,6 @@ Scenario death_in_a_merge(std::uint32_t machines, const Coords& blocks, const Sc
   scenario.hardware.latency = 2ms;
   scenario.hardware.weigh = true;
   scenario.settings = {.machines = machines, .schedule = schedule, .commit_every = 2};
-  scenario.settings.timeouts = Timeouts::for_job(machines);
   scenario.job_time = 200ms;
   scenario.faults = {{.kind = "fail-silent", .wait = 1h, .round = Round(5), .aim = Aim::actor}};
   return scenario;

@@ -89,6 +89,16 @@ TEST(Story, BlocksLeaveASlowMachineBetweenWindows) {
   }
 }
 
+TEST(Story, NoBlockMovesAtTheEndOfTheLastWindow) {
+  Scenario scenario = scenario_of(2, 20s, 0.01, 4);
+  scenario.job.grid.blocks = {2, 96};
+  sim::Run run(scenario, false);
+  run.world().timeline.after(11s, [&] { run.world().machines[2].slowness = 2; });
+  const RunResult outcome = run.finish();
+  ASSERT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_FALSE(outcome.events.contains("move") || outcome.events.contains("checkpoint-dropped"));
+}
+
 // Each replay would take 20 s, and the next machine dies after 5 s.
 TEST(Story, AReplayThatDeathsKeepProlongingGivesWayToARollback) {
   Scenario scenario = scenario_of(2, 40s, 10, 12);

@@ -54,7 +54,7 @@ Congestion NodeProcess::take_measured_congestion() {
 Store& NodeProcess::store() { return machine.disk; }
 
 void NodeProcess::note(Event event, const std::string& detail) {
-  world_.event(name_of(event), &machine, detail);
+  world_.event(event.name, &machine, detail);
 }
 
 Connection& NodeProcess::connection_to(const Address& node, Lane lane) {

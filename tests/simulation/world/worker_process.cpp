@@ -129,7 +129,7 @@ SpillHost* WorkerProcess::spill_host() {
 Time WorkerProcess::now() { return machine.clock() + spent_; }
 
 void WorkerProcess::note(Event event, const std::string& detail) {
-  if (alive()) world_.event(name_of(event), &machine, detail);
+  if (alive()) world_.event(event.name, &machine, detail);
 }
 
 void WorkerProcess::enter_callback(BlockId block, Round round) {

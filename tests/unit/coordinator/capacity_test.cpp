@@ -41,8 +41,7 @@ TEST(Capacity, IsAMachinesSpeedLessTheLoadOfItsRoles) {
   EXPECT_EQ(speeds(256, 16, 1), "m0=0.00 m1=0.00 m2=0.00 ") << "m1 is the standby";
   EXPECT_EQ(speeds(256, 32, 32, {}, /*has_outputs=*/true), "");
   EXPECT_EQ(speeds(256, 2, 4), "") << "the roles run on the spare cores";
-  EXPECT_EQ(speeds(32, 16, 1, {{MachineId(2), 2}, {MachineId(4), 1.1}, {MachineId(5), 0.8}}),
-            "m2=0.50 m5=1.25 ");
+  EXPECT_EQ(speeds(32, 16, 1, {{MachineId(2), 2}, {MachineId(5), 4}}), "m2=0.50 m5=0.25 ");
 }
 
 std::vector<Capacity> one_core_machines(int count, int reserved) {
@@ -108,6 +107,37 @@ TEST(Capacity, GroupsArePlacedOnMachinesOfAnyShape) {
     for (const Placement::Range& range : placement.ranges)
       ASSERT_GT(machines[range.worker.machine.value].speed, 0);
   }
+}
+
+TEST(Capacity, TheMachinesThatAreLeftWithoutAGroupAreThoseWithRoles) {
+  TestCluster c;
+  grow(c, 32, 16, 1);
+  c.add_output();
+  Job<int> job(RunOptions{}, Grid{.blocks = 30 * 64});
+  job.placement_hints({.group = 64});
+  const_cast<detail::Plan&>(c.context.plan).hints.group = 64;
+  const std::vector<Capacity> machines =
+      capacities(c.snapshot(), *c.view, {}, {.output_replicas = {MachineId(7)}});
+  const Owners owners = owners_of(place_all(TestCluster::declare(job), machines, Epoch(1)));
+  for (int machine = 0; machine < 32; ++machine) {
+    EXPECT_EQ(std::ranges::count(owners, MachineId(machine), &WorkerId::machine),
+              machine == 0 || machine == 7 ? 0 : 64);
+  }
+}
+
+TEST(Capacity, ALostGroupGoesOnlyToSpareMachinesIfTheyHaveRoomForIt) {
+  const auto machines_that_take_some = [](int spares) {
+    std::vector<Capacity> machines = one_core_machines(40 + spares, 0);
+    const Placement before = place(40 * 64, {.group = 64}, std::span(machines).first(40), Epoch(1));
+    machines.erase(machines.begin());
+    const Owners after =
+        owners_of(reassign(before, {{BlockId(0), BlockId(64)}}, {.group = 64}, machines, Epoch(2)));
+    std::set<MachineId> takers;
+    for (const WorkerId worker : std::span(after).first(64)) takers.insert(worker.machine);
+    return std::vector(takers.begin(), takers.end());
+  };
+  EXPECT_EQ(names_of(machines_that_take_some(2)), "m40 m41");
+  EXPECT_EQ(machines_that_take_some(1).size(), 32) << "one would take too long to catch up";
 }
 
 TEST(Capacity, LostBlocksGoToTheFastMachinesAndNotToReservedOnes) {

@@ -147,6 +147,32 @@ TEST(CheckpointDriver, TimesACheckpointFromAskingToItsCommit) {
   EXPECT_NEAR(driver.policy().cost(megabytes(100)).count(), 4, 0.1);
 }
 
+TEST(CheckpointDriver, TheWaitForTheOutputIsNoPartOfTheCostOfSaving) {
+  CheckpointDriver driver(0s, CheckpointPolicy({}, guess));
+  driver.consider({.required = true}, {});
+  driver.on_answers(Round(7));
+  driver.on_progress({.slowest = Round(7)}, 100'000'000);
+  for (const Time now : {1s, 30s}) {
+    driver.advance_clock(now, true);
+    driver.on_states_replicated();
+  }
+  Record before{.view = std::make_shared<View>()};
+  Record after = before;
+  after.generation = after.generation + 1;
+  ++after.counters.commits;
+  driver.on_record(before, after);
+  EXPECT_NEAR(driver.policy().cost(megabytes(100)).count(), 2, 0.1);
+  EXPECT_EQ(driver.policy().history().last_wait, 30s);
+}
+
+// These are the census's figures: its windows take 3 s.
+TEST(CheckpointPolicy, TheEndOfTheNextWindowIsAskedForAsSoonAsTheLastIsCommitted) {
+  CheckpointPolicy policy({}, guess);
+  policy.on_commit({.bytes = 6'500'000, .latency = 3s, .age = 400ms, .replication = 400ms});
+  EXPECT_TRUE(policy.is_due_between_windows(megabytes(6.5)));
+  EXPECT_FALSE(policy.is_due_between_windows(megabytes(200)));
+}
+
 TEST(CheckpointDriver, AsksDuringAReplayAndStopsAwaitingWindowsIfFailuresRecur) {
   const auto checkpoint_after = [](int failures, Duration since_commit) {
     CheckpointPolicy policy({}, guess);

@@ -147,7 +147,7 @@ struct TestCluster {
   ClusterSnapshot snapshot() {
     pass(0s);
     standings.on_health(record.health, context.now);
-    return {context, record, {record.version, record.version}, *detector, standings};
+    return {context, record, record.version, *detector, standings};
   }
 
   static const detail::Plan& declare(Job<int>& job) {

@@ -12,7 +12,8 @@ struct Situation {
   std::vector<std::pair<int, int>> reports;
   int silent = -1;
   int without_blocks = -1;
-  std::set<int> returned{};  // at time 0
+  std::set<int> returned{};               // at time 0
+  std::vector<MachineId> sources_of_2{};  // the holders of a shard that machine 2 is restoring
 };
 
 LinkMonitor::Findings review(LinkMonitor& monitor, const Situation& situation, Time now) {
@@ -24,6 +25,7 @@ LinkMonitor::Findings review(LinkMonitor& monitor, const Situation& situation, T
                        i == situation.silent ? 0s : now, i != situation.without_blocks, i == 0,
                        situation.returned.contains(i) ? std::optional(Time()) : std::nullopt});
   }
+  members[2].sources = {situation.sources_of_2};
   return monitor.review(members, now);
 }
 
@@ -32,6 +34,18 @@ std::vector<int> evicted(LinkMonitor& monitor, const Situation& situation, Time 
   for (const MachineId machine : review(monitor, situation, now).partitioned)
     machines.push_back(machine.value);
   return machines;
+}
+
+TEST(LinkMonitor, AMachineThatReachesNoHolderGoesBeforeOneWithAWorseHistory) {
+  for (const bool has_another_holder : {false, true}) {
+    LinkMonitor monitor(400ms, 9s);
+    evicted(monitor, {{{1, 0}}}, 1s);
+    evicted(monitor, {{{1, 0}}}, 2s);
+    Situation situation{.reports = {{2, 1}}, .without_blocks = 1, .sources_of_2 = {MachineId(1)}};
+    if (has_another_holder) situation.sources_of_2.emplace_back(3);
+    evicted(monitor, situation, 3s);
+    EXPECT_EQ(evicted(monitor, situation, 4s), std::vector{has_another_holder ? 1 : 2});
+  }
 }
 
 TEST(LinkMonitor, EvictsAsFewAsWillDoOnceBothEndsAreKnownToLive) {

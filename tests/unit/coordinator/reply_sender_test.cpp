@@ -25,18 +25,18 @@ TEST(ReplySender, RepliesWhenThereIsNewsAndLeavesRecordsToTheRelayTree) {
       {"a new record", [](TestCluster& c) { ++c.record.version; }, "reply"},
       {"the node has restarted",
        [](TestCluster& c) { c.heartbeats[1].node.instance = NodeInstanceId(99); }, "reply"},
-      {"the tree leaves out an evicted machine",
+      {"an evicted machine",
        [](TestCluster& c) {
          ++c.record.version;
          c.view->members[1].alive = false;
        },
-       "record, reply"},
-      {"the tree passes on no outcome",
+       "reply"},
+      {"an outcome",
        [](TestCluster& c) {
          ++c.record.version;
          c.record.outcome = Outcome();
        },
-       "record, reply"},
+       "reply"},
       {"an evicted machine that is silent",
        [](TestCluster& c) {
          c.view->members[1].alive = false;

@@ -7,6 +7,7 @@
 
 #include <blockwork/errors.hpp>
 
+#include "objects/url.hpp"
 #include "protocol/timeouts.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 #include "storage/ledger/checked_value.hpp"
@@ -127,7 +128,7 @@ class EtcdLedger final : public BlockingLedger {
 
 void check_etcd_place(const LedgerPlace& place) {
   for (const auto& url : place.endpoints) {
-    if (is_url(url)) continue;
+    if (objects::is_web(url)) continue;
     throw BadInput(fmt::format("'{}' is not an etcd URL: write https://HOST:PORT", url));
   }
   for (const auto& file : {place.ca, place.certificate, place.private_key}) {

@@ -12,10 +12,11 @@ namespace {
 
 class EtcdRegisters final : public Registers {
  public:
-  explicit EtcdRegisters(const LedgerPlace& place)
+  EtcdRegisters(const LedgerPlace& place, Duration queue)
       : job_(place.key),
         prefix_(place.key + "/registers/"),
-        gateway_(place, Timeouts::ledger_call / 2) {}
+        queue_(queue),
+        gateway_(place, Timeouts::first_etcd_read + queue) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
@@ -51,21 +52,22 @@ class EtcdRegisters final : public Registers {
 
  private:
   std::optional<EtcdReply> call(const std::string& request) {
-    const auto answer =
-        gateway_.call(transaction_path, request, Clock::now() + Timeouts::ledger_call);
+    const Duration limit = Timeouts::ledger_call + std::exchange(queue_, {});
+    const auto answer = gateway_.call(transaction_path, request, Clock::now() + limit);
     return answer.body ? parse_reply(*answer.body) : std::nullopt;
   }
 
   const EtcdKeys job_;
   const std::string prefix_;
+  Duration queue_;  // for the first call
   Gateway gateway_;
 };
 
 }  // namespace
 
-std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place) {
+std::unique_ptr<Registers> etcd_registers(const LedgerPlace& place, Duration queue) {
   check_etcd_place(place);
-  return std::make_unique<EtcdRegisters>(place);
+  return std::make_unique<EtcdRegisters>(place, queue);
 }
 
 }  // namespace bw::storage

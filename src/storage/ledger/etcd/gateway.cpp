@@ -124,12 +124,11 @@ Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
     const Outcome outcome = attempt(path, request, std::min(deadline, start + timeout_));
     if (outcome == Outcome::answered) {
       timeout_ =
-          std::clamp(3 * (Clock::now() - start), Timeouts::min_etcd_try, Timeouts::max_etcd_try);
+          std::clamp(3 * (Clock::now() - start), Timeouts::min_etcd_try, Timeouts::ledger_call);
       answer.body = std::move(curl_->reply);
       break;
     }
-    if (outcome == Outcome::timed_out)
-      timeout_ = std::min(timeout_ * 4 / 3, Timeouts::max_etcd_try);
+    if (outcome == Outcome::timed_out) timeout_ = std::min(timeout_ * 4 / 3, Timeouts::ledger_call);
     answer.repeated |= outcome != Outcome::not_sent;
     turn_to_next_member();
     if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(Timeouts::etcd_retry);

@@ -1,0 +1,87 @@
+# The first results, on one idle host
+
+2027-01-04. These figures are from before the census went by [windows](windows.md) and before traffic was [encrypted](encryption.md).
+
+> **Older figures.** [The results](results.md) have the latest figure for each target.
+
+This page records the first day's series of the whole system, and not a decision. Its other tables are with their decisions: [recovery and commits](replay.md#the-options),
+[merges](merge-cost-model.md#on-one-idle-host) and [Python](python.md#keeping-the-overhead-low). For separate machines, see [scale](scale.md).
+
+## How we measured
+HEAVY, FINE and the hot loads are [drills](../bench/README.md#the-drills), which we compare with the same job on MPI over TCP. The
+*reference* is the census in serial NumPy. The *standard input* of the census is 16 snapshots, or 4.3 GB.
+
+Times are seconds from launch to exit, taken by `bench/run.py`. Each is the **median (and the worst) of three runs**, which
+alternated with the runs of the program that we compare with. Jobs ran on 4 local machines of 4 workers unless we say otherwise,
+with the input in the page cache. Every answer was checked against the references, except that the long census's catalogs only had
+to equal that of its undisturbed run.
+
+Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, although its host had other tenants. On C and
+D, one spare core made the reference's catalog during the first minutes. **Compare only within a row.** The same census took
+1.75 s on C, 1.27 s on C a few minutes later, and 0.61 s on D.
+
+| machine | commit | time that its cores waited for the host's (steal time), summed |
+| --- | --- | --- |
+| C | 3113178, "Time the benchmark's stops from all its undisturbed runs, and leave its length a margin" | 2.4 s in 481 s |
+| D | 1d62e9b, "Put at most 64 workers in a group that auto chooses" | 0.3 s in the 420 s of the censuses; 0.4 s in 146 s of drills |
+| E | 1d62e9b | 0.4 s in 125 s |
+
+## Against the targets
+| what | machine | Blockwork | compared with | result | target | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| long census, m5 hangs at 40% | D | 19.53 (20.71) | undisturbed 16.97 (18.06) | adds 2.6 (3.7) | 6.39 | met |
+| m0, the coordinator, hangs at 60% | D | 19.32 (20.02) | the same | adds 2.4 (3.1) | 6.39 | met |
+| m3 hangs at 80% | D | 19.79 (19.99) | the same | adds 2.8 (3.0) | 6.39 | met |
+| census of 537 MB, 2 machines of 1 worker | C | 0.74 (0.76) | reference 39.85 (41.87) | 54 times | 24 | met |
+| census of the standard input, 4.3 GB | C | 1.75 (2.49) | our Dask version 51.25 (57.55) | 29 times | 10 | met |
+| drill HEAVY | E | 7.18 (7.28) | MPI 7.74 (7.91) | 0.93 | 1.05 | met |
+| drill FINE | D | 5.58 (6.05) | MPI 3.22 (3.70) | 1.73 | 1.5 | **missed** by 0.75 s |
+| drill, hot fixed | E | 3.86 (4.32) | MPI 9.31 (9.57) | 0.42 | 0.6 | met |
+| drill, hot moving | E | 3.88 (4.16) | MPI 8.02 (8.26) | 0.48 | 0.6 | met |
+| trivial job | C | 0.12 (0.12) | | | 0.3 | met |
+| peak memory for the standard input, 21 processes | C | 2.80 GB at worst | | | 7.07 GB | met |
+
+A drill's result is our time divided by MPI's, and its target is the most that this ratio may be. A death may add 3 s plus a fifth
+of the undisturbed time. The *long census* is the standard input with `--smooth 488`, on 8 machines of 1 worker. A machine is made
+to hang by `SIGSTOP`, so none of its connections closes. Memory is the sum of the processes' proportional set sizes.
+
+- **A death** costs little more than its floor, which is a seventh of the undisturbed time, or 2.4 s. On a host whose speed
+  drifted, two earlier series **missed** the target: see below, and [census-death](census-death.md).
+- **FINE** met its target once, at 1.42 (dbe8375: 5.92 against 4.18), on a machine where MPI was slow. We count it as missed. Its
+  three pairs of runs here gave 1.73, 1.52 and 1.64. [Worker-speed](worker-speed.md#what-is-left) says where the time goes.
+- **Memory** was measured with the benchmark's decomposition. A decomposition that does not divide the time axis, with deep
+  smoothing, [keeps far more](census-death.md) in its replay logs.
+
+## Against earlier commits
+The baseline, 153a436, is the first commit at which the census and the drill gave the right answer whichever round a machine died
+in. Commit b8d941b is from before the work described in [census-death](census-death.md).
+`BENCH_BASELINE=its/blockwork bench/run.py baseline` repeats this comparison.
+
+| | 153a436 | 1d62e9b (D) | times as fast | b8d941b | 3113178 (C) | times as fast |
+| --- | --- | --- | --- | --- | --- | --- |
+| the standard input, from a file | 0.72 (0.79) | 0.61 (0.62) | 1.18 | 1.34 (1.35) | 1.27 (1.29) | 1.05 |
+| the same, m2 hangs halfway | 2.16 (2.18) | 2.14 (2.16) | 1.01 | 2.61 (2.62) | 2.48 (2.55) | 1.05 |
+| the standard input, synthetic | 0.72 (0.82) | 0.66 (0.67) | 1.09 | 0.83 (0.85) | 0.77 (0.78) | 1.08 |
+| the same, m2 hangs halfway | 2.11 (2.22) | 2.18 (2.20) | **0.97** | 2.31 (2.32) | 2.29 (2.33) | 1.01 |
+
+On C, the census of 537 MB was 1.06 times as fast as at 153a436 and 0.98 times as fast as at b8d941b, and the trivial job was
+unchanged. Every ratio below 1 is within the spread of its runs. So a census this short has gained little. The baseline already
+had its single sweep and its replay, and with a death most of the time goes to noticing it. The gain of each single step is in
+[census-speed](census-speed.md) and [worker-speed](worker-speed.md).
+
+## The first series
+These figures were taken at 12d327c, on two machines of the same kind, A and B. The whole page as it was then is in commit 65b3b76.
+
+| | 153a436 (B) | 12d327c (B) | 12d327c (A) | MPI (A) |
+| --- | --- | --- | --- | --- |
+| HEAVY | 9.12 (9.32) | 9.60 (10.00) | 9.85 (10.37) | 7.79 (7.86) |
+| FINE | 14.05 (15.87) | 5.87 (10.09) | 7.29 (7.81) | 3.34 (3.41) |
+| hot fixed | 6.60 (6.63) | 4.60 (4.62) | 5.12 (5.25) | 8.76 (8.94) |
+| hot moving | 5.01 (5.14) | 4.85 (4.92) | 4.49 (4.65) | 7.63 (7.78) |
+
+Aligning loops and dropping huge pages then took HEAVY from 9.64 (9.88) to 7.97 (8.91), at 3b19ade. On A, the long census needed
+only `--smooth 292` to take 16.08 (16.83). A death added 2.7 to 3.8 s, but each worst run was 2.5 to 2.8 s over its median, and
+one **missed** the target by 0.27 s.
+
+## What was not measured
+We did not measure reading from a cold disk or from a parallel file system, real ocean data, or the long census at the baseline.
