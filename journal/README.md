@@ -5,6 +5,7 @@ problem and how we knew of it, the options with their figures and commits, the c
 true when it was written, and [docs/](../docs/architecture.md) says what is true now. Records of [reviews](#reviews) are kept apart.
 
 Start with [replay](replay.md), which is the central decision, and with [results](results.md), which lists each target as met or missed.
+Each bug has a page of its own in [bugs/](bugs/README.md).
 
 ## How to read the figures
 - Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
@@ -155,6 +156,7 @@ Start with [replay](replay.md), which is the central decision, and with [results
 | [fault-campaigns](fault-campaigns.md) | Faults are injected into real processes in namespaces, which found defects that the simulator could not. |
 | [audit](audit.md) | The audit checks what blocks sent and received by tracing back from the answer, with no model of the job. |
 | [flaky-tests](flaky-tests.md) | We run many tests at once on two cores, and reproduce a suspected cause before we fix it. |
+| [not-in-the-product](not-in-the-product.md) | Of the work that followed c3405da we kept the fixes, and left out the new calls and the changes for speed. |
 
 ## Reviews
 These pages record what reviewers found. They are not decisions.
