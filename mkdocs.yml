@@ -110,6 +110,7 @@ nav:
           - docs/spec/drill.md
   - Design:
       - docs/promises.md
+      - docs/promise-list.md
       - docs/architecture.md
       - docs/memory.md
       - docs/audit.md
