@@ -403,3 +403,19 @@ so these two changes have not been checked by this review.
 | --- | --- | --- |
 | The fault `reset_connections` of the cluster's soaks | Its one firewall rule now named UDP too, and nft refuses to reset a datagram. So the fault always threw, and no test of `make test` used it. | One rule resets TCP as before, and another drops UDP. `test_two_followers_lose_each_other` now also runs with resets, and passes. |
 | The partitions of `tests/audit/self_faults.py` | They had not been changed, so they let the probes through and no longer cut the whole network. | They drop UDP on the same ports. nft accepts such a rule, but the reviewer did not run the series. |
+
+## What was still looser at c3405da (2027-01-05)
+
+A reviewer who changed none of them read the history of the eight tests that were still looser than they had been, and ran the old form where
+one could be run. **Three are restored. One is as strict, three stay looser in cost only, and one asserts a bug.**
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `test_separate_nodes_survive_their_coordinator_and_refuse_another_job` | a120270 | **Restored** to `--commit 5`. With 50, a tenth as many commits met the unreliable store, and no reason was given. Three runs at once on two busy cores passed, in 58 to 62 s. |
+| `false_alarms.py`, the calm case | 415ac1a | **Restored** to 4,000 rounds. With 1,500 a false alarm had less time to show. Two runs on a busy host evicted nobody, in 20 s each. |
+| `Detection.Among1000SmallMachines` | 0848fb7 | **Restored** to a start 3.5 s before the death, and not 4 s. It passes: the replays begin after 316 and 471 ms. Its peers stay, since without them the job has [not begun](../joining-through-peers.md) when the fault strikes. With no peers and 18 s to start, one run met the same bounds, though m0's death then caused no takeover. |
+| `test_gather.py` waits for the eviction, also for a list | 352e826 | As strict, taken with `test_a_dead_machine_counts_as_a_holder_only_if_it_has_the_result`. Only one case of the list waits, that of m0 among five. The other test has that same death with no wait, and demands two machines that give the result, of which the dead one may be one. That is what is promised. |
+| `Relays.TheDeathOfARelay...` and `NorDoesItWhileTheSurvivorsAreBusy` | 0c9642e, c6fe08d | Looser in time only. The first job has the same deaths, and the same demands on who is evicted. One death may take 1.5 s and not 1 s, and takes 1.09 to 1.16 s. The old bound was wrong: busy survivors are meant to wait for the failure timeout. The second job keeps the 1 s. |
+| `TheSpareMakesUpForAHolderThatDiesAsItFetches` | 352e826 | Looser in time only. The old form fails: among 6 machines, the death of m4 costs a replay in 10 seeds of 10. The spare below 16 machines was [given up on purpose](../one-way-out.md), and no promise names it. The second story has the same deaths and seeds under all checkers, and allows one replay and no rollback. |
+| `Scale.On256Machines` and `On1000Machines` | 0c9642e, c6fe08d | Looser in traffic only, and the old bounds fail. Among 1,000 a relay has 19.2 MB against the old 12.2, and 4,161 messages against 2,822; the coordinator has 34.5 MB against 25.6. Among 256 only the relay's messages fail, 4,146 against 4,116. The fault, the checkers and the bounds on workers are the same. Meeting the old bounds would take another design of the relays. |
+| `test_in_a_shared_folder_the_bytes_pass_through_no_replica` | 0a33589 | Not restored, and not confirmed. Its size was chosen so that its bound holds, and it has no fault. Worse, it demands that committed output has no copy in a store, and that a deleted file cannot be written again. Those break [promises 77 and 79](../../docs/promise-list.md#output), so the test must go with their fix. |

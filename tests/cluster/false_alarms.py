@@ -35,7 +35,7 @@ def build(cluster, rounds):
 
 
 def calm(cluster, number, cleanup):
-    build(cluster, rounds=1500)
+    build(cluster, rounds=4000)
     cluster.start()
 
 

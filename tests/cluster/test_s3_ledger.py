@@ -103,7 +103,7 @@ def test_separate_nodes_survive_their_coordinator_and_refuse_another_job(jobs, s
     s3.faults(latency_ms=30, **TROUBLE)
     probe = Probe(jobs).set("slow")
     names = ["ash", "birch", "cedar"]
-    nodes = {name: start_node(name, probe.command("--json --commit 50"), ledger=LEDGER) for name in names}
+    nodes = {name: start_node(name, probe.command("--json --commit 5"), ledger=LEDGER) for name in names}
     status = nodes["ash"].wait_for(lambda status: status["committed_round"] and len(status["machines"]) == 3)
     stranger = start_node("dogwood", [BLOCKWORK, "drill"], ledger=LEDGER)
     assert stranger.wait() == 2 and "another" in stranger.stderr

@@ -181,7 +181,7 @@ TEST(Detection, Among1000SmallMachines) {
   scenario.settings.timeouts = Timeouts::for_job(machines);
   scenario.hardware.peers = 32;
   scenario.settings.schedule = {10, 10, 10};
-  for (auto& [index, late] : scenario.late) late = struck_at - 4s;
+  for (auto& [index, late] : scenario.late) late = struck_at - 3500ms;
   for (const std::size_t victim : {500, 0}) {
     const auto check = [&](const Ending& ending) {
       fmt::print("m{} is replayed after {} ms; takeover after {} ms; {} datagrams a second\n",
