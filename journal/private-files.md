@@ -25,7 +25,7 @@ One that another account owns or can write to, or that is reached by a link that
   access list hides behind the same bit. The price is that `mkdir` under umask 002 makes a directory that is refused. The message
   gives the remedy.
 - Folders above the job's are not checked. A project's folder usually belongs to its leader and is writable by the group, and the
-  default directory is made there. [The promises](../docs/promises.md#not-promised) say what that leaves open. Under Slurm the
+  default directory is made there. The job therefore [holds its directory open](bugs/colleague-runs-code-through-the-default-job-directory.md). Under Slurm the
   parent of the stores is the job's own, so it is checked.
 
 ## Sharing status with a group

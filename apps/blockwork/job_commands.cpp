@@ -44,7 +44,7 @@ int resume(const Words& words) {
 
   const bw::JobDir dir(path);
   bw::JobFile job = dir.read_trusted();
-  bw::storage::check_trusted(job.ledger.dir);
+  bw::storage::hold_trusted(job.ledger.dir);
   if (job.command.empty()) throw bw::BadInput("that job was not started from a command line");
   if (chdir(job.cwd.c_str()) != 0) {
     throw bw::BadInput(fmt::format("the job was started in {}, which is gone", job.cwd));
@@ -64,6 +64,7 @@ int restart(const Words& words) {
 
   const bw::JobDir dir = latest_job_in(path);
   const bw::JobFile job = dir.read_trusted();
+  const bw::HeldFolder ledger = bw::storage::hold_trusted(job.ledger.dir);
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {
     throw bw::BadInput(

@@ -114,7 +114,8 @@ void check_name(const std::string& name) {
 void link_logs(const bw::NodeOptions& node, const std::string& logs) {
   bw::storage::claim_directory(logs, node.share_with);
   std::error_code ignored;
-  bw::fs::create_directory_symlink(whole_path(logs), bw::fs::path(node.dir) / "logs", ignored);
+  bw::fs::create_directory_symlink(whole_path(logs),
+                                   bw::through_held(bw::fs::path(node.dir) / "logs"), ignored);
 }
 
 // The usual port is the last of --ports, or else one that follows from the job's name and lies
@@ -154,20 +155,23 @@ int node(const Words& words) {
 
   check_name(node.name);
   node.dir = whole_path(node.dir);
+  // Under Slurm everything else lies in this one, so it is held before anything is read.
+  std::vector<bw::HeldFolder> held;
+  if (!texts.sequence_dir.empty()) held.push_back(bw::HeldFolder::own(texts.sequence_dir));
   node.secret = whole_path(node.secret);
   node.network = network_from(texts);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
   node.peers = peers_from(texts, node);
   begin_with_own_choice(node.peers, node.name);
   begin_with_own_choice(node.ledger.endpoints, node.name);
-  if (texts.claims_parent) {
-    bw::storage::claim_directory(bw::fs::path(node.dir).parent_path(), node.share_with);
-  }
-  // These are checked now, since the program may read both before it launches its job.
-  bw::storage::claim_directory(node.dir, node.share_with);
-  if (!node.ledger.dir.empty()) bw::storage::claim_directory(node.ledger.dir, node.share_with);
-  if (!texts.sequence_dir.empty())
-    bw::storage::claim_directory(texts.sequence_dir, node.share_with);
+  const auto claim = [&](const bw::fs::path& dir) {
+    if (!dir.empty()) held.push_back(bw::storage::claim_directory(dir, node.share_with));
+  };
+  // These are checked now, since the program may read them before it launches its job.
+  claim(texts.sequence_dir);
+  if (texts.claims_parent) claim(bw::fs::path(node.dir).parent_path());
+  claim(node.dir);
+  claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
   bw::Handover handover = bw::Handover::from_environment();

@@ -66,7 +66,7 @@ class Allocation {
       dir_.write(describe_job(words));
     }
     const bw::JobFile job = dir_.read_trusted();
-    bw::storage::check_trusted(dir_.ledger());
+    bw::storage::hold_trusted(dir_.ledger());
     if (!job.node) throw bw::BadInput(request.dir + " holds a job that Slurm did not start");
     first_ledger_ = job.ledger;
     if (const std::string earlier = job.ledger.is_in_object_store() ? job.ledger.endpoints[0] : "";
@@ -223,7 +223,9 @@ class Allocation {
       setpgid(0, 0);  // or Ctrl-C would reach srun, which kills its step
       for (const auto& [stream, number] : {std::pair("out", 1), std::pair("err", 2)}) {
         const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
-        dup2(bw::checked(open(output(step, stream).c_str(), flags, 0600), "write a log"), number);
+        dup2(bw::checked(open(bw::through_held(output(step, stream)).c_str(), flags, 0600),
+                         "write a log"),
+             number);
         bw::storage::share_as_directory(number, output(step, stream));
       }
       become("srun", command_for(step));
@@ -287,7 +289,8 @@ class Allocation {
     }
     std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
     if (is_done) {
-      fs::remove(sequence_.result_of(job_));  // so that a resume writes the last output again
+      fs::remove(bw::through_held(
+          sequence_.result_of(job_)));  // so that a resume writes the last output again
       return 0;
     }
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,

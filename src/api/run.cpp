@@ -44,7 +44,7 @@ class LaterOutputs {
       const auto [job, summary] = from_bytes<std::pair<int, Bytes>>(Bytes::copy_of(note));
       if (job <= job_) continue;
       if (std::error_code gone; Handover::from_environment().from_start) {
-        fs::remove(note_of(*output), gone);
+        fs::remove(through_held(note_of(*output)), gone);
       } else if (output->is_published(summary)) {
         throw JobFailed(fmt::format(
             "{} is no longer what this call wrote, since job {} of the program has used the path "

@@ -88,18 +88,22 @@ class Checker {
         options_(options),
         dir_(options.dir.empty() ? JobDir::make_new().path() : fs::path(options.dir) / "check") {
     std::error_code ignored;
-    if (!options.dir.empty() && storage::claim_directory(options.dir, options.share_with) &&
-        fs::exists(dir_, ignored)) {
-      throw BadInput(fmt::format("{} is in the way; use an empty --dir", dir_.string()));
-    }
-    if (!storage::make_private_directory(dir_)) {
+    if (!options.dir.empty()) above_ = storage::claim_directory(options.dir, options.share_with);
+    const bool was_there = above_.is_own() && fs::exists(through_held(dir_), ignored);
+    if (!was_there) held_ = storage::claim_directory(dir_);
+    if (!was_there && !held_.is_own()) {
       throw BadInput(fmt::format("cannot use {}: {}", dir_.string(), std::strerror(errno)));
+    }
+    if (was_there || !fs::is_empty(through_held(dir_), ignored)) {
+      throw BadInput(fmt::format("{} is in the way; use an empty --dir", dir_.string()));
     }
   }
   Checker(const Checker&) = delete;
   ~Checker() {
     std::error_code ignored;
-    fs::remove_all(dir_, ignored);
+    fs::remove_all(through_held(dir_), ignored);  // this can only empty it
+    held_ = {};
+    ::rmdir(through_held(dir_).c_str());
   }
 
   Result run() {
@@ -147,7 +151,7 @@ class Checker {
 
   Result launch(const detail::Plan& plan, RunOptions options) {
     options.dir = dir_ / "job";
-    fs::remove_all(options.dir);
+    fs::remove_all(through_held(options.dir));
     const Hush hush;
     return run_job(plan, options, nullptr).value();  // local machines always deliver here
   }
@@ -257,6 +261,7 @@ class Checker {
   const detail::Plan& plan_;
   const RunOptions& options_;
   fs::path dir_;
+  HeldFolder above_, held_;
   Run reference_;
   std::vector<std::string> findings_;
 };

@@ -136,7 +136,8 @@ struct Tracer {
 
 Trace::Trace(const fs::path& file, Tracing tracing)
     : path_(file),
-      file_(checked(open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600),
+      file_(checked(open(through_held(file).c_str(),
+                         O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600),
                     "write " + file.string())),
       tracing_(tracing) {}
 

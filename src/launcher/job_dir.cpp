@@ -92,11 +92,26 @@ bool is_reserved(const std::string& name) {
                                   name.find_first_not_of("0123456789", 1) == name.npos);
 }
 
+// `blockwork node` has checked these, but that was before its exec. Each may lie in one before it.
+std::vector<HeldFolder> hold_folders_of(const Handover& handover) {
+  const NodeOptions node = handover.node.value_or(NodeOptions());
+  std::vector<HeldFolder> held;
+  for (const std::string& dir :
+       {handover.sequence_dir, handover.resume_dir, node.dir, node.ledger.dir.native()}) {
+    if (!dir.empty()) held.push_back(HeldFolder::own(dir));
+  }
+  return held;
+}
+
 }  // namespace
 
 Handover Handover::from_environment() {
   const char* text = std::getenv(handover_variable);
-  return text == nullptr ? Handover() : parse<Handover>(text, handover_variable);
+  if (text == nullptr) return {};
+  auto handover = parse<Handover>(text, handover_variable);
+  // Those of later jobs lie beneath those of the first.
+  static const std::vector<HeldFolder> held = hold_folders_of(handover);
+  return handover;
 }
 
 void Handover::put_in_environment() const {
@@ -120,19 +135,20 @@ JobDir JobDir::make_new() {
 void JobDir::lock(const std::string& group) {
   // Only the owner may open the lock, since anyone who can open it can hold it, and so keep the job
   // from starting.
-  if (storage::claim_directory(path_, group)) {
-    storage::check_trusted(path_ / "lock");
-    lock_ = Fd(open((path_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  held_ = storage::claim_directory(path_, group);
+  if (held_.is_own()) {
+    lock_ = storage::File(path_ / "lock", O_RDWR | O_CREAT | O_NOFOLLOW);
+    if (lock_) storage::check_trusted(lock_, path_ / "lock");
   }
   if (!lock_) {
     throw BadInput(fmt::format("cannot use {}: {}", path_.string(), std::strerror(errno)));
   }
   struct flock lock = whole_file();
-  if (fcntl(lock_.get(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
+  if (fcntl(lock_.fd(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
     throw BadInput(
         fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
   }
-  storage::claim_directory(logs(), group);
+  held_logs_ = storage::claim_directory(logs(), group);
   if (!storage::is_shared(path_)) return;
   // This is a read lock, so that those who may only read the file cannot block it.
   running_ = storage::File(path_ / "running", O_RDONLY | O_CREAT, Readers::as_directory);
@@ -149,6 +165,8 @@ bool JobDir::lease_instead() {
   throw BadInput(fmt::format("cannot lock {}: {}", path_.string(), std::strerror(errno)));
 }
 
+void JobDir::hold_to_view() const { held_ = HeldFolder::anyones(path_); }
+
 bool JobDir::in_use() const {
   storage::File file(path_ / "lock", O_RDONLY);
   if (!file) file = storage::File(path_ / "running", O_RDONLY);
@@ -159,7 +177,7 @@ bool JobDir::in_use() const {
 
 bool JobDir::holds_job() const {
   std::error_code ignored;
-  return fs::exists(path_ / "job.json", ignored);
+  return fs::exists(through_held(path_ / "job.json"), ignored);
 }
 
 void JobDir::check_unused() const {
@@ -168,9 +186,10 @@ void JobDir::check_unused() const {
         "{0} already holds a job: continue it with `blockwork resume {0}`, or use another --dir",
         path_.string()));
   }
-  for (const auto& entry : fs::directory_iterator(path_)) {
+  for (const auto& entry : fs::directory_iterator(through_held(path_))) {
     if (!is_reserved(entry.path().filename())) continue;
-    throw BadInput(fmt::format("{} is in the way; use an empty --dir", entry.path().string()));
+    throw BadInput(fmt::format("{} is in the way; use an empty --dir",
+                               (path_ / entry.path().filename()).string()));
   }
 }
 
@@ -178,7 +197,7 @@ JobFile JobDir::read() const { return job_from(read_file(path_ / "job.json")); }
 
 JobFile JobDir::read_trusted() const {
   constexpr std::uint64_t max_bytes = 64 << 20;
-  storage::check_trusted(path_);
+  held_ = storage::hold_trusted(path_);
   const storage::File file(path_ / "job.json", O_RDONLY);
   storage::check_trusted(file, path_ / "job.json");
   const std::optional<Bytes> text = file.read_whole(max_bytes);
@@ -187,7 +206,7 @@ JobFile JobDir::read_trusted() const {
 
 JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   const fs::path file = path_ / "job.json";
-  if (!text && access(file.c_str(), R_OK) != 0 && errno == EACCES) {
+  if (!text && access(through_held(file).c_str(), R_OK) != 0 && errno == EACCES) {
     throw BadInput(fmt::format("the job in {} is private: its owner did not give --share-with",
                                path_.string()));
   }

@@ -13,6 +13,7 @@
 //   m0/, m1/      the machines' stores
 //
 // All of it is private. With --share-with, a group can read what status and the report need.
+// The paths here are the user's names. Give them to a system call only by through_held().
 
 #include "runtime/machine/setup.hpp"
 #include "storage/lock.hpp"
@@ -79,6 +80,9 @@ class JobDir {
   // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has
   // it, or if another account owns it or can write to it. A new one is shared with `group`, if any.
   void lock(const std::string& group);
+  // Holds it whoever owns it, for status and the report. They write there only if it is_own().
+  void hold_to_view() const;
+  bool is_own() const { return held_.is_own(); }
   bool in_use() const;
 
   bool holds_job() const;
@@ -95,7 +99,9 @@ class JobDir {
   JobFile job_from(const std::optional<std::string>& text) const;
 
   fs::path path_;
-  Fd lock_;
+  mutable HeldFolder held_;  // once it is locked, viewed, or read as trusted
+  HeldFolder held_logs_;
+  storage::File lock_;
   std::unique_ptr<storage::Lease> lease_;  // where the file system has no locks
   storage::File running_;
 };

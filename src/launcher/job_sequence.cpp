@@ -124,7 +124,7 @@ Handover JobSequence::handover_for(int job) const {
     storage::claim_directory(own, node.share_with);
   }
   std::error_code ignored;  // as `blockwork node` does for the first job
-  fs::create_directory_symlink(shared.logs(), JobDir(node.dir).logs(), ignored);
+  fs::create_directory_symlink(shared.logs(), through_held(JobDir(node.dir).logs()), ignored);
   const bool resumes = !handover.resume_dir.empty() && JobDir(node.dir).holds_job();
   handover.resume_dir = resumes ? node.dir : "";
   return handover;

@@ -70,7 +70,7 @@ std::optional<Result> run(const PreparedJob& job, const RunOptions& options, con
 void remove_stores(const PreparedJob& job) {
   std::error_code ignored;
   for (int i = 0; i < job.file.machines; ++i) {
-    fs::remove_all(job.dir.store(local_machine_name(i)), ignored);
+    fs::remove_all(through_held(job.dir.store(local_machine_name(i))), ignored);
   }
 }
 

@@ -249,7 +249,7 @@ void Machines::reap(std::size_t index) {
     if (const pid_t pid = worker.exchange(0); pid > 0) orphans_.push_back(pid);
   }
   std::error_code ignored;
-  if (destroyed_[index]) fs::remove_all(machine.setup.store, ignored);
+  if (destroyed_[index]) fs::remove_all(through_held(machine.setup.store), ignored);
 }
 
 void Machines::ask_to_save() {

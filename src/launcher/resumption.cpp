@@ -115,7 +115,8 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {
     std::error_code ignored;
-    fs::remove(job.dir.shown_record(), ignored);  // it may be of a ledger that has been lost
+    fs::remove(through_held(job.dir.shown_record()),
+               ignored);  // it may be of a ledger that has been lost
     if (start_over(job, ledger)) return ledger.latest();
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");

@@ -10,8 +10,8 @@ namespace {
 // Opening the directory makes an NFS client forget that the name was absent.
 bool is_there(const fs::path& file) {
   std::error_code ignored;
-  const fs::directory_iterator opened(file.parent_path(), ignored);
-  return fs::exists(file, ignored);
+  const fs::directory_iterator opened(through_held(file.parent_path()), ignored);
+  return fs::exists(through_held(file), ignored);
 }
 
 }  // namespace
@@ -35,7 +35,8 @@ bool SequenceDir::has_draft(int job) const { return is_there(draft_of(job)); }
 // Both holders of the result do this, so the draft may be gone.
 void SequenceDir::confirm_draft(int job) const {
   std::error_code ignored;
-  if (has_draft(job)) fs::rename(draft_of(job), result_of(job), ignored);
+  if (has_draft(job))
+    fs::rename(through_held(draft_of(job)), through_held(result_of(job)), ignored);
 }
 
 int SequenceDir::latest_job() const {
@@ -56,7 +57,7 @@ void SequenceDir::set(int job, Fate fate) const {
 
 void SequenceDir::clear(int job, Fate fate) const {
   std::error_code ignored;
-  fs::remove(file_of(job, fate), ignored);
+  fs::remove(through_held(file_of(job, fate)), ignored);
 }
 
 std::unique_ptr<Registers> SequenceDir::registers_of(int job) const {
@@ -72,16 +73,17 @@ std::string SequenceDir::leader(int job) const {
 
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
-  fs::remove_all(of_job(job) / "leader");
+  fs::remove_all(through_held(of_job(job) / "leader"));
 }
 
 void SequenceDir::forget_results() const {
   for (int job = latest_job(); job >= 1; --job) {
     clear(job, Fate::continued);
-    fs::remove(result_of(job));
-    fs::remove(draft_of(job));
+    fs::remove(through_held(result_of(job)));
+    fs::remove(through_held(draft_of(job)));
     forget_leaders(job);
-    if (job > 1) fs::remove(of_job(job) / "job.json");  // or status would show that job
+    if (job > 1)
+      fs::remove(through_held(of_job(job) / "job.json"));  // or status would show that job
   }
 }
 

@@ -85,9 +85,10 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
 }
 
 void remember_shown(const JobDir& dir, const Record& record) {
+  if (!dir.is_own()) return;
   try {
     replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
-  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk, or not our job
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk
   }
 }
 
@@ -95,6 +96,11 @@ std::uint64_t unsaved_rounds(const Status& status) {
   if (!status.record || status.state >= JobState::done) return 0;
   const auto& commit = status.record->commit;
   return status.round.value - (commit ? commit->round.value : 0);
+}
+
+bool is_ours(const fs::path& path) {
+  struct stat found {};
+  return stat(through_held(path).c_str(), &found) == 0 && found.st_uid == geteuid();
 }
 
 bool is_gone(pid_t pid) { return thread_state(pid, pid) == 'X' || thread_state(pid, pid) == 'Z'; }
@@ -164,10 +170,19 @@ Status status_of(const LedgerReading& reading) {
 
 Status look_up_status(const JobDir& dir) {
   const Clock::time_point deadline = Clock::now() + Timeouts::status_command;
+  dir.hold_to_view();
   const JobFile job = dir.read();
+  // Reading a ledger makes a file in it, so another's job.json must not lead to a folder of ours.
+  const HeldFolder held_ledger = HeldFolder::anyones(job.ledger.dir);
+  if (is_ours(job.ledger.dir) && !is_ours(dir.path())) {
+    throw BadInput(
+        fmt::format("the job in {} is another account's, but names your {} as its ledger",
+                    dir.path().string(), job.ledger.dir.string()));
+  }
   bool running = dir.in_use();
   // A group that the job is shared with cannot have the key to etcd, which would let it write.
-  const bool is_locked_out = access(job.ledger.private_key.c_str(), R_OK) != 0 && errno == EACCES;
+  const bool is_locked_out =
+      access(through_held(job.ledger.private_key).c_str(), R_OK) != 0 && errno == EACCES;
   if (is_locked_out) say("only the job's owner can ask its etcd; this is the launcher's last copy");
   std::optional<LedgerClient> ledger;
   if (!is_locked_out) ledger.emplace(job.ledger);

@@ -11,7 +11,6 @@
 #include <blockwork/errors.hpp>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 #include <iostream>
 #include <map>
 #include <sstream>
@@ -143,6 +142,7 @@ pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body,
   try {
     std::vector<int> kept = inherited_files;
     kept.insert(kept.end(), keep.begin(), keep.end());
+    std::ranges::copy(held_descriptors(), std::back_inserter(kept));
     close_all_but(std::move(kept));
     // These are ours, even one that has both the number and the inode of a file that was deleted.
     for (const int fd : keep) inherited_offsets.erase(fd);
@@ -184,11 +184,16 @@ std::uint64_t thread_clock_ticks(pid_t process, pid_t thread) {
 }
 
 std::optional<std::string> read_file(const fs::path& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) return std::nullopt;
-  std::ostringstream text;
-  text << file.rdbuf();
-  return std::move(text).str();
+  const storage::File file(path, O_RDONLY);
+  const std::optional<storage::FileStatus> status = file.status();
+  if (!status || !status->regular) return std::nullopt;  // a pipe or a device may never end
+  std::string text;
+  std::array<char, 1 << 14> part;  // the files of /proc do not tell their size
+  for (ssize_t count = 0; (count = read(file.fd(), part.data(), part.size())) != 0;) {
+    if (count < 0 && errno != EINTR) break;
+    if (count > 0) text.append(part.data(), count);
+  }
+  return text;
 }
 
 void replace_file(const fs::path& path, std::string_view text, Durable durable, Readers readers) {

@@ -36,7 +36,7 @@ bool transfer_all(auto call, int fd, auto* data, std::uint64_t size, std::uint64
 
 std::optional<FileStatus> status_of(const Path& path) {
   struct stat found {};
-  if (::stat(path.c_str(), &found) != 0) return std::nullopt;
+  if (::stat(through_held(path).c_str(), &found) != 0) return std::nullopt;
   return status_from(found);
 }
 
@@ -46,19 +46,20 @@ std::optional<bool> is_name_taken(const Path& path) {
   if (status_of(path)) return true;
   if (errno != ENOENT) return std::nullopt;
   const Path parent = path.has_parent_path() ? path.parent_path() : ".";
-  return ::link((parent / ".").c_str(), path.c_str()) != 0 && errno == EEXIST;
+  return ::link((through_held(parent).path() / ".").c_str(), through_held(path).c_str()) != 0 &&
+         errno == EEXIST;
 }
 
 // This makes a change of its own, since the server's reply to that tells an NFS client that others
 // have changed the directory too.
 void refresh_directory(const Path& dir) {
   const Path scratch = scratch_name(dir / "refresh");
-  if (File(scratch, O_WRONLY | O_CREAT | O_EXCL)) ::unlink(scratch.c_str());
+  if (File(scratch, O_WRONLY | O_CREAT | O_EXCL)) ::unlink(through_held(scratch).c_str());
 }
 
 // O_NONBLOCK means nothing to a regular file, but keeps a stray FIFO from hanging the open.
 File::File(const Path& path, int flags, Readers readers)
-    : fd_(::open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK,
+    : fd_(::open(through_held(path).c_str(), flags | O_CLOEXEC | O_NONBLOCK,
                  readers == Readers::by_umask ? 0666 : 0600)) {
   if (readers == Readers::as_directory) share_as_directory(fd(), path);
 }
@@ -94,8 +95,8 @@ bool File::sync() const { return ::fdatasync(fd()) == 0; }
 std::optional<std::vector<std::string>> names_in(const Path& dir) {
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(dir, error), end; !error && entry != end;
-       entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(through_held(dir), error), end;
+       !error && entry != end; entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
   if (error) return std::nullopt;
@@ -127,11 +128,11 @@ bool try_replace_file(const Path& path, std::string_view content, Durable durabl
     const File file(scratch, O_WRONLY | O_CREAT | O_EXCL, readers);
     return file && file.write(0, content) && (durable == Durable::no || file.sync());
   };
-  if (write() && ::rename(scratch.c_str(), path.c_str()) == 0) {
+  if (write() && ::rename(through_held(scratch).c_str(), through_held(path).c_str()) == 0) {
     return durable == Durable::no || sync_directory(std::filesystem::absolute(path).parent_path());
   }
   const int reason = errno;
-  ::unlink(scratch.c_str());
+  ::unlink(through_held(scratch).c_str());
   errno = reason;
   return false;
 }
@@ -144,11 +145,11 @@ bool sync_directory(const Path& dir) {
 
 bool sync_ancestors(const Path& dir) {
   std::error_code error;
-  Path path = std::filesystem::canonical(dir, error);
+  Path path = std::filesystem::canonical(through_held(dir), error);
   while (!error && path.has_relative_path()) {
     path = path.parent_path();
     // We cannot have created anything in a directory that we may not write to, nor in any above it.
-    if (::access(path.c_str(), R_OK | W_OK) != 0) break;
+    if (::access(through_held(path).c_str(), R_OK | W_OK) != 0) break;
     if (!sync_directory(path)) return false;
   }
   return !error;

@@ -1,6 +1,7 @@
 #pragma once
 
 // Blocking file calls that report failure by their result, since a bad disk is an expected event.
+// They reach a held folder through its descriptor; see base/held_folder.hpp.
 
 #include <blockwork/bytes.hpp>
 #include <cstdint>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/held_folder.hpp"
 #include "protocol/registers.hpp"
 
 namespace bw::storage {

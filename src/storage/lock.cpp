@@ -18,7 +18,7 @@ constexpr std::string_view given_up = "given up";
 
 std::string first_line_of(const Path& path) {
   std::string line;
-  std::getline(std::ifstream(path), line);
+  std::getline(std::ifstream(through_held(path).path()), line);
   return line;
 }
 

@@ -16,46 +16,25 @@ namespace {
 // the owner can write, and tells a directory that we have shared from any that was made by hand.
 constexpr mode_t shared_mode = S_ISGID | S_ISVTX | 0750;
 
-// Without this, lstat would follow a link whose name ends in a slash.
 Path without_slash(const Path& path) {
   return path.has_filename() || !path.has_relative_path() ? path : path.parent_path();
 }
 
-// Each returns what is wrong, and the remedy; or nothing.
-std::string objection_to(const struct stat& found, const Path& path) {
-  if (found.st_uid != ::geteuid()) {
-    return fmt::format("{} belongs to another account (uid {}); use one of your own", path.native(),
-                       found.st_uid);
-  }
-  if ((found.st_mode & (S_IWGRP | S_IWOTH)) == 0) return "";
-  return fmt::format(
-      "other accounts can write to {0}; use a new directory, or if nobody has changed it, run: "
-      "chmod go-w {0}",
-      path.native());
-}
-
-std::string objection_to(const Path& path) {
-  struct stat found {};
-  if (::lstat(without_slash(path).c_str(), &found) == 0 && S_ISLNK(found.st_mode) &&
-      found.st_uid != ::geteuid() && found.st_uid != 0) {
-    return fmt::format("{} is a link that another account made (uid {}); use a path of your own",
-                       path.native(), found.st_uid);
-  }
-  return ::stat(path.c_str(), &found) == 0 ? objection_to(found, path) : "";
-}
-
+// On failure errno says why.
 bool make_directories(const Path& dir, mode_t mode) {
-  if (::mkdir(dir.c_str(), mode) == 0) return true;
-  const Path parent = without_slash(dir).parent_path();
-  if (errno == ENOENT && !parent.empty() && parent != dir && make_directories(parent, 0755) &&
-      ::mkdir(dir.c_str(), mode) == 0) {
+  struct stat found {};
+  if (::stat(through_held(dir).c_str(), &found) == 0 && S_ISDIR(found.st_mode) &&
+      found.st_nlink > 0) {
     return true;
   }
-  const int reason = errno == EEXIST ? ENOTDIR : errno;
-  std::error_code ignored;
-  const bool is_there = std::filesystem::is_directory(dir, ignored);
-  errno = reason;
-  return is_there;
+  const Path whole = without_slash(dir);
+  const Path parent = whole.parent_path();
+  const auto make = [&] {
+    return ::mkdir((through_held(parent).path() / whole.filename()).c_str(), mode) == 0 ||
+           errno == EEXIST;
+  };
+  return make() || ((errno == ENOENT || errno == ENOTDIR) && !parent.empty() && parent != whole &&
+                    make_directories(parent, 0755) && make());
 }
 
 gid_t group_named(const std::string& name) {
@@ -72,7 +51,7 @@ gid_t group_named(const std::string& name) {
 
 bool is_empty_directory(const Path& dir) {
   std::error_code error;
-  return std::filesystem::is_empty(dir, error) && !error;
+  return std::filesystem::is_empty(through_held(dir), error) && !error;
 }
 
 void share(const Path& dir, const std::string& group) {
@@ -81,12 +60,14 @@ void share(const Path& dir, const std::string& group) {
   // this moment, and then filling it.
   const bool is_empty = is_empty_directory(dir);
   struct stat found {};
-  if (is_shared(dir) && ::stat(dir.c_str(), &found) == 0 && found.st_gid == gid) return;
+  if (is_shared(dir) && ::stat(through_held(dir).c_str(), &found) == 0 && found.st_gid == gid)
+    return;
   if (!is_empty) {
     throw BadInput(fmt::format("cannot share {} with the group {}: use a new or empty directory",
                                dir.native(), group));
   }
-  if (::chown(dir.c_str(), -1, gid) != 0 || ::chmod(dir.c_str(), shared_mode) != 0) {
+  const HeldPath held = through_held(dir);
+  if (::chown(held.c_str(), -1, gid) != 0 || ::chmod(held.c_str(), shared_mode) != 0) {
     throw BadInput(fmt::format("cannot share {} with the group {}: {}; `id -Gn` lists your groups",
                                dir.native(), group, std::strerror(errno)));
   }
@@ -96,24 +77,30 @@ void share(const Path& dir, const std::string& group) {
 
 bool make_private_directory(const Path& dir) {
   if (!make_directories(dir, 0700)) return false;
-  if (objection_to(dir).empty()) return true;
-  errno = EPERM;
+  const HeldFolder held = HeldFolder::own(dir);
+  if (held.is_own()) return true;
+  errno = held.objection().empty() ? ENOTDIR : EPERM;
   return false;
 }
 
-bool claim_directory(const Path& dir, const std::string& group) {
-  if (!make_directories(dir, 0700)) return false;
-  check_trusted(dir);
-  if (!group.empty()) {
+HeldFolder claim_directory(const Path& dir, const std::string& group) {
+  const int reason = make_directories(dir, 0700) ? ENOTDIR : errno;
+  HeldFolder held = hold_trusted(dir);
+  if (!held.is_own()) {
+    errno = reason;
+  } else if (!group.empty()) {
     share(dir, group);
   } else if (is_empty_directory(dir)) {
-    ::chmod(dir.c_str(), 0700);  // if this fails, what we put there is private all the same
+    // If this fails, what we put there is private all the same.
+    ::chmod(through_held(dir).c_str(), 0700);
   }
-  return true;
+  return held;
 }
 
-void check_trusted(const Path& path) {
-  if (const std::string why = objection_to(path); !why.empty()) throw BadInput(why);
+HeldFolder hold_trusted(const Path& dir) {
+  HeldFolder held = HeldFolder::own(dir);
+  if (const std::string why = held.objection(); !why.empty()) throw BadInput(why);
+  return held;
 }
 
 void check_trusted(const File& file, const Path& path) {
@@ -124,7 +111,8 @@ void check_trusted(const File& file, const Path& path) {
 
 bool is_shared(const Path& dir) {
   struct stat found {};
-  return ::stat(dir.c_str(), &found) == 0 && (found.st_mode & ALLPERMS) == shared_mode;
+  return ::stat(through_held(dir).c_str(), &found) == 0 &&
+         (found.st_mode & ALLPERMS) == shared_mode;
 }
 
 void share_as_directory(int file, const Path& path) {

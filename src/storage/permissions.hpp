@@ -6,6 +6,7 @@
 
 #include <string>
 
+#include "base/held_folder.hpp"
 #include "storage/file.hpp"
 
 namespace bw::storage {
@@ -17,13 +18,14 @@ bool make_private_directory(const Path& dir);
 
 // Likewise, for a directory that the user named. If it is empty, it is made private, or shared with
 // `group` if that is not empty. One that holds anything keeps its mode, since it may hold more than
-// the job. Throws BadInput if it cannot be trusted or shared; returns false if it cannot be made.
-bool claim_directory(const Path& dir, const std::string& group = "");
+// the job. Throws BadInput if it cannot be trusted or shared. If it cannot be made, the result is
+// not is_own(), and errno says why. Keep the result for as long as the directory is used.
+HeldFolder claim_directory(const Path& dir, const std::string& group = "");
 
-// Throws BadInput if `path` is there, and another account owns it, can write to it, or made the
-// symbolic link by which we reach it.
-void check_trusted(const Path& path);
-void check_trusted(const File& file, const Path& path);  // what was opened, whatever is there now
+// Holds `dir`, which need not be there. Throws BadInput if another account owns it, can write to
+// it, or made the symbolic link by which we reach it.
+HeldFolder hold_trusted(const Path& dir);
+void check_trusted(const File& file, const Path& path);  // likewise, for what was opened
 
 bool is_shared(const Path& dir);
 

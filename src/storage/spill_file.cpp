@@ -19,7 +19,7 @@ std::uint64_t whole_pages(std::uint64_t bytes) {
 File open_unnamed(const Path& dir) {
   const Path path = scratch_name(dir / "spill");
   File file(path, O_RDWR | O_CREAT | O_EXCL);
-  if (file) unlink(path.c_str());
+  if (file) unlink(through_held(path).c_str());
   return file;
 }
 

@@ -23,6 +23,7 @@
 #include <cstdarg>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
 
 namespace {
 
@@ -45,6 +46,13 @@ std::atomic<bool>* entry_for(const char* path) {
     return nullptr;
   }
   return &seen_absent[std::atol(name + 8) % seen_absent.size()];
+}
+
+// By where its folder really is, since `path` may begin with a descriptor.
+bool is_in_ledger(const char* path) {
+  std::error_code absent;
+  const auto folder = std::filesystem::canonical(std::filesystem::path(path).parent_path(), absent);
+  return (folder / "").native().find("/ledger/") != std::string::npos;
 }
 
 int look_up(const char* path, const auto& call) {
@@ -83,7 +91,7 @@ int open(const char* path, int flags, ...) {
   va_start(arguments, flags);
   const auto mode = va_arg(arguments, mode_t);
   va_end(arguments);
-  if (has("nocto") && (flags & O_CREAT) != 0 && std::strstr(path, "/ledger/") != nullptr) {
+  if (has("nocto") && (flags & O_CREAT) != 0 && is_in_ledger(path)) {
     for (std::atomic<bool>& absent : seen_absent) absent.store(false, std::memory_order_relaxed);
   }
   return look_up(path, [&] { return openat(AT_FDCWD, path, flags, mode); });

@@ -7,6 +7,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -204,6 +205,7 @@ def test_etcd_members_answer_only_under_tls_and_to_the_jobs_certificate(jobs):
     probe.wait_until_held()
     member = next(pid for pid in job.processes() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
     flags = dict(word.split("=", 1) for word in Path(f"/proc/{member}/cmdline").read_text().split("\0") if "=" in word)
+    flags = {flag: value.replace("/proc/self/", f"/proc/{member}/") for flag, value in flags.items()}
     anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     anonymous.load_verify_locations(flags["--trusted-ca-file"])
     certified = ssl.create_default_context(cafile=flags["--trusted-ca-file"])
@@ -229,3 +231,67 @@ def test_a_replica_that_is_damaged_before_it_is_encrypted_is_fetched_again(jobs)
     job = jobs.spawn([*preload, BLOCKWORK, *words("drill", drill, LAYOUT, "--kill m1@4 --json --dir", dir)], dir)
     assert job.outcome()["answer"] == drill_answer(drill)
     assert "blob-damaged" in [note["event"] for note in job.events()]
+
+
+def planted_beside(dir):
+    """Moves `dir` away as a colleague can, and puts an empty tree of the same shape in its place."""
+    (planted := dir.with_name("planted")).mkdir()
+    for folder in filter(Path.is_dir, dir.rglob("*")):
+        (planted / folder.relative_to(dir)).mkdir(parents=True, exist_ok=True)
+    moved = dir.rename(dir.with_name("moved"))
+    planted.rename(dir)
+    return moved
+
+
+@pytest.mark.parametrize("ledger", ["dir", "etcd"])
+def test_a_job_keeps_to_its_directory_when_another_takes_the_name(jobs, ledger):
+    probe = Probe(jobs, 300).set("slow")
+    job = probe.start("--machines 3 --processes 1 --commit 2 --kill m1@200 --ledger", ledger)
+    job.wait_for_commit()
+    planted_beside(job.dir)
+    probe.clear("slow")
+    assert job.outcome()["answer"] == probe.answer()
+    assert not list(filter(Path.is_file, job.dir.rglob("*")))
+
+
+def test_a_node_keeps_to_its_directories_when_others_take_their_names(jobs):
+    probe = Probe(jobs, 300).set("slow")
+    top = jobs.folder / "project"
+    paths = {name: top / name for name in ["store", "logs", "ledger", "jobs-dir"]}
+    node = jobs.spawn([BLOCKWORK, *node_options(jobs, **paths), "--", *probe.command("--json --commit 2")], top)
+    wait_until(lambda: list(top.glob("store/m0/pack-*")), "a replica")
+    planted_beside(top)
+    probe.clear("slow")
+    assert node.outcome()["answer"] == probe.answer()
+    assert not list(filter(Path.is_file, top.rglob("*")))
+
+
+@needs_root
+def test_status_writes_nothing_where_another_accounts_job_leads_it(jobs):
+    job = Probe(jobs, 100_000).set("slow").start("--machines 2 --processes 1 --commit 2")
+    job.wait_for_commit()
+    (job.dir / "shown-record").unlink()
+    for path in job.dir, job.dir / "ledger":
+        os.chown(path, STRANGER, STRANGER)
+    assert job.status()["state"] == "running" and not (job.dir / "shown-record").exists()
+    os.chown(job.dir / "ledger", 0, 0)
+    check_refused(blockwork("status", job.dir), job.dir / "ledger")
+
+
+def test_status_does_not_wait_at_a_named_pipe(jobs):
+    os.mkfifo(jobs.folder / "job.json")
+    assert blockwork("status", jobs.folder).returncode == 2
+
+
+@needs_root
+def test_a_directory_that_keeps_changing_places_with_a_dangling_link_is_never_taken(jobs):
+    dir, link = jobs.folder / "job", jobs.folder / "link"
+    plant(dir, "owned")
+    link.symlink_to("nowhere")
+    os.lchown(link, STRANGER, STRANGER)
+    theirs = os.open(dir, os.O_RDONLY)
+    flip = f"import ctypes\nc = ctypes.CDLL(None)\nwhile True: c.renameat2(-100, {bytes(dir)}, -100, {bytes(link)}, 2)"
+    jobs.spawn([sys.executable, "-c", flip], dir)
+    statuses = {blockwork("drill", DRILL, "--processes 1 --dir", dir).returncode for _ in range(300)}
+    assert statuses == {2} and os.listdir(theirs) == []
+    os.close(theirs)

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <set>
+#include <sstream>
 
 #include "launcher/status.hpp"
 #include "runtime/machine/event_log.hpp"
@@ -24,7 +24,7 @@ struct Logs {
 };
 
 void read_events(const fs::path& file, std::vector<Json>& events) {
-  std::ifstream lines(file);
+  std::istringstream lines(bw::read_file(file).value_or(""));
   for (std::string line; std::getline(lines, line);) {
     Json note = Json::parse(bw::EventLog::last_note_in(line), nullptr, false);
     if (note.is_object() && note["time"].is_number() && note["event"].is_string()) {

@@ -27,8 +27,7 @@ constexpr auto repair_gap = 300ms;  // between tries to repair
 constexpr auto quick_failure_time = 10s;
 constexpr int max_quick_failures = 2;
 
-Lock claim(const Path& dir) {
-  claim_directory(dir);
+Lock lock_in(const Path& dir) {
   Lock lock(dir / "lock");
   if (lock) return lock;
   throw BadInput(
@@ -37,10 +36,18 @@ Lock claim(const Path& dir) {
                   dir.native()));
 }
 
+// A member runs in the cluster's directory, and so reaches it even if that is renamed.
+std::string for_member(const Path& file) { return "/proc/self/cwd" / file.filename(); }
+
 class LocalCluster final : public EtcdCluster {
  public:
   explicit LocalCluster(const Path& dir)
-      : dir_(dir), etcd_(find_etcd()), lock_(claim(dir)), certificates_(dir), members_(dir) {
+      : dir_(dir),
+        etcd_(find_etcd()),
+        held_(claim_directory(dir)),
+        lock_(lock_in(dir)),
+        certificates_(dir),
+        members_(dir) {
     members_.formed ? resume() : form();
   }
 
@@ -176,7 +183,7 @@ class LocalCluster final : public EtcdCluster {
     seat.disk = {};
     seat.quick_failures = 0;
     std::error_code error;
-    std::filesystem::remove_all(seat.data_dir, error);
+    std::filesystem::remove_all(through_held(seat.data_dir), error);
     return !error && sync_directory(dir_);
   }
 
@@ -184,7 +191,7 @@ class LocalCluster final : public EtcdCluster {
     std::vector<std::string> peers;
     for (const Seat& each : members_.seats) peers.push_back(each.name + "=" + each.peer_url());
     std::vector<std::string> command = {
-        etcd_, "--name=" + seat.name, "--data-dir=" + seat.data_dir.native(),
+        etcd_, "--name=" + seat.name, "--data-dir=" + for_member(seat.data_dir),
         "--listen-client-urls=" + seat.client_url(), "--advertise-client-urls=" + seat.client_url(),
         "--listen-peer-urls=" + seat.peer_url(), "--initial-advertise-peer-urls=" + seat.peer_url(),
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
@@ -198,9 +205,9 @@ class LocalCluster final : public EtcdCluster {
         "--log-level=error"};  // it warns about every request through the gateway
     for (const std::string side : {"--", "--peer-"}) {
       command.insert(command.end(), {side + "client-cert-auth",
-                                     side + "trusted-ca-file=" + certificates_.ca.native(),
-                                     side + "cert-file=" + certificates_.member.native(),
-                                     side + "key-file=" + certificates_.member_key.native()});
+                                     side + "trusted-ca-file=" + for_member(certificates_.ca),
+                                     side + "cert-file=" + for_member(certificates_.member),
+                                     side + "key-file=" + for_member(certificates_.member_key)});
     }
     seat.process.start(command, dir_ / (seat.name + ".log"));
     seat.started = Clock::now();
@@ -239,6 +246,7 @@ class LocalCluster final : public EtcdCluster {
 
   const Path dir_;
   const Path etcd_;
+  const HeldFolder held_;
   const Lock lock_;
   const Certificates certificates_;
   Members members_;

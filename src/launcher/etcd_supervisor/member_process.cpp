@@ -20,9 +20,9 @@ namespace bw::storage {
 namespace {
 
 // Runs between fork and exec, so it allocates nothing.
-[[noreturn]] void become(char* const* arguments, const char* log, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, const char* dir, const char* log, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) ::_exit(1);
+  if (::getppid() != parent || ::chdir(dir) != 0) ::_exit(1);
   ::umask(0077);
   ::setpgid(0, 0);  // Ctrl-C must spare it, since the job then makes one more commit
   sigset_t none;
@@ -80,8 +80,10 @@ void MemberProcess::start(const std::vector<std::string>& command, const Path& l
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   const pid_t parent = ::getpid();
+  const HeldPath dir = through_held(log.parent_path());
+  const Path log_name = log.filename();
   const pid_t child = ::fork();
-  if (child == 0) become(arguments.data(), log.c_str(), parent);
+  if (child == 0) become(arguments.data(), dir.c_str(), log_name.c_str(), parent);
   pid_ = std::max(child, 0);
 }
 

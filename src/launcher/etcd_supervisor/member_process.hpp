@@ -22,7 +22,7 @@ class MemberProcess {
   MemberProcess(const MemberProcess&) = delete;
   ~MemberProcess() { kill(); }
 
-  void start(const std::vector<std::string>& command, const Path& log);
+  void start(const std::vector<std::string>& command, const Path& log);  // in the folder of `log`
   void kill();
 
   // Checks whether the process has ended, without waiting.

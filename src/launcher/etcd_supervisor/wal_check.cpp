@@ -38,7 +38,8 @@ std::uint64_t last_frame_in(const Path& segment, std::uint64_t from) {
 
 std::string identity_of(const Path& path) {
   struct statx found {};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0) return {};
+  if (::statx(AT_FDCWD, through_held(path).c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0)
+    return {};
   if ((found.stx_mask & STATX_BTIME) == 0) found.stx_btime = {};
   return fmt::format("{}@{}.{}", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
 }

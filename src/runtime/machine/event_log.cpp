@@ -17,7 +17,7 @@ void EventLog::write(Event event, std::string_view detail, Time at) {
   using Json = nlohmann::ordered_json;
   if (bytes_left_ == 0) return;
   if (!file_) {
-    file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    file_ = Fd(open(through_held(path_).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     storage::share_as_directory(file_.get(), path_);
   }
   const std::chrono::duration<double> time = at.time_since_epoch();

@@ -40,7 +40,8 @@ InputMemory InputMemory::make(std::uint64_t budget_bytes, const fs::path& store)
   const std::size_t bytes = budget_bytes + detail::WorkerContext::index_bytes;
   InputMemory made{try_map_shared(bytes), bytes};
   if (!made.mapping) return {};
-  made.spill_file = std::make_shared<Fd>(open(store.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  made.spill_file =
+      std::make_shared<Fd>(open(through_held(store).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   struct statvfs disk {};
   // The rest of the disk is left to checkpoints, which cannot be made again.
   if (fstatvfs(made.spill_file->get(), &disk) == 0)

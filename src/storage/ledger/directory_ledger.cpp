@@ -57,7 +57,7 @@ class DirectoryLedger final : public BlockingLedger {
     const std::uint64_t version = expected_version + 1;
     const Path scratch = scratch_name(path_of(version));
     const Ledger::CasResult outcome = publish(scratch, version, record);
-    ::unlink(scratch.c_str());
+    ::unlink(through_held(scratch).c_str());
     if (outcome != Ledger::CasResult::won) return outcome;
     if (!make_durable(version)) return Ledger::CasResult::unknown;
     if (version > versions_kept) File(path_of(version - versions_kept), O_WRONLY).truncate(0);
@@ -130,7 +130,8 @@ class DirectoryLedger final : public BlockingLedger {
     const std::optional<bool> follows = version > 1 ? exists(version - 1) : true;
     if (follows != true)
       return follows.has_value() ? Ledger::CasResult::lost : Ledger::CasResult::unknown;
-    if (::link(scratch.c_str(), path_of(version).c_str()) == 0) return Ledger::CasResult::won;
+    if (::link(through_held(scratch).c_str(), through_held(path_of(version)).c_str()) == 0)
+      return Ledger::CasResult::won;
     // NFS may repeat a link whose reply was lost, and report that its own first try is in the way.
     const auto ours = file.status();
     const auto winner = File(path_of(version), O_RDONLY).status();
@@ -148,11 +149,11 @@ int try_to_link_in(const Path& dir) {
   if (!make_private_directory(dir)) return errno;
   const Path first = scratch_name(dir / "trial");
   const Path second = scratch_name(dir / "trial");
-  const bool linked =
-      File(first, O_WRONLY | O_CREAT | O_EXCL) && ::link(first.c_str(), second.c_str()) == 0;
+  const bool linked = File(first, O_WRONLY | O_CREAT | O_EXCL) &&
+                      ::link(through_held(first).c_str(), through_held(second).c_str()) == 0;
   const int reason = linked ? 0 : errno;
-  ::unlink(first.c_str());
-  ::unlink(second.c_str());
+  ::unlink(through_held(first).c_str());
+  ::unlink(through_held(second).c_str());
   return reason;
 }
 

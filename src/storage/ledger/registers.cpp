@@ -12,7 +12,8 @@ namespace {
 // As in the directory ledger, link(2) decides who was first, and no lock is held.
 class DirectoryRegisters final : public Registers {
  public:
-  explicit DirectoryRegisters(Path dir) : dir_(std::move(dir)) {}
+  explicit DirectoryRegisters(Path dir, HeldFolder above = {})
+      : dir_(std::move(dir)), above_(std::move(above)) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     if (!make_private_directory(dir_)) return std::nullopt;
@@ -35,9 +36,9 @@ class DirectoryRegisters final : public Registers {
       // Reading it back tells who won, also where NFS repeats a link whose reply was lost.
       if (file && file.write(0, wrap_checked(version, value).text()) &&
           (!must_sync || file.sync())) {
-        std::ignore = ::link(scratch.c_str(), (dir_ / name).c_str());
+        std::ignore = ::link(through_held(scratch).c_str(), through_held(dir_ / name).c_str());
       }
-      ::unlink(scratch.c_str());
+      ::unlink(through_held(scratch).c_str());
       found = read(name);
     }
     if (!found || found->empty()) return std::nullopt;
@@ -55,6 +56,7 @@ class DirectoryRegisters final : public Registers {
  private:
   static constexpr std::uint64_t version = 1;
   const Path dir_;
+  const HeldFolder above_;
 };
 
 }  // namespace
@@ -62,8 +64,8 @@ class DirectoryRegisters final : public Registers {
 std::unique_ptr<Registers> open_registers(const LedgerPlace& place, const std::string& group) {
   if (place.is_in_object_store()) return object_registers(place);
   if (!place.endpoints.empty()) return etcd_registers(place);
-  claim_directory(place.dir, group);
-  return directory_registers(place.dir / "registers");
+  return std::make_unique<DirectoryRegisters>(place.dir / "registers",
+                                              claim_directory(place.dir, group));
 }
 
 std::unique_ptr<Registers> directory_registers(const Path& dir) {

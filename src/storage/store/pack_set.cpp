@@ -143,7 +143,7 @@ void PackSet::delete_pack(PackNumber number) {
   if (growing_ == number) growing_.reset();
   if (last_read_.first == number) last_read_ = {};
   packs_.erase(number);
-  ::unlink(path_of(number).c_str());
+  ::unlink(through_held(path_of(number)).c_str());
 }
 
 void PackSet::forget_beyond(PackNumber number, std::uint64_t bytes) {

@@ -7,6 +7,7 @@
 
 #include <blockwork/errors.hpp>
 
+#include "base/held_folder.hpp"
 #include "protocol/timeouts.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 #include "storage/ledger/checked_value.hpp"
@@ -131,7 +132,7 @@ void check_etcd_place(const LedgerPlace& place) {
     throw BadInput(fmt::format("'{}' is not an etcd URL: write https://HOST:PORT", url));
   }
   for (const auto& file : {place.ca, place.certificate, place.private_key}) {
-    if (file.empty() || ::access(file.c_str(), R_OK) == 0) continue;
+    if (file.empty() || ::access(through_held(file).c_str(), R_OK) == 0) continue;
     throw BadInput(fmt::format("cannot read {}, which etcd needs: check the path", file.native()));
   }
 }

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/fork_guard.hpp"
+#include "base/held_folder.hpp"
 #include "base/require.hpp"
 #include "protocol/timeouts.hpp"
 
@@ -37,7 +38,10 @@ void explain_bad_certificate(const std::string& url, const char* why) {
 }  // namespace
 
 struct Gateway::Curl {
-  explicit Curl(const LedgerPlace& place) {
+  explicit Curl(const LedgerPlace& place)
+      : ca(through_held(place.ca)),
+        certificate(through_held(place.certificate)),
+        private_key(through_held(place.private_key)) {
     const ForkGuard guard;
     static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
     multi = curl_multi_init();
@@ -59,14 +63,14 @@ struct Gateway::Curl {
     curl_easy_setopt(easy, CURLOPT_WRITEDATA, &reply);
     curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(place.endpoints.size()));
     if (!place.ca.empty()) {
-      curl_easy_setopt(easy, CURLOPT_CAINFO, place.ca.c_str());
+      curl_easy_setopt(easy, CURLOPT_CAINFO, ca.c_str());
       curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
     }
     if (!place.certificate.empty()) {
-      curl_easy_setopt(easy, CURLOPT_SSLCERT, place.certificate.c_str());
+      curl_easy_setopt(easy, CURLOPT_SSLCERT, certificate.c_str());
     }
     if (!place.private_key.empty()) {
-      curl_easy_setopt(easy, CURLOPT_SSLKEY, place.private_key.c_str());
+      curl_easy_setopt(easy, CURLOPT_SSLKEY, private_key.c_str());
     }
   }
   Curl(const Curl&) = delete;
@@ -102,6 +106,7 @@ struct Gateway::Curl {
     return value;
   }
 
+  const HeldPath ca, certificate, private_key;  // they are read for each connection
   CURLM* multi = nullptr;
   CURL* easy = nullptr;
   curl_slist* headers = nullptr;
