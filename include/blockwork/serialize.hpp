@@ -1,12 +1,13 @@
 #pragma once
 
 // Turns values into bytes and back. Numbers, enums, C arrays, standard containers, tuples,
-// optionals, variants, smart pointers and plain structs of these need no code. Any other class
+// optionals, variants, unique pointers and plain structs of these need no code. Any other class
 // needs one line:
 //
 //   void serialize(auto& archive) { archive(first_, second_); }
 //
-// Two shared pointers to one object come back as pointers to two.
+// A type that would be saved only in part does not compile. Two shared pointers to one object come
+// back as pointers to two, so the object must be const.
 //
 // Equal values give equal bytes (padding is never written), which replay relies on. Unordered
 // containers are the exception: in a message, they can turn a replay into a rollback. Reading
@@ -49,6 +50,37 @@ concept TupleLike = requires {
 template <class T>
 concept Nullable = is_a<T, std::optional> || is_a<T, std::unique_ptr> || is_a<T, std::shared_ptr>;
 
+// Converts only to a base class of T.
+template <class T>
+struct AnyBaseOf {
+  template <class Base>
+  requires std::is_base_of_v<Base, T> &&(!std::is_same_v<Base, T>)operator Base() const {  // NOLINT
+    std::terminate();  // never called; see AnyField
+  }
+};
+
+// It is saved by its fields, even if it can also be looped over.
+template <class T>
+concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T> && !TupleLike<T> && !requires {
+  T{AnyBaseOf<T>{}};
+};
+
+// A range that holds nothing but its elements. Any other class that has begin() and end() may have
+// fields besides, so it must be a container in the standard's sense, a view, or vouch for itself.
+template <class T>
+concept Container = std::ranges::sized_range<T> && !PlainStruct<T> &&
+                    (
+                        std::ranges::view<T> || requires { typename T::allocator_type; } ||
+                        requires { typename T::HoldsOnlyItsElements; });
+
+// A container is read back with a default comparator, hash and equality.
+template <class T>
+concept HasStatefulOrder = requires {
+  requires !std::is_empty_v<typename T::key_compare>;
+}
+|| requires { requires !std::is_empty_v<typename T::hasher>; }
+|| requires { requires !std::is_empty_v<typename T::key_equal>; };
+
 // True if the memory of a T is its serialized form: any bits are valid and there is no padding.
 template <class T>
 constexpr bool is_packed() {
@@ -59,7 +91,7 @@ constexpr bool is_packed() {
   } else if constexpr (!std::is_aggregate_v<T> || !std::is_trivially_copyable_v<T> ||
                        SerializesItself<T>) {
     return false;
-  } else if constexpr (std::ranges::range<T>) {
+  } else if constexpr (std::ranges::range<T> && !PlainStruct<T>) {
     return is_packed<std::ranges::range_value_t<T>>();
   } else {
     return []<class... Fields>(std::tuple<Fields&...>*) {
@@ -70,18 +102,50 @@ constexpr bool is_packed() {
 }
 
 template <class T>
-concept PackedRange = std::ranges::contiguous_range<T> &&
+concept PackedRange = Container<T> && std::ranges::contiguous_range<T> &&
     is_packed<std::ranges::range_value_t<T>>();
 
 // Never defined: names the class that declares a member.
 template <class Owner, class Member>
 Owner* owner_of(Member Owner::*);
 
+// The padding at the end of a class, in which a derived class may put fields of its own.
+template <class T, std::size_t Count = 1>
+constexpr std::size_t tail_padding() {
+  if constexpr (Count >= alignof(T)) {
+    return Count - 1;
+  } else if constexpr (std::is_final_v<T>) {
+    struct Followed {
+      [[no_unique_address]] T first;
+      char more[Count];  // NOLINT(modernize-avoid-c-arrays)
+    };
+    return sizeof(Followed) > sizeof(T) ? Count - 1 : tail_padding<T, Count + 1>();
+  } else {
+    struct Followed : T {
+      char more[Count];  // NOLINT(modernize-avoid-c-arrays)
+    };
+    return sizeof(Followed) > sizeof(T) ? Count - 1 : tail_padding<T, Count + 1>();
+  }
+}
+
+template <class T, class Base>
+constexpr bool adds_fields(Base* /*base*/) {
+  if constexpr (std::is_same_v<T, Base> || sizeof(Base) < sizeof(T)) {
+    return sizeof(Base) < sizeof(T);
+  } else if constexpr (std::is_empty_v<Base>) {
+    return !std::is_empty_v<T>;
+  } else {
+    return tail_padding<T>() < tail_padding<Base>();
+  }
+}
+
 // Whether T adds fields to a base class that would be saved in its stead, as does
 // `struct Tile : std::vector<float> { int count; }`.
 template <class T>
-concept OutgrowsItsBase = (sizeof(*owner_of(&T::template serialize<AnyArchive>)) < sizeof(T)) ||
-                          (!SerializesItself<T> && sizeof(*owner_of(&T::size)) < sizeof(T));
+concept OutgrowsItsBase =
+    (adds_fields<T>(decltype(owner_of(&T::template serialize<AnyArchive>)){})) ||
+    (!SerializesItself<T> && adds_fields<T>(decltype(owner_of(&T::size)){})) ||
+    (!SerializesItself<T> && adds_fields<T>(decltype(owner_of(&T::max_size)){}));
 
 // Nested Bytes start at a multiple of this, so that they can be viewed in place as arrays.
 inline constexpr std::size_t alignment = 8;
@@ -146,7 +210,7 @@ class Writer {
       (*this)(value.real(), value.imag());
     } else if constexpr (detail::is_a<T, std::chrono::duration>) {
       write(value.count());
-    } else if constexpr (std::ranges::range<T>) {
+    } else if constexpr (std::ranges::range<T> && !detail::PlainStruct<T>) {
       for (const auto& element : value) write(element);
     } else {
       std::apply(*this, detail::fields_of(value));
@@ -196,6 +260,10 @@ class Writer {
       static_assert(
           detail::is_a<T, std::optional> || !std::is_polymorphic_v<Held> || std::is_final_v<Held>,
           "a pointer to a base class would lose the derived part: use std::variant");
+      static_assert(!detail::is_a<T, std::shared_ptr> ||
+                        std::is_const_v<std::remove_reference_t<decltype(*value)>>,
+                    "a recovery would part shared pointers: use std::shared_ptr<const T>, "
+                    "std::unique_ptr, or an index into a vector");
       if (value) write(*value);
     } else if constexpr (detail::is_a<T, std::variant>) {
       length(value.index());
@@ -207,8 +275,10 @@ class Writer {
     } else if constexpr (detail::PackedRange<T>) {
       length(value.size());
       packed(value.data(), value.size());
-    } else if constexpr (std::ranges::sized_range<T>) {
+    } else if constexpr (detail::Container<T>) {
       static_assert(!std::is_empty_v<typename T::value_type>, "send a count instead");
+      static_assert(!detail::HasStatefulOrder<T>,
+                    "a container's comparator or hash would be lost: use one that has no fields");
       length(value.size());
       if constexpr (requires { typename T::hasher; }) {
         if (splits_floats()) return write_sorted(value);
@@ -306,7 +376,7 @@ class Reader {
       value.resize(length(sizeof *value.data()));
       const std::size_t size = value.size() * sizeof *value.data();
       if (size > 0) std::memcpy(static_cast<void*>(value.data()), take(size), size);
-    } else if constexpr (std::ranges::sized_range<T>) {
+    } else if constexpr (detail::Container<T>) {
       read_elements(value);
     } else {
       std::apply(*this, detail::fields_of(value));

@@ -17,6 +17,8 @@ namespace nb = nanobind;
 // The contiguous memory of a Python object.
 class Part {
  public:
+  using HoldsOnlyItsElements = void;  // so it is saved as a container of bytes
+
   Part() = default;
   explicit Part(nb::handle owner, int flags = PyBUF_C_CONTIGUOUS);
   void resize(std::size_t size);  // becomes a new bytearray, for a Reader to fill

@@ -10,7 +10,9 @@ ROOT = Path(__file__).parents[2]
 BUILD = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).parents[1]
 PROGRAM = """
 #include <blockwork/blockwork.hpp>
+#include <set>
 struct Tile { bw::Array<double> heat; std::vector<int> list; };
+struct Layer { std::vector<float> cells; int level = 0; void serialize(auto& archive) { archive(cells, level); } };
 int main(int argc, char** argv) {
   bw::Job<Tile> job(argc, argv, {.cells = {8, 8}, .blocks = {2, 1}, .ghost = 1});
   const auto links = bw::Links::adjacent(job.decomposition(), bw::Neighbors::all);
@@ -49,6 +51,12 @@ def first_error(compiled):
     ("struct Base { virtual ~Base() = default; }; bw::to_bytes(std::unique_ptr<Base>())", "derived part"),
     ("struct Counted : bw::Array<float> { long count; }; bw::to_bytes(Counted())", "only the base class"),
     ("struct Counted : std::vector<float> { long count; }; bw::to_bytes(Counted())", "only the base class"),
+    ("struct Counted : Layer { int count; }; bw::to_bytes(Counted())", "only the base class"),
+    ("bw::to_bytes(std::set<int, bool (*)(int, int)>())", "comparator"),
+    ("bw::to_bytes(std::shared_ptr<int>())", "std::shared_ptr<const T>"),
+    ("class Image { int rows = 0; std::vector<int> all; public: auto begin() const { return all.begin(); } "
+     "auto end() const { return all.end(); } auto data() const { return all.data(); } "
+     "auto size() const { return all.size(); } }; bw::to_bytes(Image())", "serialize(archive)"),
     ("job.merge([](Tile& tile) { return tile.list.empty(); }, std::plus())", "same type of number"),
     ("job.merge([](Tile&) { return 0.5; }, std::plus<int>())", "same type of number"),
     ("job.merge_arrays<int>(4, [](Tile& tile, auto) { return tile.list; }, std::plus())", "writes into its span"),

@@ -92,9 +92,45 @@ TEST(Serialize, SetsAsideTheFloatsOfCArrays) {
   EXPECT_EQ(floats.doubles, (std::vector<double>{1, 2, 3}));
 }
 
+struct Image {
+  int rows = 0;
+  std::vector<float> pixels;
+
+  auto begin() const { return pixels.begin(); }
+  auto end() const { return pixels.end(); }
+  float* data() { return pixels.data(); }
+  const float* data() const { return pixels.data(); }
+  std::size_t size() const { return pixels.size(); }
+  void resize(std::size_t count) { pixels.resize(count); }
+};
+
+TEST(Serialize, SavesAllFieldsOfAStructThatCanBeLoopedOver) {
+  const auto copy = from_bytes<Image>(to_bytes(Image{3, {1, 2}}));
+  EXPECT_EQ(copy.rows, 3);
+  EXPECT_EQ(copy.pixels, (std::vector<float>{1, 2}));
+}
+
+struct Layer {
+  std::vector<float> cells;
+  int level = 0;
+  void serialize(auto& archive) { archive(cells, level); }
+};
+struct NamedLayer final : Layer {};
+struct CountedLayer final : Layer {
+  bool is_counted = false;  // in the padding of the base
+};
+struct Row : std::vector<float> {};
+
+TEST(Serialize, TakesADerivedClassOnlyIfItAddsNoFields) {
+  static_assert(sizeof(CountedLayer) == sizeof(Layer) && detail::OutgrowsItsBase<CountedLayer>);
+  EXPECT_EQ(from_bytes<NamedLayer>(to_bytes(NamedLayer{{{}, 2}})).level, 2);
+  EXPECT_EQ(from_bytes<Row>(to_bytes(Row{{1, 2}})).back(), 2);
+}
+
 TEST(Serialize, RoundTripsPointersAndArrays) {
   EXPECT_EQ(*from_bytes<std::unique_ptr<int>>(to_bytes(std::make_unique<int>(4))), 4);
-  EXPECT_EQ(from_bytes<std::shared_ptr<const int>>(to_bytes(std::shared_ptr<int>())), nullptr);
+  EXPECT_EQ(from_bytes<std::shared_ptr<const int>>(to_bytes(std::shared_ptr<const int>())),
+            nullptr);
 
   Array<float> array(Box{{-1, 2}, {1, 5}});
   array(0, 4) = 7;
