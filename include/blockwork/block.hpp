@@ -31,6 +31,19 @@ constexpr std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
   return hash ^ (hash >> 31);
 }
 
+// Identifies a step, in these iterations of the loops around it, for Block::seed.
+constexpr std::uint64_t place_of(std::uint32_t step, std::span<const std::int64_t> iterations) {
+  std::uint64_t hash = mix(0, step);
+  for (const std::int64_t iteration : iterations) hash = mix(hash, iteration);
+  return hash;
+}
+
+// Where the analyst declared a step of the library, which may be several steps or a loop inside.
+struct Site {
+  std::uint32_t step = 0;
+  std::uint32_t loops = 0;  // that are around it
+};
+
 }  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
@@ -48,7 +61,7 @@ class MergedValues {
   // yet, or belongs to another job.
   template <class T>
   const T& get(Merged<T> merged) const {
-    if (job_ != 0 && merged.job != job_) {
+    if (!are_of_job(merged.job)) {
       throw std::logic_error(
           "that Merged names no merge of this job: it is unset, another job's, or was captured by "
           "reference and is gone");
@@ -60,6 +73,8 @@ class MergedValues {
     if (!value.decoded) value.decoded = std::make_shared<const T>(from_bytes<T>(value.bytes));
     return *static_cast<const T*>(value.decoded.get());
   }
+
+  bool are_of_job(std::uint32_t serial) const { return job_ == 0 || serial == job_; }
 
   // Empty if that merge has not run.
   Bytes bytes(std::uint32_t index) const {
@@ -100,8 +115,14 @@ class PlanContext {
     return values_->get(merged);
   }
 
- protected:
+  // For the library's own use, to seed the generators of a condition.
   std::uint64_t place() const { return place_; }
+
+ protected:
+  PlanContext at(std::uint32_t step, std::span<const std::int64_t> iterations) const {
+    return {*values_, iterations.empty() ? 0 : iterations.back(),
+            detail::place_of(step, iterations)};
+  }
 
  private:
   const MergedValues* values_;
@@ -138,11 +159,23 @@ class Block : public PlanContext {
   Epoch epoch() const { return sink_ == nullptr ? Epoch() : sink_->epoch(); }
   void set_sink(detail::PieceSink* sink) { sink_ = sink; }
 
+  // For a merge of the library's that calls the analyst's function: this block as that function is
+  // to see it, with one seed and the iteration of the analyst's own loop, however often it is
+  // asked.
+  Block seen_from(detail::Site site) const {
+    if (site.loops > iterations_.size()) throw std::logic_error("a block does not know its loops");
+    return {*decomposition_, id_, round_, at(site.step, iterations_.first(site.loops))};
+  }
+  void set_iterations(std::span<const std::int64_t> outermost_first) {
+    iterations_ = outermost_first;
+  }
+
  private:
   const Decomposition* decomposition_;
   BlockId id_;
   Round round_;
   detail::PieceSink* sink_ = nullptr;
+  std::span<const std::int64_t> iterations_;  // empty in a local step
 };
 
 }  // namespace bw

@@ -203,14 +203,16 @@ class Job {
   // For a long list that only main() reads, such as a catalog: joins `std::vector<T>
   // list_of(State&)` of every block, in the declared order. Unlike a merge, it sends each block's
   // part straight to the machines that keep the result. A job may have several, and wherever they
-  // are declared they run after the last step. If that is a merge, they overlap with it, and
-  // `list_of` cannot read its result.
+  // are declared they run after the last step. If that is a merge, they overlap with it, unless one
+  // takes the block, and so may read its result.
   template <class ListOf, class T = typename detail::ValueOf<ListOf, State>::value_type>
   Gathered<T> gather(ListOf list_of) {
+    plan_.gather_reads_merges |= std::is_invocable_v<const ListOf&, State&, const Block&>;
     return {plan_.add_gather([list_of](void* held, const Block& block) {
-      const std::vector<T> list = detail::call(list_of, block, state(held));
-      return list.empty() ? Bytes() : to_bytes(list);
-    })};
+              const std::vector<T> list = detail::call(list_of, block, state(held));
+              return list.empty() ? Bytes() : to_bytes(list);
+            }),
+            plan_.serial};
   }
 
   // Adds `std::vector<Row> rows_of(State&)` of every block to a table (io/table.hpp). It may stand

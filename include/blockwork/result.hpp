@@ -13,6 +13,7 @@ namespace bw {
 template <class T>
 struct Gathered {
   std::uint32_t index = 0;  // among the job's gathers
+  std::uint32_t job = 0;    // its serial number
 };
 
 // A complete answer, and how the run went.
@@ -45,8 +46,13 @@ struct Result {
     return values.get(merged);
   }
 
+  // Throws std::logic_error if that gather belongs to another job.
   template <class T>
   std::vector<T> get(Gathered<T> gathered) const {
+    if (!values.are_of_job(gathered.job)) {
+      throw std::logic_error(
+          "that Gathered names no gather of this job: it is unset, or another job's");
+    }
     std::vector<T> all;
     for (const Bytes& chunk : chunks) {
       const Bytes list = from_bytes<std::vector<Bytes>>(chunk).at(gathered.index);

@@ -186,33 +186,26 @@ class Outbox(RoutedOutbox):
         return self._lent.links()
 
 
-def _takes_block(callback: Callable, others: int) -> bool:
+def takes_block(callback: Callable, others: int) -> bool:
     """Raises BadInput if it can be called neither with the block nor without."""
     try:
         signature = inspect.signature(callback)
     except ValueError:  # a built-in function
         return False
-    takes_block = any(p.kind in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD)
-                      and (p.default is p.empty or p.name == "block")
-                      for p in list(signature.parameters.values())[others:others + 1])
+    takes = any(p.kind in (p.POSITIONAL_ONLY, p.POSITIONAL_OR_KEYWORD)
+                and (p.default is p.empty or p.name == "block")
+                for p in list(signature.parameters.values())[others:others + 1])
     try:
-        signature.bind(*range(others + takes_block))
+        signature.bind(*range(others + takes))
     except TypeError as error:
         raise BadInput(f"{getattr(callback, '__name__', 'a callback')}{signature} is to be called "
                        f"with {others} argument{'s' * (others != 1)}, and then the block if it takes "
                        f"that: {error}") from None
-    return takes_block
+    return takes
 
 
 def with_block(callback: Callable, grid: Grid, others: int) -> Callable:
     """Takes the engine's block, then `others` arguments; `callback` gets a Block if it asks."""
-    if _takes_block(callback, others):
+    if takes_block(callback, others):
         return lambda lent, *arguments: callback(*arguments, Block(grid, lent))
     return lambda lent, *arguments: callback(*arguments)
-
-
-def finder_of(field: _fields.Field, grid: Grid) -> Callable[[Any, Any], Any]:
-    """Takes the engine's block and a state, and gives the array that `field` names."""
-    if callable(field):
-        return with_block(field, grid, 1)
-    return lambda lent, state: _fields.find(field, state)

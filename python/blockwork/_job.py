@@ -351,7 +351,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raise BadInput("gather runs once, after the last step: declare it outside loops and conditions, or "
                            "write each iteration's rows with write_table")
         call = self._callback(list_of, 1)
-        index = self._plan.gather(lambda state, lent: _merging.checked_list(call(lent, state)))
+        index = self._plan.gather(lambda state, lent: _merging.checked_list(call(lent, state)),
+                                  takes_block(list_of, 1))
         return Answer(self.grid, lambda result: _merging.joined_lists(result.gathered(index)))
 
     def repeat(self, count: int) -> contextlib.AbstractContextManager[None]:

@@ -42,12 +42,15 @@ void merge_along(Job& job, const std::vector<int>& axes, Callback value_of, Call
 }
 
 // A block's part of the list is one pickled object, or none.
-std::uint32_t gather(Job& job, Callback part_of) {
+std::uint32_t gather(Job& job, Callback part_of, bool takes_block) {
   const auto list_of = [part_of](State& state, const bw::Block& block) {
     const nb::object part = call_for(block, part_of, state.object());
     return part.is_none() ? std::vector<Value>() : std::vector{Value{part}};
   };
-  return job.gather(list_of).index;
+  const bool reads_merges = job.plan().gather_reads_merges || takes_block;
+  const std::uint32_t index = job.gather(list_of).index;
+  job.plan().gather_reads_merges = reads_merges;  // `list_of` itself always takes the block
+  return index;
 }
 
 nb::object to_python(const bw::Bytes& bytes) { return nb::bytearray(bytes.data(), bytes.size()); }

@@ -90,6 +90,22 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
+Site Plan::next_site() const {
+  return {static_cast<std::uint32_t>(steps.size()),
+          static_cast<std::uint32_t>(std::ranges::count_if(steps, is_open<Loop>))};
+}
+
+void Plan::check_once_in_each_window(std::string_view what) const {
+  if (!decomposition.grid().windows) return;
+  const auto innermost = std::find_if(steps.rbegin(), steps.rend(), [](const Step& step) {
+    return is_open<Loop>(step) || is_open<When>(step);
+  });
+  if (innermost != steps.rend() && is_over_windows(*innermost)) return;
+  throw BadInput(std::string(what) +
+                 " links each window to the last, so it must run once in each: declare it directly "
+                 "inside each_window, and not in a further loop or condition");
+}
+
 std::string Plan::name_of_step(std::uint32_t index) const {
   if (index >= steps.size()) return "gather";
   if (step_names.contains(index)) return step_names.at(index);

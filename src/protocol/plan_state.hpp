@@ -17,11 +17,7 @@ struct Cursor {
 
   // Identifies this place for Block::seed. It leaves out the round, since that depends on the
   // schedules of merges.
-  std::uint64_t place() const {
-    std::uint64_t hash = detail::mix(0, step);
-    for (const std::int64_t iteration : iterations) hash = detail::mix(hash, iteration);
-    return hash;
-  }
+  std::uint64_t place() const { return detail::place_of(step, iterations); }
 };
 
 // The state of the plan between two rounds, which is all that a commit needs besides the blocks.

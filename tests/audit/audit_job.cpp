@@ -391,6 +391,7 @@ void run(int argc, char** argv) {
     if (cell.is_hot) std::this_thread::sleep_for(400ms);  // so that faults land here too
     return offer("hand-in")(cell, block);
   });
+  bw::detail::plan_of(job).gather_reads_merges = false;  // so that it overlaps with the last merge
   job.run([&](bw::Result& result) {
     result.notes["answer"] = json(result.get(last));
     result.notes["gathered"] = json(result.get(gathered));

@@ -85,6 +85,7 @@ int main(int argc, char** argv) {
   const auto gathered = job.gather([](State&, const bw::Block& block) {
     return Numbers(block.id().value % 3, term(block.id().value, 0));
   });
+  bw::detail::plan_of(job).gather_reads_merges = false;  // so that it overlaps with the last merge
 
   job.run([&](bw::Result& result) {
     result.notes["sums"] = bits_of({result.get(sum), result.get(total)});

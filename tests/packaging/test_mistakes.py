@@ -102,3 +102,18 @@ def stray_job(tmp_path_factory):
 def test_what_a_job_says(stray_job, tmp_path, words, status, said):
     done = run(stray_job, "--processes", "1", *words.split(), cwd=tmp_path)
     assert done.returncode == status and said in done.stdout + done.stderr, done.stderr
+
+
+def test_a_gather_reads_the_last_merge_and_belongs_to_its_job(tmp_path):
+    steps = """
+        const auto count = job.merge([](Tile&) { return 1; }, std::plus());
+        const auto counts = job.gather([=](Tile&, const bw::Block& block) { return std::vector{block.get(count)}; });
+        const auto others = bw::Job<int>(job.options(), {.blocks = 1}).gather([](int) { return std::vector{0}; });
+        const bw::Result result = job.run();
+        if (result.get(counts) != std::vector{2, 2}) return 3;
+        try { result.get(others); } catch (const std::logic_error&) { return 0; }
+        return 4"""
+    compiled = compile_with(steps, f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lblockwork", "-o", tmp_path / "job")
+    assert compiled.returncode == 0, compiled.stderr
+    done = run(tmp_path / "job", "--processes", "1", cwd=tmp_path)
+    assert done.returncode == 0, done.stderr

@@ -203,3 +203,11 @@ def test_a_step_in_a_loop_gives_its_last_answer(run):
         job.each(lambda cells: 2 * cells)
         regions = job.label(above=4)
     assert_same(run(job).get(regions), expected(8 * field, above=4)[0])
+
+
+@pytest.mark.parametrize("scope", [lambda job: job.repeat(2), lambda job: job.when(lambda now: now.iteration != 2),
+                                   lambda job: job.every(2)])
+def test_labelling_must_run_once_in_each_window(scope):
+    job = bw.Job(cells=(6, 8), blocks=(3, 2), dims=["time", "x"], windows=bw.Windows("time", 1))
+    with pytest.raises(bw.BadInput, match="once in each"), job.each_window(), scope(job):
+        job.label(None, above=0, track="time")

@@ -252,3 +252,11 @@ def test_a_block_knows_the_direction_of_each_link(run, blocks):
     job.exchange(job.grid.adjacent("faces", "lon"), send, lambda heard, inbox: dict(one for _, one in inbox))
     heard = job.gather(lambda heard: [heard])
     assert run(job).get(heard) == 2 * [{(0, 1): (x - 1) % blocks, (0, -1): (x + 1) % blocks} for x in range(blocks)]
+
+
+def test_a_gather_reads_the_last_merge(run):
+    job = bw.Job(cells=4, blocks=2)
+    job.load(np.array([1.0, 2, 4, 9]))
+    total = job.merge(np.sum, operator.add)
+    above = job.gather(lambda cells, block: cells[cells > block.get(total) / 4])
+    assert run(job).get(above).tolist() == [9]

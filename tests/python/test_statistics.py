@@ -294,3 +294,27 @@ def test_groups_as_large_as_the_field_are_left_to_the_workers(tmp_path, options,
     xr.testing.assert_identical(result.rename(None), reduce(eddy, **options()))
     # The script looks through them once, a chunk at a time, if it must find their labels or the empty ones.
     assert sum(here) <= field.size * ((form in ("array", "name")) + (dtype == "i4"))
+
+
+def test_the_cells_of_a_quantile_are_found_in_the_analysts_own_iteration(run):
+    job = bw.Job(cells=16, blocks=4)
+    job.load(lambda: [])
+    with job.repeat(2), job.repeat(3):
+        highest = job.quantile(lambda state, block: block.read(np.arange(16.0)) + 100 * block.iteration, 1.0)
+        job.each(lambda state, block: state.append(block.get(highest)))
+    seen = job.gather(lambda state, block: state if block.id == 0 else None)
+    assert run(job).get(seen) == [15, 115, 215] * 2
+
+
+def test_each_pass_of_a_step_sees_the_same_random_cells(run):
+    def noise(state, block):
+        cells = np.random.default_rng(block.seed).normal(size=block.shape)
+        assert state.setdefault("first", cells[0]) == cells[0]
+        return cells
+
+    job = bw.Job(cells=100_000, blocks=2)
+    job.load(lambda: {})
+    job.quantile(noise, 0.5)
+    job.each(lambda state: state.clear())
+    counts = job.histogram(noise, 4)
+    assert run(job).get(counts)[0].sum() == 100_000

@@ -146,9 +146,11 @@ class Labeller {
   std::vector<Exchange> exchanges() const;
 
   // Adds the exchanges to a job. `member` is a pointer to a Labelling in the state, or a function
-  // that returns a reference to one.
+  // that returns a reference to one. If the grid has windows, it throws BadInput unless it is
+  // directly inside Job::each_window.
   template <class State>
   void declare_rounds(Job<State>& job, auto member) const {
+    detail::plan_of(job).check_once_in_each_window("labelling");
     for (const Exchange& exchange : exchanges()) {
       job.template exchange<Bytes>(
           exchange.links,

@@ -69,12 +69,14 @@ namespace detail {
 
 // Merges a `T start(const Block&)` of every block, to which the block's cells have been added.
 template <class State>
-auto merge_summaries(Job<State>& job, const CellSource<State>& source, auto start) {
+auto merge_summaries(Job<State>& job, const CellSource<State>& source, auto start,
+                     std::optional<Site> site = std::nullopt) {
   source.check_fits(job.decomposition());
   return job.merge(
       [=](State& state, const Block& block) {
         auto summary = start(block);
-        source.for_each_batch(state, block, std::bind_front(&decltype(summary)::add, &summary));
+        source.for_each_batch(state, site ? block.seen_from(*site) : block,
+                              std::bind_front(&decltype(summary)::add, &summary));
         return summary;
       },
       [](auto& earlier, const auto& later) { earlier.merge(later); });
@@ -100,11 +102,12 @@ Merged<Histogram> histogram(Job<State>& job, const SourceFor<State>& source,
 // the cells twice. The job fails with BadInput if a value is infinite.
 template <class State>
 Merged<Histogram> histogram(Job<State>& job, const SourceFor<State>& source, std::int64_t bins) {
-  Histogram::with_even_bins(bins, {});  // refuses a bad count now
+  Histogram::with_even_bins(bins, {});                         // refuses a bad count now
+  const detail::Site site = detail::plan_of(job).next_site();  // both must see the same cells
   const Merged<ValueRange> range = value_range(job, source);
-  return detail::merge_summaries(job, source, [=](const Block& block) {
-    return Histogram::with_even_bins(bins, block.get(range));
-  });
+  return detail::merge_summaries(
+      job, source,
+      [=](const Block& block) { return Histogram::with_even_bins(bins, block.get(range)); }, site);
 }
 
 // One merge.
@@ -132,9 +135,11 @@ Merged<QuantileSearch> quantile(Job<State>& job, const SourceFor<State>& source,
   source.check_fits(job.decomposition());
   const QuantileSearch start(std::move(fractions), job.decomposition().block_count());
   const auto merged = std::make_shared<Merged<QuantileSearch>>();  // each pass reads the last one's
+  const detail::Site site = detail::plan_of(job).next_site();
   const auto count = [=](State& state, const Block& block) {
     QuantileSearch::Pass pass(block.iteration() == 0 ? start : block.get(*merged));
-    source.for_each_batch(state, block, std::bind_front(&QuantileSearch::Pass::add, &pass));
+    source.for_each_batch(state, block.seen_from(site),
+                          std::bind_front(&QuantileSearch::Pass::add, &pass));
     return pass.finish();
   };
   const auto combine = [](QuantileSearch& earlier, const QuantileSearch& later) {

@@ -140,6 +140,9 @@ struct Plan {
   std::uint32_t open_when(Condition holds);
   std::uint32_t open_every(std::int64_t period);  // BadInput outside a loop, or if period < 1
   void close_when(std::uint32_t scope);
+  Site next_site() const;  // of the step that is added next
+  // If the grid has windows: BadInput unless the next step runs exactly once in each of them.
+  void check_once_in_each_window(std::string_view what) const;
 
   // As the report shows it, such as "smooth" or "exchange". The index after the last is the gather.
   std::string name_of_step(std::uint32_t index) const;
@@ -171,6 +174,7 @@ struct Plan {
   // If set, it follows the last step: a block's chunk of the result, which may be empty.
   Gather gather;
   std::vector<Gather> gathered_lists;  // of which `gather` is made
+  bool gather_reads_merges = false;    // so it cannot overlap with the last
   std::vector<std::shared_ptr<Output>> outputs;
 
   // For an interpreter, which must be made ready for a fork. The first runs in the launcher and

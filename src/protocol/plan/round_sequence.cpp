@@ -72,10 +72,10 @@ Bytes RoundSequence::decide(const RoundSpec& spec) const {
   const detail::Step& step = plan_.steps[spec.cursor.step];
   const std::int64_t iteration = spec.cursor.iteration();
   if (const auto* when = std::get_if<detail::When>(&step)) {
-    return to_bytes(when->holds(PlanContext(spec.start.values, iteration)));
+    return to_bytes(when->holds(PlanContext(spec.start.values, iteration, spec.place)));
   }
   const detail::Loop& loop = loop_of(plan_, std::get<detail::EndLoop>(step));
-  return to_bytes(loop.again(PlanContext(spec.start.values, iteration + 1)));
+  return to_bytes(loop.again(PlanContext(spec.start.values, iteration + 1, spec.place)));
 }
 
 void RoundSequence::on_schedules() {
