@@ -1,5 +1,6 @@
 """Labelling, merge trees and particles as steps of an analyst's own plan."""
 
+import collections
 import os
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
@@ -17,7 +18,7 @@ class AlgorithmSteps:
     grid: Grid
     _open_scopes: list
     _field_paths: set[str]
-    _source: Callable[[Any], Any]
+    _source: Callable[..., Any]
     _check_may_write_field: Callable[..., None]
 
     def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
@@ -58,11 +59,12 @@ class AlgorithmSteps:
             file = _outputs.new_field(self.grid, output, self.grid._dimensions.names(),
                                       getattr(cells, "coords", {}), "label", {})
         keep_labels = output is not None or receive_labels is not None
-        step = LabelStep(self, cells, self._source(cells),
+        types_found: collections.deque = collections.deque(maxlen=1)
+        step = LabelStep(self, cells, self._source(cells, types_found.append),
                          {name: self._source(field) for name, field in checked_measure(measure).items()},
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],
-                         keep_labels=keep_labels)
+                         keep_labels=keep_labels, type_found=lambda: types_found[0])
         if keep_labels:
             step.use_labels(file, receive_labels)
         if output is not None:

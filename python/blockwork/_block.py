@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 import numpy as np
 
-from . import _fields, _pickling
+from . import _pickling
 from ._errors import BadInput
 from ._grid import Axes, Grid, Neighbors, Slices
 

@@ -11,7 +11,7 @@ import numpy as np
 from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook, _options,
                _pickling, _remote, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
-from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, finder_of, with_block
+from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from ._digest import Digest, cells_of
 from ._dimensions import names_of
 from ._errors import BadInput, JobFailed
@@ -216,8 +216,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         """
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
-        self._variables.check(*fields)
-        finders = [finder_of(field, self.grid) for field in fields]
+        finders = list(map(self._finder, fields))
         self._plan.swap_ghosts(_ghosts.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
@@ -475,12 +474,21 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             remote.check_unchanged()
         return results[0] if results else Result(self.grid, raw)
 
-    def _source(self, cells: Any) -> Any:
+    def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None) -> Any:
         """The engine's Source for a step of the library: a variable, or an array in the state."""
         if hasattr(cells, "shape"):
             return _engine.Source(self._field(cells))
-        self._variables.check(cells)
-        return _sources.in_state(cells, self.grid)
+        if not (cells is None or isinstance(cells, str) or callable(cells)):
+            raise BadInput("a step takes its cells from a variable, from the name of an array in the state or from a "
+                           f"function of the state, and not from a {type(cells).__name__}")
+        return _sources.in_state(self._finder(cells), self.grid, note_type)
+
+    def _finder(self, field: _fields.Field | None) -> Callable[[Any, Any], Any]:
+        """Takes the engine's block and a state, and gives the array that `field` names: the state itself, for None."""
+        if callable(field):
+            return self._seeded(field, 1)
+        self._variables.check(field)
+        return lambda lent, state: state if field is None else _fields.find(field, state)
 
     def _field(self, variable: Any) -> Any:
         """The engine's Input, from which C++ reads any box of a variable, broadcast to the grid."""
@@ -488,10 +496,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         return _sources.input_of(variable, self.grid)
 
     def _callback(self, callback: Callable, others: int) -> Callable:
-        self._variables.check(callback)
+        """As `_seeded`, for the function after which the next step is named."""
         if getattr(callback, "__name__", "").isidentifier() and getattr(callback, "__globals__", {}).get(
                 "__package__") != __package__:
             self._plan.name_next_step(callback.__name__)
+        return self._seeded(callback, others)
+
+    def _seeded(self, callback: Callable, others: int) -> Callable:
+        """Every function of the analyst's that runs for a block is called through this; see `with_block`."""
+        self._variables.check(callback)
         return self._generators.seeded(with_block(callback, self.grid, others))
 
     def _combiner(self, combine: Callable) -> Callable:
@@ -531,7 +544,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
     def _condition(self, holds: Callable[[PlanContext], Any]) -> Callable[[Any], bool]:
         self._variables.check(holds)
-        return lambda lent: bool(holds(PlanContext(self.grid, lent)))
+        return self._generators.seeded(lambda lent: bool(holds(PlanContext(self.grid, lent))))
 
     def _scope(self, kind: tuple[str, int], begin: Callable[[], int],
                close: Callable[[int], None]) -> contextlib.AbstractContextManager[None]:

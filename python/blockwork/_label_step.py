@@ -1,5 +1,6 @@
 """Declares the steps of a labelling, for `bw.label` and `Job.label`."""
 
+import functools
 import numbers
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
@@ -31,8 +32,8 @@ def _whole_number(value: Any, argument: str, least: int) -> int:
     return int(value)
 
 
-def _bound(bound: Any, argument: str, cells: Any) -> int | float | None:
-    """The bound with which the engine selects the cells that `cells > bound` or `cells < bound` does."""
+def _bound(bound: Any, argument: str, dtype: np.dtype) -> int | float | None:
+    """The bound with which the engine selects the cells of that type that `cells > bound` or `cells < bound` does."""
     if bound is None:
         return None
     if np.ndim(bound) > 0:
@@ -43,9 +44,6 @@ def _bound(bound: Any, argument: str, cells: Any) -> int | float | None:
     if not isinstance(bound, (numbers.Real, np.bool_)) or bound != bound:
         raise BadInput(f"`{argument}` must be a number or None, and not {bound!r}")
     exact = int(bound) if isinstance(bound, numbers.Integral) and -2 ** 63 <= int(bound) < 2 ** 64 else float(bound)
-    if not hasattr(cells, "dtype"):
-        return exact
-    dtype = _sources.type_of(cells)
     with np.errstate(over="ignore"):
         if dtype.kind == "f" and not isinstance(bound, np.generic):  # Python's numbers take the array's type
             return float(dtype.type(float(bound)))
@@ -69,17 +67,25 @@ class LabelStep:
     """Making one declares the labelling. Its methods declare what is done with the results.
 
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
+    `type_found()` gives the type of the array that `source` last found in a state.
     """
 
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
-                 below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool) -> None:
+                 below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
+                 type_found: Callable[[], np.dtype] | None = None) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
             above = 0 if cells.dtype == bool else None
         dims = job.grid._dimensions.names()
         self._job, self._names = job, _column_names(dims, measured, track_axis is not None)
-        settings = (_bound(above, "above", cells), _bound(below, "below", cells),
+        dtype = _sources.type_of(cells) if hasattr(cells, "dtype") else None
+
+        @functools.cache
+        def bounds_for(dtype: np.dtype) -> tuple:
+            return _bound(above, "above", dtype), _bound(below, "below", dtype)
+
+        settings = (*bounds_for(np.dtype("i8") if dtype is None else dtype),  # for integers they stay as given
                     min(_whole_number(connectivity, "connectivity", 1), len(dims)),
                     min(_whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
         if None not in settings[:2] and settings[0] >= settings[1]:
@@ -88,8 +94,11 @@ class LabelStep:
         if connectivity > len(dims):
             warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
                  "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
+        if dtype is None:  # NumPy's numbers select other cells than Python's
+            job._identity.append(repr([hasattr(bound, "dtype") for bound in (above, below)]))
         job._identity.append(repr(("label", self._names, settings)))
-        self._step = _engine.LabelStep(job._plan, source, *settings[:2], list(measured.values()), *settings[2:])
+        self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
+                                       list(measured.values()), *settings[2:])
 
     def use_labels(self, output: Any, receive: Callable | None = None) -> None:
         """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""

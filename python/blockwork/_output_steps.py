@@ -5,7 +5,6 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
 from . import _fields, _outputs, _provenance
-from ._block import finder_of
 from ._errors import BadInput
 from ._grid import Grid
 from ._variables import Variables
@@ -26,6 +25,7 @@ class OutputSteps:
     _sources: list[Any]
     _other_inputs: list[Any]
     _callback: Callable[[Callable, int], Callable]
+    _finder: Callable[[_fields.Field], Callable]
 
     def write_table(self, table: _outputs.Table, rows_of: Callback) -> Callback:
         """Adds `rows_of(state)` of every block to a table. It may stand in a loop.
@@ -53,12 +53,8 @@ class OutputSteps:
             fields: for each variable to write, its array as `swap_ghosts` names one, with or
                 without the ghost layer; or a pair of that and its attributes. Masked cells become NaN.
         """
-        def finder(field: _fields.Field) -> Callable:
-            self._variables.check(field)
-            return finder_of(field, self.grid)
-
         self._check_may_write_field(path, along)
-        file, arrays_of = _outputs.declare_field(self.grid, path, like, attrs, fields, finder)
+        file, arrays_of = _outputs.declare_field(self.grid, path, like, attrs, fields, self._finder)
         if along is not None:
             counts = dict(self._open_scopes)
             _outputs.declare_loop(file, str(along), counts["repeat"], counts.get("every", 1))

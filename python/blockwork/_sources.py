@@ -1,12 +1,11 @@
 """Gives the cells of Python's arrays to the algorithms that are written in C++."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from . import _engine, _fields
-from ._block import finder_of
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid
@@ -75,13 +74,8 @@ def input_of(variable: Any, grid: Grid) -> Any:
     return _engine.Input(grid.cells, np.empty(0, dtype), BroadcastReader(variable, grid, dtype))
 
 
-def in_state(field: _fields.Field | None, grid: Grid) -> Any:
-    """`field` names an array as for `Job.write_field`. None stands for the state itself."""
-    if not (field is None or isinstance(field, str) or callable(field)):
-        raise BadInput("a step takes its cells from a variable, from the name of an array in the state or from a "
-                       f"function of the state, and not from a {type(field).__name__}")
-    finder = finder_of((lambda state: state) if field is None else field, grid)
-
+def in_state(finder: Callable[[Any, Any], Any], grid: Grid, note_type: Callable[[np.dtype], None]) -> Any:
+    """`finder(lent, state)` gives the array, whose own type is passed to `note_type`."""
     def find(state: Any, lent: Any) -> tuple[np.ndarray, bool]:
         array = _fields.unmasked(finder(lent, state))
         in_window = grid.in_window(window) if (window := lent.window()) else grid
@@ -89,6 +83,7 @@ def in_state(field: _fields.Field | None, grid: Grid) -> Any:
         if array.shape not in (shape, ghost_shape):
             raise BadInput(f"a step was given an array of shape {array.shape}, but its block has shape {shape}, "
                            f"or {ghost_shape} with ghosts")
+        note_type(array.dtype)
         return np.require(array, working_type(array.dtype), "CAE"), array.shape != shape
 
     return _engine.Source.in_state(find)

@@ -22,6 +22,10 @@ std::optional<long double> exactly(const Bound& bound) {
   return std::visit([](auto number) { return static_cast<long double>(number); }, *bound);
 }
 
+bw::Interval interval_of(const nb::object& bounds) {
+  return {exactly(nb::cast<Bound>(bounds[0])), exactly(nb::cast<Bound>(bounds[1]))};
+}
+
 // The id and the cells; the sum, minimum and maximum of the field; the first and last position
 // along each axis; those three of each measured field; and the track, which may be empty.
 nb::list arrays_of(bw::RegionColumns columns) {
@@ -42,13 +46,14 @@ nb::list arrays_of(bw::RegionColumns columns) {
 // A labelling that has been declared. Its methods declare what is done with the results.
 class LabelStep {
  public:
-  LabelStep(Job& job, const Source& field, const Bound& above, const Bound& below,
-            std::vector<Source> measured, int connectivity, std::int64_t min_cells,
-            std::optional<int> track_axis, bool keep_labels)
+  // `bounds()` gives `above` and `below`, for the type of the cells that `field` has just given.
+  LabelStep(Job& job, const Source& field, Callback bounds, std::vector<Source> measured,
+            int connectivity, std::int64_t min_cells, std::optional<int> track_axis,
+            bool keep_labels)
       : labelling_(job),
-        statistics_(bw::label(job, labelling_, field, {exactly(above), exactly(below)},
-                              std::move(measured),
-                              {connectivity, min_cells, track_axis, keep_labels})) {}
+        statistics_(bw::detail::label_by(
+            job, labelling_, field, [bounds] { return interval_of(call_back(bounds)); },
+            std::move(measured), {connectivity, min_cells, track_axis, keep_labels})) {}
 
   // `output` may be null. `receive(state, flat_labels, block)` may be None.
   void use_labels(Job& job, const bw::FieldOutput* output, const nb::object& receive) const {
@@ -100,10 +105,10 @@ class LabelStep {
 void bind_label(nb::module_& module) {
   using namespace nb::literals;
   nb::class_<LabelStep>(module, "LabelStep")
-      .def(nb::init<Job&, const Source&, const Bound&, const Bound&, std::vector<Source>, int,
-                    std::int64_t, std::optional<int>, bool>(),
-           "job"_a, "field"_a, "above"_a.none(), "below"_a.none(), "measured"_a, "connectivity"_a,
-           "min_cells"_a, "track_axis"_a.none(), "keep_labels"_a)
+      .def(nb::init<Job&, const Source&, Callback, std::vector<Source>, int, std::int64_t,
+                    std::optional<int>, bool>(),
+           "job"_a, "field"_a, "bounds"_a, "measured"_a, "connectivity"_a, "min_cells"_a,
+           "track_axis"_a.none(), "keep_labels"_a)
       .def("use_labels", &LabelStep::use_labels, "job"_a, "output"_a.none(), "receive"_a.none())
       .def("receive_regions", &LabelStep::receive_regions)
       .def("gather_regions", &LabelStep::gather_regions)

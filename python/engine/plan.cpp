@@ -33,7 +33,8 @@ nb::class_<Borrowed<Box>> bind_box(nb::module_& module, const char* name) {
 
 void bind_loans(nb::module_& module) {
   using Block = Borrowed<const bw::Block>;
-  bind_plan_context<bw::PlanContext>(module, "PlanContext");
+  bind_plan_context<bw::PlanContext>(module, "PlanContext")
+      .def("seed", [](const Borrowed<const bw::PlanContext>& self) { return self.get().place(); });
   bind_plan_context<bw::Block>(module, "Block")
       .def("id", [](const Block& self) { return self.get().id().value; })
       .def("window",

@@ -211,3 +211,14 @@ def test_labelling_must_run_once_in_each_window(scope):
     job = bw.Job(cells=(6, 8), blocks=(3, 2), dims=["time", "x"], windows=bw.Windows("time", 1))
     with pytest.raises(bw.BadInput, match="once in each"), job.each_window(), scope(job):
         job.label(None, above=0, track="time")
+
+
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", "i2"])
+@pytest.mark.parametrize("bound", [0.1, np.float64(0.1), 0.3, np.float32(0.3), 2.99999999])
+def test_a_bound_selects_the_cells_of_a_state_that_numpy_does(run, dtype, bound):
+    cells = np.array([0, 0.1, 0.1, 0, 0.3, 0, 3, 3]).astype(dtype)
+    job = bw.Job(cells=8, blocks=2)
+    job.load(cells)
+    above, below = job.label(None, above=bound), job.label(None, below=bound)
+    result = run(job, machines=1, processes=1)
+    assert [result.get(one).cells.sum() for one in (above, below)] == [(cells > bound).sum(), (cells < bound).sum()]

@@ -114,3 +114,21 @@ def test_a_job_that_hashes_strings_is_resumed_only_with_the_same_hashes(jobs, sc
 
     assert status(1, sys.executable, path) == 0
     assert [status(seed, BLOCKWORK, "resume", "job") for seed in (2, 1)] == [2, 0]
+
+
+def test_the_functions_of_fields_steps_and_conditions_are_seeded_too(run, tmp_path):
+    def drawn(**options):
+        np.random.seed(1)
+        job = bw.Job(cells=8, blocks=8)
+        job.load(lambda: [])
+        top = job.top(lambda state: np.random.rand(1), 8)
+        with job.repeat(40), job.when(lambda now: np.random.rand() < 0.5):
+            job.each(lambda state, block: state.append(block.iteration))
+        job.write_field(path := tmp_path / f"{len(options)}.nc", noise=lambda state: np.random.rand(1))
+        chosen = job.gather(lambda state: state)
+        result = run(job, **options)
+        return [*result.get(top).value, *xr.load_dataset(path).noise.values], result.get(chosen)
+
+    numbers, chosen = drawn()
+    assert len(set(numbers)) == 16 and 0 < len(chosen) < 8 * 40
+    assert drawn(machines=1, processes=1) == (numbers, chosen)

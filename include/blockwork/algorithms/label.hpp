@@ -24,7 +24,8 @@ struct Interval {
 std::vector<LabelRun> runs_within(const Values& values, const Interval& interval,
                                   const RunLayout& layout);
 
-// Of the values of a field in a region, leaving out NaN. If all are NaN, so are `min` and `max`.
+// Of the values of a field in a region, leaving out NaN. If all are NaN, so are `min` and `max`. An
+// integer that a double cannot hold fails the job with BadInput.
 template <class Number>
 struct Summary {
   Number sum{};
@@ -68,15 +69,13 @@ class RegionStatistics {
   std::size_t fields_;
 };
 
-// Adds the steps that label `field`, and that measure it and each of `measured` in every region.
-// Afterwards `member`, which is as in Labeller::declare_rounds, has the results. A Variable or a
-// Field is read by the first step, and no block keeps its cells; name it in Job::load as
-// Rereadable. Throws BadInput if one does not have the grid's shape, and as Labeller does.
+namespace detail {
+
+// As label(). `Interval interval_of()` is called each time that a block's cells have been found.
 template <class State>
-RegionStatistics label(Job<State>& job, auto member,
-                       const std::type_identity_t<CellSource<State>>& field, Interval interval,
-                       std::type_identity_t<std::vector<CellSource<State>>> measured = {},
-                       const ComponentOptions& options = {}) {
+RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& field,
+                          auto interval_of, std::vector<SourceFor<State>> measured,
+                          const ComponentOptions& options) {
   std::vector<CellSource<State>> sources = std::move(measured);
   sources.insert(sources.begin(), field);
   for (const CellSource<State>& source : sources) source.check_fits(job.decomposition());
@@ -85,6 +84,7 @@ RegionStatistics label(Job<State>& job, auto member,
   const auto add_snapshots = [=](State& state, const Block& block) {
     if (block.bounds().cells() == 0) return;
     std::vector<Values> values{sources[0].read(state, block)};
+    const Interval interval = interval_of();
     for (std::size_t i = 1; i < sources.size(); ++i)
       values.push_back(sources[i].read(state, block));
     for (const RunLayout& layout : labeller.snapshots_of(block)) {
@@ -99,6 +99,20 @@ RegionStatistics label(Job<State>& job, auto member,
   reads ? job.read(add_snapshots) : job.each(add_snapshots);
   labeller.declare_rounds(job, member);
   return statistics;
+}
+
+}  // namespace detail
+
+// Adds the steps that label `field`, and that measure it and each of `measured` in every region.
+// Afterwards `member`, which is as in Labeller::declare_rounds, has the results. A Variable or a
+// Field is read by the first step, and no block keeps its cells; name it in Job::load as
+// Rereadable. Throws BadInput if one does not have the grid's shape, and as Labeller does.
+template <class State>
+RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& field,
+                       Interval interval, std::vector<SourceFor<State>> measured = {},
+                       const ComponentOptions& options = {}) {
+  return detail::label_by(
+      job, member, field, [interval] { return interval; }, std::move(measured), options);
 }
 
 }  // namespace bw
