@@ -38,8 +38,9 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
 
     Returns:
         A row for each region, sorted by `id`, which is the lowest C-order index of its cells. The other
-        columns are `cells`; the `sum`, `min` and `max` of the field, in float64; `first_DIM` and
-        `last_DIM`, the least and greatest position along each dimension; `NAME_sum`, `NAME_min` and
+        columns are `cells`; the `sum`, `min` and `max` of the field, in float64, or as integers if
+        that would round an extreme; `first_DIM` and `last_DIM`,
+        the least and greatest position along each dimension; `NAME_sum`, `NAME_min` and
         `NAME_max` for each measure, skipping NaN; and with `track`, the id of the track's first region.
 
     Raises:

@@ -26,14 +26,35 @@ bw::Interval interval_of(const nb::object& bounds) {
   return {exactly(nb::cast<Bound>(bounds[0])), exactly(nb::cast<Bound>(bounds[1]))};
 }
 
+template <class Integer>
+nb::object integers_of(const std::vector<double>& nearest, const std::vector<double>& remainders) {
+  std::vector<Integer> integers(nearest.size());
+  std::ranges::transform(nearest, remainders, integers.begin(), [](long double most, double rest) {
+    return static_cast<Integer>(most + rest);
+  });
+  return to_numpy(std::move(integers));
+}
+
+// As float64, unless that would round one of them. Then they are those of a field of integers.
+nb::object extremes_of(std::vector<double> nearest, const std::vector<double>& remainders) {
+  if (std::ranges::count(remainders, 0) == std::ssize(remainders))
+    return to_numpy(std::move(nearest));
+  return std::ranges::min(nearest) >= 0 && std::ranges::max(nearest) >= 0x1p63
+             ? integers_of<std::uint64_t>(nearest, remainders)
+             : integers_of<std::int64_t>(nearest, remainders);
+}
+
 // The id and the cells; the sum, minimum and maximum of the field; the first and last position
 // along each axis; those three of each measured field; and the track, which may be empty.
 nb::list arrays_of(bw::RegionColumns columns) {
   nb::list arrays;
   const auto append = [&](auto&... column) { (arrays.append(to_numpy(std::move(column))), ...); };
   append(columns.id, columns.cells);
-  for (std::size_t field = 0; auto& [sum, min, max] : columns.fields) {
-    append(sum, min, max);
+  for (std::size_t field = 0;
+       auto& [sum, min, max, min_remainder, max_remainder] : columns.fields) {
+    append(sum);
+    arrays.append(extremes_of(std::move(min), min_remainder));
+    arrays.append(extremes_of(std::move(max), max_remainder));
     for (std::size_t axis = 0; field == 0 && axis < columns.first.size(); ++axis) {
       append(columns.first[axis], columns.last[axis]);
     }

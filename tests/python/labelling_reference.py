@@ -54,8 +54,12 @@ def expected(field, above=None, below=None, periodic=(), connectivity=1, min_cel
         return pd.Series(cells).groupby(ids[inside])
 
     def summaries(prefix, other):
-        groups = by_region(other.broadcast_like(field).transpose(*field.dims).values[inside].astype("f8"))
-        return {prefix + how: groups.agg(how) for how in ("sum", "min", "max")}
+        cells = other.broadcast_like(field).transpose(*field.dims).values[inside]
+        found = {how: by_region(cells.astype("f8")).agg(how) for how in ("sum", "min", "max")}
+        for how in ("min", "max") if cells.dtype.kind in "iu" else ():
+            if (exact := by_region(cells).agg(how)).tolist() != found[how].tolist():
+                found[how] = exact
+        return {prefix + how: column for how, column in found.items()}
 
     columns = {"cells": by_region(ids[inside]).size(), **summaries("", field)}
     for dim, positions in zip(field.dims, np.nonzero(inside)):

@@ -222,3 +222,10 @@ def test_a_bound_selects_the_cells_of_a_state_that_numpy_does(run, dtype, bound)
     above, below = job.label(None, above=bound), job.label(None, below=bound)
     result = run(job, machines=1, processes=1)
     assert [result.get(one).cells.sum() for one in (above, below)] == [(cells > bound).sum(), (cells < bound).sum()]
+
+
+@pytest.mark.parametrize("first", [np.int64(2 ** 60), np.int64(-2 ** 63), np.uint64(2 ** 64 - 9)])
+def test_the_extremes_of_large_integers_are_exact(tmp_path, first):
+    cells = first + np.array([3, 1, 5, 2], first.dtype)
+    regions = bw.label(xr.DataArray(cells), above=first, blocks={"dim_0": 2}, processes=1, dir=tmp_path / "job")
+    assert [regions["min"].tolist(), regions["max"].tolist()] == [[int(cells.min())], [int(cells.max())]]

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <blockwork/algorithms/field.hpp>
 #include <map>
 #include <random>
 
@@ -245,6 +246,13 @@ TEST(Labelling, RefusesOptionsThatMakeNoSense) {
   EXPECT_THAT(refusal(windows, {}), HasSubstr("window"));
   EXPECT_THAT(refusal(windows, {.track_axis = 1}), HasSubstr("window"));
   EXPECT_THAT(refusal({.cells = {100'000, 100'000}}, {}), HasSubstr("more blocks"));
+}
+
+TEST(Labelling, CutsNoKindAndRoundsNoInteger) {
+  EXPECT_NE(detail::kind_in_32_bits(std::int64_t{-1}), 0);
+  EXPECT_THROW(detail::kind_in_32_bits(std::int64_t{1} << 32), BadInput);
+  EXPECT_THROW(detail::kind_in_32_bits(0.5), BadInput);
+  EXPECT_EQ(Values::of(Array<long long>(Box{{0}, {1}})).type(), data_type_of<std::int64_t>());
 }
 
 }  // namespace

@@ -195,11 +195,31 @@ struct Regions {
 
 namespace detail {
 
+// A run has 32 bits for its kind. Kinds that were cut to fit would be joined, or lost.
+template <class Kind>
+std::uint32_t kind_in_32_bits(Kind kind) {
+  if constexpr (std::is_enum_v<Kind>) {
+    return kind_in_32_bits(static_cast<std::underlying_type_t<Kind>>(kind));
+  } else if constexpr (std::is_floating_point_v<Kind> ||
+                       (std::is_integral_v<Kind> && sizeof kind > 4)) {
+    using Narrow = std::conditional_t<std::is_signed_v<Kind>, std::int32_t, std::uint32_t>;
+    const auto exact = static_cast<long double>(kind);
+    if (!(exact >= std::numeric_limits<Narrow>::min() &&
+          exact <= std::numeric_limits<Narrow>::max()) ||
+        static_cast<Narrow>(kind) != exact) {
+      throw BadInput("a cell's kind must be a whole number that fits in 32 bits: number the kinds");
+    }
+    return static_cast<std::uint32_t>(static_cast<Narrow>(kind));
+  } else {
+    return static_cast<std::uint32_t>(kind);
+  }
+}
+
 std::vector<LabelRun> runs_of_cells(const RunLayout& layout, const auto& kind_of) {
   std::vector<LabelRun> runs;
   layout.for_each_row([&](Coords cell, std::uint32_t row) {
     for (std::uint32_t at = row; at < row + layout.row_cells(); ++at, ++cell[layout.row_axis()]) {
-      const auto kind = static_cast<std::uint32_t>(kind_of(std::as_const(cell)));
+      const std::uint32_t kind = kind_in_32_bits(kind_of(std::as_const(cell)));
       if (kind == 0) continue;
       if (runs.empty() || runs.back().end != at || runs.back().kind != kind) {
         runs.push_back({at, at, kind});
@@ -234,7 +254,7 @@ Bytes measure_cells(const RunLayout& layout, std::span<const LabelRun> runs, con
 // Adds the steps that label the job's grid. They need no ghost cells. Throws BadInput as Labeller.
 //
 // `kind_of(const State&, const Coords& cell)` returns false or 0 for a cell of the background, and
-// else true or any other integer. Neighbors of the same kind are connected.
+// else true or any other integer of 32 bits. Neighbors of the same kind are connected.
 // `Measure measure_of(const State&, const Coords& cell)` is called for the cells of regions, and
 // `combine` adds up two Measures as in Job::merge. It must be associative and commutative.
 template <

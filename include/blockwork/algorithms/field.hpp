@@ -22,13 +22,15 @@ class Values {
   Values(const Box& box, const T* data, std::shared_ptr<const void> owner = nullptr)
       : box_(box), data_(data), owner_(std::move(owner)) {}
 
-  // A view of an array, or a copy as double if the array holds another type of number.
+  // A view of an array, or a copy in a type that holds its numbers exactly.
   template <class T>
   static Values of(const Array<T>& array) {
     if constexpr (ValueType<T>) {
       return {array.box(), array.values().data()};
     } else {
-      Array<double> copy(array.box());
+      using Integer = std::conditional_t<std::is_signed_v<T>, std::int64_t, std::uint64_t>;
+      Array<std::conditional_t<std::is_integral_v<T> && sizeof(T) == 8, Integer, double>> copy(
+          array.box());
       std::ranges::copy(array.values(), copy.values().begin());
       return of(std::move(copy));
     }

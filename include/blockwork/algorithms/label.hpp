@@ -24,13 +24,15 @@ struct Interval {
 std::vector<LabelRun> runs_within(const Values& values, const Interval& interval,
                                   const RunLayout& layout);
 
-// Of the values of a field in a region, leaving out NaN. If all are NaN, so are `min` and `max`. An
-// integer that a double cannot hold fails the job with BadInput.
+// Of the values of a field in a region, leaving out NaN. If all are NaN, so are `min` and `max`.
 template <class Number>
 struct Summary {
   Number sum{};
   Number min{};
   Number max{};
+  // What `min` and `max` lack of a 64-bit integer that a double cannot hold.
+  Number min_remainder{};
+  Number max_remainder{};
 };
 
 struct Statistics {

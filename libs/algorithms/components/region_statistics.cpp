@@ -1,5 +1,6 @@
 // A table of Statistics is an array of doubles. Each row has the first and the last position along
-// each axis, and then the sum, the minimum and the maximum of each field.
+// each axis, and then for each field the sum, the minimum, the maximum, and the remainders of those
+// two; see Summary.
 
 #include <blockwork/algorithms/label.hpp>
 #include <cmath>
@@ -11,11 +12,23 @@ namespace {
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
+// The nearest double to a number, and what that lacks. Such pairs are in the order of the numbers.
+using Exact = std::pair<double, double>;
+
+Exact exact(auto number) {
+  const auto nearest = static_cast<double>(number);
+  if constexpr (std::is_integral_v<decltype(number)>) {
+    return {nearest, static_cast<double>(static_cast<long double>(number) - nearest)};
+  } else {
+    return {nearest, 0};
+  }
+}
+
 struct RowFormat {
   int axes;
   std::size_t fields;
 
-  std::size_t field(std::size_t index) const { return 2 * axes + 3 * index; }
+  std::size_t field(std::size_t index) const { return 2 * axes + 5 * index; }
   std::size_t width() const { return field(fields); }
 
   static double* rows_of(const Bytes& table) { return reinterpret_cast<double*>(table.data()); }
@@ -24,7 +37,8 @@ struct RowFormat {
   Bytes new_table(std::size_t rows) const {
     std::vector<double> empty;
     for (int axis = 0; axis < axes; ++axis) empty.insert(empty.end(), {infinity, -infinity});
-    for (std::size_t i = 0; i < fields; ++i) empty.insert(empty.end(), {0, infinity, -infinity});
+    for (std::size_t i = 0; i < fields; ++i)
+      empty.insert(empty.end(), {0, infinity, -infinity, 0, 0});
     Bytes table(rows * width() * sizeof(double));
     for (std::size_t row = 0; row < rows; ++row) {
       std::ranges::copy(empty, rows_of(table) + row * width());
@@ -34,10 +48,17 @@ struct RowFormat {
 
   void add(double* total, const double* row) const {
     for (int axis = 0; axis < axes; ++axis, total += 2, row += 2) widen(total, row[0], row[1]);
-    for (std::size_t i = 0; i < fields; ++i, total += 3, row += 3) {
-      total[0] += row[0];
-      widen(total + 1, row[1], row[2]);
+    for (std::size_t i = 0; i < fields; ++i, total += 5, row += 5) {
+      add_summary(total, {row[0], row[1], row[2], row[3], row[4]});
     }
+  }
+
+  static void add_summary(double* total, const Summary<double>& more) {
+    total[0] += more.sum;
+    std::tie(total[1], total[3]) =
+        std::min(Exact(total[1], total[3]), Exact(more.min, more.min_remainder));
+    std::tie(total[2], total[4]) =
+        std::max(Exact(total[2], total[4]), Exact(more.max, more.max_remainder));
   }
 
   static void widen(double* range, double least, double greatest) {
@@ -48,7 +69,7 @@ struct RowFormat {
   Summary<double> summary(const double* row, std::size_t index) const {
     const double* values = row + field(index);
     if (values[1] > values[2]) return {values[0], NAN, NAN};
-    return {values[0], values[1], values[2]};
+    return {values[0], values[1], values[2], values[3], values[4]};
   }
 };
 
@@ -57,17 +78,18 @@ struct RowFormat {
 template <class T>
 void add_cells(const T* cells, std::int64_t stride, std::uint32_t count, double* totals) {
   double sum = 0;
-  double least = totals[1];
-  double greatest = totals[2];
+  using Limits = std::numeric_limits<T>;
+  T least = Limits::has_infinity ? Limits::infinity() : Limits::max();
+  T greatest = Limits::has_infinity ? -Limits::infinity() : Limits::min();
   for (std::uint32_t i = 0; i < count; ++i) {
-    const auto value = static_cast<double>(cells[i * stride]);
-    sum += std::isnan(value) ? 0 : value;
+    const T value = cells[i * stride];
+    sum += std::isnan(value) ? 0 : static_cast<double>(value);
     least = value < least ? value : least;
     greatest = value > greatest ? value : greatest;
   }
-  totals[0] += sum;
-  totals[1] = least;
-  totals[2] = greatest;
+  const auto [min, min_remainder] = exact(least);
+  const auto [max, max_remainder] = exact(greatest);
+  RowFormat::add_summary(totals, {sum, min, max, min_remainder, max_remainder});
 }
 
 struct RowPlace {
@@ -159,8 +181,8 @@ std::vector<Region<Statistics>> RegionStatistics::take(Labelling& labelling) con
       statistics.first[axis] = all.first[axis][i];
       statistics.last[axis] = all.last[axis][i];
     }
-    for (const auto& [sum, min, max] : all.fields) {
-      statistics.fields.push_back({sum[i], min[i], max[i]});
+    for (const auto& [sum, min, max, min_remainder, max_remainder] : all.fields) {
+      statistics.fields.push_back({sum[i], min[i], max[i], min_remainder[i], max_remainder[i]});
     }
     const std::int64_t track = all.track.empty() ? no_label : all.track[i];
     regions.push_back({all.id[i], all.cells[i], track, std::move(statistics)});
@@ -178,7 +200,8 @@ RegionColumns RegionStatistics::columns(std::span<const RegionTable> tables) con
     reserve(all.first.emplace_back(), all.last.emplace_back());
   }
   all.fields.resize(fields_);
-  for (auto& [sum, min, max] : all.fields) reserve(sum, min, max);
+  for (auto& field : all.fields)
+    reserve(field.sum, field.min, field.max, field.min_remainder, field.max_remainder);
 
   for (const RowPlace& place : places) {
     const RegionTable& table = tables[place.table];
@@ -195,6 +218,8 @@ RegionColumns RegionStatistics::columns(std::span<const RegionTable> tables) con
       all.fields[field].sum.push_back(summary.sum);
       all.fields[field].min.push_back(summary.min);
       all.fields[field].max.push_back(summary.max);
+      all.fields[field].min_remainder.push_back(summary.min_remainder);
+      all.fields[field].max_remainder.push_back(summary.max_remainder);
     }
   }
   return all;
