@@ -72,7 +72,9 @@ class StatisticsSteps:
             array([4., 9.])
         """
         fractions = _real_numbers(q, "q")
-        found = _engine.quantile(self._plan, self._source(cells), fractions.astype(float).ravel().tolist())
+        interpolates = fractions.dtype.kind == "f"  # as in NumPy, for which the integers 0 and 1 are the extremes
+        found = _engine.quantile(self._plan, self._source(cells), fractions.astype(float).ravel().tolist(),
+                                 interpolates)
         return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()])
 
     def histogram(self, cells: Any, bins: Any = 10, range: tuple[float, float] | None = None) -> Merged:

@@ -19,9 +19,11 @@ using Contiguous = nb::ndarray<T, nb::c_contig, nb::device::cpu>;
 
 Integers integers_of(const bw::Coords& coords) { return {coords.begin(), coords.end()}; }
 
-NativeMerge quantile(Job& job, const Source& source, const std::vector<double>& fractions) {
-  return {bw::quantile(job, source, fractions),
-          [](const bw::QuantileSearch& search) { return to_numpy(search.values()); }};
+NativeMerge quantile(Job& job, const Source& source, const std::vector<double>& fractions,
+                     bool interpolates) {
+  return {bw::quantile(job, source, fractions), [interpolates](const bw::QuantileSearch& search) {
+            return to_numpy(interpolates ? search.values() : search.lower_values());
+          }};
 }
 
 // `Bins` is their number, or their edges.

@@ -318,3 +318,8 @@ def test_each_pass_of_a_step_sees_the_same_random_cells(run):
     job.each(lambda state: state.clear())
     counts = job.histogram(noise, 4)
     assert run(job).get(counts)[0].sum() == 100_000
+
+
+def test_the_quantiles_0_and_1_may_be_infinite(tmp_path):
+    field = xr.DataArray([-np.inf, 1, 2, 3, np.inf])
+    assert bw.quantile(field, [0, 1], processes=1, dir=tmp_path / "job").tolist() == [-np.inf, np.inf]

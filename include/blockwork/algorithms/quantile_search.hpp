@@ -34,6 +34,8 @@ class QuantileSearch {
   bool is_done() const { return passes_ > 0 && ranges_.empty(); }
   // For each fraction, once it is done. They are NaN if every cell is absent.
   std::vector<double> values() const;
+  // The value at or just below each of those, which is not NaN beside an infinite one.
+  std::vector<double> lower_values() const;
   std::int64_t count() const { return count_; }  // of the cells that are not absent
   std::uint32_t passes() const { return passes_; }
 

@@ -151,6 +151,14 @@ std::vector<double> QuantileSearch::values() const {
   return values;
 }
 
+std::vector<double> QuantileSearch::lower_values() const {
+  std::vector<double> lower = values();
+  for (std::size_t i = 0; i < lower.size() && count_ > 0; ++i) {
+    lower[i] = found_.at(Position(fractions_[i], count_).below);
+  }
+  return lower;
+}
+
 void QuantileSearch::merge(const QuantileSearch& other) {
   for (std::size_t i = 0; i < std::min(ranges_.size(), other.ranges_.size()); ++i) {
     ranges_[i].counts.merge(other.ranges_[i].counts, max_bins());
