@@ -323,3 +323,9 @@ def test_each_pass_of_a_step_sees_the_same_random_cells(run):
 def test_the_quantiles_0_and_1_may_be_infinite(tmp_path):
     field = xr.DataArray([-np.inf, 1, 2, 3, np.inf])
     assert bw.quantile(field, [0, 1], processes=1, dir=tmp_path / "job").tolist() == [-np.inf, np.inf]
+
+
+def test_a_deviation_passes_the_check(tmp_path):
+    sst = xr.DataArray(np.random.default_rng(0).normal(20, 3, (16, 10)), dims=("time", "x"))
+    found = bw.reduce(sst, "std", "time", blocks={"time": 8}, check=True, dir=tmp_path / "job")
+    np.testing.assert_allclose(found, sst.std("time"))

@@ -50,6 +50,16 @@ class Reduction {
   struct Partial {
     Box box;  // of the result, but with length 1 along the axis of the groups
     std::map<std::int32_t, Numbers> sums;  // for each group that they have met
+    Statistic statistic = Statistic::sum;
+
+    // The sums in a form that depends on the grouping of the blocks only by rounding, for --check.
+    std::map<std::int32_t, Numbers> comparable_sums() const;
+    void serialize(auto& archive) {
+      if constexpr (std::is_same_v<decltype(archive), Writer&>) {
+        if (archive.splits_floats()) return archive(box, comparable_sums());
+      }
+      archive(box, sums, statistic);
+    }
   };
 
   // Throws BadInput for an axis that the grid lacks, or groups that do not fit.

@@ -75,6 +75,10 @@ struct StandardDeviation {
     const double variance = squares(sums) / sums[0];
     return std::sqrt(variance < 0 ? 0 : variance);
   }
+  // Without the origin's rounding error, which differs wholly from one grouping to the next.
+  static Sums about_the_mean(const Sums& sums) {
+    return sums[0] == 0 ? empty : Sums{sums[0], sums[1] + sums[2] / sums[0], 0, squares(sums)};
+  }
 
  private:
   // The sum of the squared differences from the mean.

@@ -231,12 +231,25 @@ void Reduction::check_fits(const Decomposition& decomposition) const {
   throw BadInput("a reduction was made for another shape than that of the job's grid");
 }
 
+std::map<std::int32_t, Numbers> Reduction::Partial::comparable_sums() const {
+  using statistics::StandardDeviation;
+  std::map<std::int32_t, Numbers> comparable = sums;
+  if (statistic != Statistic::standard_deviation) return comparable;
+  for (auto& [group, numbers] : comparable) {
+    const auto planes = Planes<StandardDeviation>::in(numbers);
+    for (std::size_t cell = 0; cell < planes.stride; ++cell) {
+      planes.set(cell, StandardDeviation::about_the_mean(planes.get(cell)));
+    }
+  }
+  return comparable;
+}
+
 Reduction::Partial Reduction::start(const Block& block) const {
   const Decomposition& decomposition = block.decomposition();
   if (decomposition.is_outside_windows() && !reduces(decomposition.grid().windows->axis)) {
     throw BadInput("a reduction that keeps the axis of the windows must stand inside each_window");
   }
-  Partial partial{result_box(block.bounds()), {}};
+  Partial partial{result_box(block.bounds()), {}, statistic_};
   if (groups_) partial.box.upper[groups_->axis] = 1;
   return partial;
 }
