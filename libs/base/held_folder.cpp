@@ -9,6 +9,7 @@
 #include <climits>
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "base/fd.hpp"
 
@@ -18,8 +19,10 @@ using Path = std::filesystem::path;
 
 struct HeldFolder::Hold {
   Path name;
-  Fd fd;  // its number never changes, though the folder behind it may be replaced
-  std::string objection_to_link;
+  Ownership ownership{};
+  bool follows_links = true;
+  Fd fd = Fd();  // its number never changes, though the folder behind it may be replaced
+  std::string objection_to_link{};
 };
 
 namespace {
@@ -83,14 +86,16 @@ std::string judge(const HeldFolder::Hold& hold) {
   if (!hold.objection_to_link.empty() || ::fstat(hold.fd.get(), &found) != 0) {
     return hold.objection_to_link;
   }
-  return objection_to(found, hold.name);
+  return objection_to(found, hold.name, hold.ownership);
 }
 
-// Follows the links at the end of `name` itself, to see who made each.
-HeldFolder::Hold open_folder(const Path& name) {
+// Opens what has the name of `like` now. It follows the links at the end itself, to see who made
+// each.
+HeldFolder::Hold open_folder(const HeldFolder::Hold& like) {
+  const Path& name = like.name;
   constexpr int max_links = 40;  // as in Linux
   constexpr int flags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
-  HeldFolder::Hold opened{.name = name, .fd = Fd()};
+  HeldFolder::Hold opened{name, like.ownership, like.follows_links};
   Path next = name;
   for (int links = 0; links <= max_links && !next.empty(); ++links) {
     const HeldPath above = through_held(next.parent_path());
@@ -98,6 +103,10 @@ HeldFolder::Hold open_folder(const Path& name) {
         next == name ? HeldPath(above.path() / next.filename(), nullptr) : through_held(next);
     opened.fd = Fd(::open(path.c_str(), flags | O_DIRECTORY));
     if (opened.fd || errno != ENOTDIR) break;
+    if (!like.follows_links) {
+      opened.objection_to_link = name.native() + " is not a folder";
+      break;
+    }
     const Fd link(::open(path.c_str(), flags));
     std::array<char, PATH_MAX> target{};
     struct stat found {};
@@ -116,13 +125,15 @@ HeldFolder::Hold open_folder(const Path& name) {
 }
 
 // A machine whose store or ledger was deleted, or whose disk was mounted anew, goes on in the new.
-void renew(const HeldFolder::Hold& hold) {
+// Returns whether there is a folder.
+bool renew(const HeldFolder::Hold& hold) {
   thread_local std::vector<const HeldFolder::Hold*> renewing;  // links may lead in a circle
-  if (is_there(hold) || std::ranges::count(renewing, &hold) > 0) return;
+  if (is_there(hold)) return true;
+  if (std::ranges::count(renewing, &hold) > 0) return false;
   renewing.push_back(&hold);
-  const HeldFolder::Hold next = open_folder(hold.name);
+  const HeldFolder::Hold next = open_folder(hold);
   renewing.pop_back();
-  if (next.fd && judge(next).empty()) ::dup3(next.fd.get(), hold.fd.get(), O_CLOEXEC);
+  return next.fd && judge(next).empty() && ::dup3(next.fd.get(), hold.fd.get(), O_CLOEXEC) >= 0;
 }
 
 Hold hold_of(const Path& name) {
@@ -132,45 +143,82 @@ Hold hold_of(const Path& name) {
 
 }  // namespace
 
-HeldFolder HeldFolder::own(const Path& name) {
-  const Path whole = spelled_out(name);
-  if (auto hold = hold_of(whole)) return HeldFolder(std::move(hold));
-  Hold opened = open_folder(whole);
-  if (!opened.fd || !judge(opened).empty()) {
-    opened = {.name = whole, .fd = Fd(::open("/dev/null", O_PATH | O_CLOEXEC))};
+std::optional<Ownership> Ownership::in(const Path& folder) {
+  std::random_device random;
+  const HeldPath trial =
+      through_held(folder / fmt::format(".blockwork-{:08x}{:08x}", random(), random()));
+  struct stat found {};
+  {
+    const Fd file(::open(trial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file) return std::nullopt;
+    found.st_uid = ::geteuid();
+    ::fstat(file.get(), &found);
   }
-  return HeldFolder(enter(std::move(opened)));
+  ::unlink(trial.c_str());  // after it is closed, or NFS would keep it under another name
+  return Ownership{found.st_uid, (found.st_mode & (S_IRWXG | S_IRWXO)) == 0};
+}
+
+HeldFolder HeldFolder::trusted(Hold wanted) {
+  if (auto hold = hold_of(wanted.name)) return HeldFolder(std::move(hold));
+  if (Hold opened = open_folder(wanted); opened.fd && judge(opened).empty()) {
+    return HeldFolder(enter(std::move(opened)));
+  }
+  wanted.fd = Fd(::open("/dev/null", O_PATH | O_CLOEXEC));  // keeps a number for it
+  return HeldFolder(enter(std::move(wanted)));
+}
+
+HeldFolder HeldFolder::own(const Path& name) { return trusted({spelled_out(name)}); }
+
+HeldFolder HeldFolder::temporary(const Path& name, Ownership ownership) {
+  return trusted({spelled_out(name), ownership, /*follows_links=*/false});
 }
 
 HeldFolder HeldFolder::anyones(const Path& name) {
   const Path whole = spelled_out(name);
   if (auto hold = hold_of(whole)) return HeldFolder(std::move(hold));
-  Hold opened = open_folder(whole);
+  Hold opened = open_folder({whole});
   return opened.fd ? HeldFolder(enter(std::move(opened))) : HeldFolder();
 }
 
-bool HeldFolder::is_own() const {
-  if (!hold_) return false;
-  renew(*hold_);
-  return is_there(*hold_) && judge(*hold_).empty();
-}
+bool HeldFolder::is_own() const { return hold_ && renew(*hold_) && judge(*hold_).empty(); }
 
 std::string HeldFolder::objection() const {
   if (!hold_) return "";
-  return is_there(*hold_) ? judge(*hold_) : judge(open_folder(hold_->name));
+  return is_there(*hold_) ? judge(*hold_) : judge(open_folder(*hold_));
 }
 
 HeldPath through_held(const Path& name) {
   const int reason = errno;
   const std::string whole = spelled_out(name);
   Hold hold = nearest_hold(whole);
-  if (hold) renew(*hold);
+  const bool leads_nowhere = hold && !renew(*hold);
   errno = reason;
   if (!hold) return {name, nullptr};
   const std::string rest = whole.substr(hold->name.native().size());
   // The dot keeps lstat and O_NOFOLLOW from seeing the descriptor's own link.
-  Path path = fmt::format("/proc/self/fd/{}{}", hold->fd.get(), rest.empty() ? "/." : rest);
+  Path path = fmt::format("/proc/self/fd/{}{}", leads_nowhere ? -1 : hold->fd.get(),
+                          rest.empty() ? "/." : rest);
   return {std::move(path), std::move(hold)};
+}
+
+Path for_children(const Path& path) {
+  const Path self = "/proc/self";
+  if (!path.native().starts_with(self.native() + '/')) return path;
+  return "/proc" / read_symlink(self) / path.lexically_relative(self);
+}
+
+std::string with_held_names(std::string text) {
+  const std::scoped_lock lock(table().mutex);
+  for (const auto& [name, entry] : table().by_name) {
+    const Hold hold = entry.lock();
+    if (!hold) continue;
+    const std::string path = fmt::format("/proc/self/fd/{}/", hold->fd.get());
+    if (const std::size_t at = text.find(path); at != std::string::npos) {
+      text.replace(at, path.size() + (text.compare(at + path.size(), 2, "./") == 0 ? 2 : 0),
+                   name + '/');
+    }
+  }
+  return text;
 }
 
 std::vector<int> held_descriptors() {
@@ -182,12 +230,12 @@ std::vector<int> held_descriptors() {
   return descriptors;
 }
 
-std::string objection_to(const struct stat& found, const Path& name) {
-  if (found.st_uid != ::geteuid()) {
+std::string objection_to(const struct stat& found, const Path& name, Ownership ownership) {
+  if (found.st_uid != ownership.owner) {
     return fmt::format("{} belongs to another account (uid {}); use one of your own", name.native(),
                        found.st_uid);
   }
-  if ((found.st_mode & (S_IWGRP | S_IWOTH)) == 0) return "";
+  if (!ownership.has_modes || (found.st_mode & (S_IWGRP | S_IWOTH)) == 0) return "";
   return fmt::format(
       "other accounts can write to {0}; use a new directory, or if nobody has changed it, run: "
       "chmod go-w {0}",

@@ -9,13 +9,25 @@
 // themselves.
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 namespace bw {
+
+// How what we make looks. Some file systems give every file the same owner and mode, whoever makes
+// it.
+struct Ownership {
+  uid_t owner = ::geteuid();
+  bool has_modes = true;
+
+  // Finds out by making a file. On failure errno says why.
+  static std::optional<Ownership> in(const std::filesystem::path& folder);
+};
 
 // Copies share the descriptor, and so do all that are made for one name while any of them lives.
 class HeldFolder {
@@ -27,6 +39,8 @@ class HeldFolder {
   // For a folder that only this account may have written. While there is none at `name`, paths
   // beneath it lead nowhere. If it is deleted, a new one at `name` is judged and held in its place.
   static HeldFolder own(const std::filesystem::path& name);
+  // Likewise, for one that we make ourselves beside an output. No link to it is followed.
+  static HeldFolder temporary(const std::filesystem::path& name, Ownership ownership);
   // For a folder that is only read, whoever owns it. Holds nothing if it cannot be opened.
   static HeldFolder anyones(const std::filesystem::path& name);
 
@@ -37,6 +51,8 @@ class HeldFolder {
 
  private:
   explicit HeldFolder(std::shared_ptr<const Hold> hold) : hold_(std::move(hold)) {}
+
+  static HeldFolder trusted(Hold wanted);
 
   std::shared_ptr<const Hold> hold_;
 };
@@ -60,10 +76,17 @@ class HeldPath {
 // Leaves errno as it was.
 HeldPath through_held(const std::filesystem::path& name);
 
+// Spells a held path so that the programs which this process starts can use it too.
+std::filesystem::path for_children(const std::filesystem::path& path);
+
+// Puts the names back into a message.
+std::string with_held_names(std::string text);
+
 // A child that closes its descriptors must keep these.
 std::vector<int> held_descriptors();
 
 // Like HeldFolder::objection(), for any file or folder.
-std::string objection_to(const struct stat& found, const std::filesystem::path& name);
+std::string objection_to(const struct stat& found, const std::filesystem::path& name,
+                         Ownership ownership = {});
 
 }  // namespace bw

@@ -20,7 +20,8 @@ using storage::Path;
   throw JobFailed(fmt::format("cannot write {}: {}", path, reason));
 }
 
-// A new, empty file beside `path`, which is removed unless it is published.
+// A new, empty file, which is removed unless it is published. Its writer opens it again by name, so
+// it lies in a private folder beside `path`, where nobody can put a link in its place.
 class TemporaryFile {
  public:
   explicit TemporaryFile(const std::string& path) : path_(path), target_(behind_links(path)) {
@@ -29,19 +30,27 @@ class TemporaryFile {
     if (path.empty()) fail(path, "the name is empty");
     if (!status_known(status)) fail(path, error.message());
     if (exists(status) && !is_regular_file(status)) fail(path, "it is not a plain file");
+    const std::optional<Ownership> ownership = Ownership::in(folder_.parent_path());
+    if (!ownership || ::mkdir(folder_.c_str(), 0700) != 0) fail(path, std::strerror(errno));
+    held_ = HeldFolder::temporary(folder_, *ownership);
     if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
-      fail(path, std::strerror(errno));
+      const std::string reason = std::strerror(errno);
+      ::rmdir(folder_.c_str());
+      fail(path, reason);
     }
   }
   TemporaryFile(const TemporaryFile&) = delete;
-  ~TemporaryFile() { ::unlink(name_.c_str()); }
+  ~TemporaryFile() {
+    ::unlink(through_held(name_).c_str());
+    ::rmdir(folder_.c_str());
+  }
 
-  const Path& name() const { return name_; }
+  Path name() const { return for_children(through_held(name_)); }
 
   void publish() const {
     const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
     // A folder that may be written but not read cannot be synced.
-    if (!file || !file.sync() || ::rename(name_.c_str(), target_.c_str()) != 0 ||
+    if (!file || !file.sync() || ::rename(through_held(name_).c_str(), target_.c_str()) != 0 ||
         (!storage::sync_directory(absolute(target_).parent_path()) && errno != EACCES)) {
       fail(path_, std::strerror(errno));
     }
@@ -51,8 +60,10 @@ class TemporaryFile {
   std::string path_;
   Path target_;
   // It does not contain the name of `path`, which may already be as long as a name can be.
-  Path name_ =
+  Path folder_ =
       target_.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()());
+  Path name_ = folder_ / folder_.filename();
+  HeldFolder held_;
 };
 
 }  // namespace

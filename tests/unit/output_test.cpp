@@ -50,6 +50,26 @@ TEST_F(Output, GoesWhereALinkPoints) {
   }
 }
 
+TEST_F(Output, WritesThroughNoLinkThatTakesTheTemporaryName) {
+  const storage_rig::Scratch home;
+  std::ofstream(home / "thesis") << "precious";
+  write_by_rename(file, [&](const std::string& temporary) {
+    const fs::path planted = file.parent_path() / names().at(0);
+    fs::rename(planted, dir / "aside");
+    fs::create_symlink(home / "thesis", planted);
+    std::ofstream(temporary) << "new";
+  });
+  EXPECT_EQ(read_file(home / "thesis"), "precious");
+  EXPECT_EQ(read_file(file), "new");
+}
+
+TEST_F(Output, AnotherProgramCanWriteTheTemporaryFile) {
+  write_by_rename(file, [&](const std::string& temporary) {
+    EXPECT_EQ(std::system(("printf new >" + temporary).c_str()), 0);
+  });
+  EXPECT_EQ(read_file(file), "new");
+}
+
 TEST_F(Output, LeavesAPipeOrADeviceInPlace) {
   ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
   EXPECT_THROW(write_by_rename(file, [](const std::string&) {}), JobFailed);

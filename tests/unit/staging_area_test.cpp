@@ -1,6 +1,7 @@
 // An output's way from the blocks to its name, with no engine in between.
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -114,6 +115,22 @@ TEST_P(Staging, WhatNoJobWroteStaysAlsoIfItAppearsDuringTheRun) {
               ThrowsMessage<JobFailed>(HasSubstr("not an earlier job's output")));
   EXPECT_THROW(Launcher{path}, BadInput);
   EXPECT_EQ(read_file(file), "noise,salt\n1,2\n");
+}
+
+// As a colleague can, in a project's folder.
+TEST(SwappedArea, NothingIsDeletedBehindTheLinksInIt) {
+  const storage_rig::Scratch project;
+  const storage_rig::Scratch home;
+  std::ofstream(home / "thesis") << "precious";
+  const Launcher launcher(project / "out.csv");
+  auto writer = launcher.write(launcher.emit());
+  const fs::path area = project / storage::names_in(project / ".")->at(0);
+  fs::rename(area, project / "aside");
+  ASSERT_EQ(mkdir(area.c_str(), 0700), 0);
+  for (const char* name : {"attempt-1", "markers"}) fs::create_symlink(home / ".", area / name);
+  writer.reset();
+  launcher.clean_up();
+  EXPECT_EQ(read_file(home / "thesis"), "precious");
 }
 
 TEST_P(Staging, AnInputStaysUnderWhateverNameItIsRead) {

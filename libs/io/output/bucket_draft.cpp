@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/arithmetic.hpp"
+#include "base/held_folder.hpp"
 #include "base/threads.hpp"
 #include "io/output/bucket.hpp"
 #include "io/output/files.hpp"
@@ -23,7 +24,10 @@ class BucketDraft : public Draft {
       : destination_(destination), area_(std::move(area)), attempt_(std::move(attempt)) {}
 
   ~BucketDraft() override {
-    if (!local_.empty()) remove_tree(local_.parent_path());
+    if (!local_.empty()) {
+      remove_tree(local_);
+      ::rmdir(local_folder_.c_str());
+    }
     try {
       empty_attempt(destination_, attempt_);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): fencing will try again
@@ -36,7 +40,10 @@ class BucketDraft : public Draft {
     std::error_code error;
     std::string folder = fs::temp_directory_path(error) / "blockwork-output-XXXXXX";
     destination_.check(!error && ::mkdtemp(folder.data()) != nullptr);
-    return local_ = fs::path(folder) / "output.part";
+    local_folder_ = folder;
+    held_ = HeldFolder::temporary(folder,
+                                  Ownership::in(local_folder_.parent_path()).value_or(Ownership()));
+    return local_ = through_held(local_folder_ / "output.part");
   }
 
   void publish() final {
@@ -76,6 +83,8 @@ class BucketDraft : public Draft {
   std::mutex mutex_;
 
  private:
+  fs::path local_folder_;
+  HeldFolder held_;
   fs::path local_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <blockwork/errors.hpp>
 
+#include "base/held_folder.hpp"
 #include "io/output/bucket_area.hpp"
 #include "io/output/folder_area.hpp"
 #include "io/output/netcdf_writer.hpp"
@@ -58,7 +59,7 @@ Attributes Destination::with_provenance(Attributes attributes) const {
 }
 
 void Destination::fail(std::string_view reason) const {
-  throw JobFailed(fmt::format("cannot write {}: {}", path_, reason));
+  throw JobFailed(fmt::format("cannot write {}: {}", path_, with_held_names(std::string(reason))));
 }
 
 void Destination::check(bool succeeded) const {

@@ -8,8 +8,10 @@
 
 #include <blockwork/errors.hpp>
 #include <chrono>
+#include <mutex>
 #include <set>
 
+#include "base/held_folder.hpp"
 #include "base/task_pool.hpp"
 #include "base/threads.hpp"
 #include "io/output/files.hpp"
@@ -57,14 +59,12 @@ class FolderArea final : public StagingArea {
     refuse_planted_links(destination.path(), target_.parent_path());
     std::error_code absent;
     destination.refuse_if_in_store(fs::canonical(target_.parent_path(), absent));
-    // Some file systems give every file the same owner and mode, whoever makes it.
-    const fs::path trial = target_.parent_path() / (".blockwork-" + random_word());
-    const bool is_made = ::mkdir(trial.c_str(), 0700) == 0 && ::lstat(trial.c_str(), &own_) == 0;
-    const std::string reason = std::generic_category().message(errno);
-    ::rmdir(trial.c_str());
-    if (is_made) return;
-    throw BadInput(
-        fmt::format("cannot write {}: {}; choose another path", destination.path(), reason));
+    const std::optional<Ownership> ownership = Ownership::in(target_.parent_path());
+    if (!ownership) {
+      throw BadInput(fmt::format("cannot write {}: {}; choose another path", destination.path(),
+                                 std::generic_category().message(errno)));
+    }
+    ownership_ = *ownership;
   }
 
   std::string output_name() const override { return target_.filename(); }
@@ -72,12 +72,12 @@ class FolderArea final : public StagingArea {
   Hash checksum(const Bytes& bytes) const override { return hash_of(bytes); }
 
   std::optional<Occupant> occupant() const override {
-    return occupant_of(target_, destination_.format(), own_.st_uid);
+    return occupant_of(target_, destination_.format(), ownership_.owner);
   }
 
   // If the marker cannot be made, nothing is staged.
   void enter() override {
-    if (is_anothers(root())) throw BadInput(distrust());
+    if (is_anothers()) throw BadInput(distrust());
     has_entered_ = make_inside([&] {
       ::mkdir(marker().parent_path().c_str(), 0777);
       return !!Fd(::open(marker().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
@@ -85,7 +85,7 @@ class FolderArea final : public StagingArea {
   }
 
   void leave(bool is_over) noexcept override {
-    if (!is_own(root())) return;
+    if (!is_own()) return;
     const fs::path markers = marker().parent_path();
     ::unlink(marker().c_str());
     if (is_over) {
@@ -95,11 +95,11 @@ class FolderArea final : public StagingArea {
       }
     }
     ::rmdir(markers.c_str());
-    ::rmdir(root().c_str());
+    ::rmdir(name_of_root().c_str());
   }
 
   void begin_attempt(const std::string& name) override {
-    if (is_anothers(root())) throw JobFailed(distrust());
+    if (is_anothers()) throw JobFailed(distrust());
     destination_.check(make_inside([&] { return ::mkdir((root() / name).c_str(), 0777) == 0; }));
   }
 
@@ -108,7 +108,7 @@ class FolderArea final : public StagingArea {
   }
 
   std::vector<std::string> attempts() const override {
-    if (is_anothers(root())) throw JobFailed(distrust());
+    if (is_anothers()) throw JobFailed(distrust());
     std::error_code error;
     std::vector<std::string> names = names_in(root(), error);
     if (error && error != std::errc::no_such_file_or_directory) destination_.fail(error.message());
@@ -120,7 +120,7 @@ class FolderArea final : public StagingArea {
   // another has renamed.
   std::string fence(const std::string& attempt) override {
     std::string fenced = attempt.ends_with(".fenced") ? attempt : attempt + ".fenced";
-    if (is_anothers(root())) return fenced;
+    if (is_anothers()) return fenced;
     destination_.check(::rename((root() / attempt).c_str(), (root() / fenced).c_str()) == 0 ||
                        errno == ENOENT);
     destination_.check(withdraw_draft(root() / fenced));
@@ -128,7 +128,7 @@ class FolderArea final : public StagingArea {
   }
 
   void erase(const std::string& fenced) noexcept override {
-    if (is_own(root())) remove_tree(root() / fenced);
+    if (is_own()) remove_tree(root() / fenced);
   }
 
   Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const override {
@@ -137,7 +137,7 @@ class FolderArea final : public StagingArea {
 
   // A single file goes in one step, so it needs no other name first.
   void remove_files_if(const std::function<bool(const std::string&)>& is_garbage) override {
-    if (!is_own(root())) return;
+    if (!is_own()) return;
     std::vector<fs::path> garbage;
     for (const std::string& folder : names_in(root())) {
       if (folder.starts_with(attempt_prefix)) continue;
@@ -186,30 +186,44 @@ class FolderArea final : public StagingArea {
   }
 
  private:
-  fs::path root() const { return target_.parent_path() / destination_.name_of_area(); }
+  fs::path name_of_root() const { return target_.parent_path() / destination_.name_of_area(); }
+
+  // The area gets its name only when the job is prepared, and another in the next job.
+  HeldFolder held() const {
+    const std::scoped_lock lock(mutex_);
+    if (fs::path name = name_of_root(); name != held_name_) {
+      held_ = HeldFolder::temporary(name, ownership_);
+      held_name_ = std::move(name);
+    }
+    return held_;
+  }
+
+  // This leads into our own area or nowhere, whatever a colleague has put in its place.
+  fs::path root() const {
+    const HeldFolder area = held();
+    return through_held(name_of_root());
+  }
+
   fs::path marker() const {
     return root() / "markers" / short_hash(destination_.context().machine);
   }
 
-  // Whether it is a folder that we could have made, and that nobody else can write to.
-  bool is_own(const fs::path& folder) const {
+  // Whether the area is there, and nobody else can write to it.
+  bool is_own() const { return held().is_own() && !is_anothers(); }
+
+  // Whether something else has the area's name. Safety does not rest on this look, but the job's
+  // other processes would not find the area that this one holds.
+  bool is_anothers() const {
     struct stat found {};
-    return ::lstat(folder.c_str(), &found) == 0 && is_own(found);
-  }
-  bool is_own(const struct stat& found) const {
-    return S_ISDIR(found.st_mode) && found.st_uid == own_.st_uid &&
-           (found.st_mode & ~own_.st_mode & (S_IWGRP | S_IWOTH)) == 0;
-  }
-  bool is_anothers(const fs::path& folder) const {
-    struct stat found {};
-    return ::lstat(folder.c_str(), &found) == 0 && !is_own(found);
+    return ::lstat(name_of_root().c_str(), &found) == 0 &&
+           !(S_ISDIR(found.st_mode) && objection_to(found, "", ownership_).empty());
   }
 
   std::string distrust() const {
     return fmt::format(
         "cannot write {}: another account has made {}, or can write to it; remove it, or choose "
         "another path",
-        destination_.path(), root().native());
+        destination_.path(), name_of_root().native());
   }
 
   // Makes the area if need be, and calls `make`. Meanwhile a launcher that leaves may find the area
@@ -217,17 +231,20 @@ class FolderArea final : public StagingArea {
   bool make_inside(const std::function<bool()>& make) const {
     constexpr int max_tries = 100;
     for (int tries = 0; tries < max_tries; ++tries) {
-      if (::mkdir(root().c_str(), 0700) != 0 && errno != EEXIST) return false;
-      errno = EPERM;
-      if (is_own(root()) && make()) return true;
-      if (errno != ENOENT) return false;
+      if (::mkdir(name_of_root().c_str(), 0700) != 0 && errno != EEXIST) return false;
+      if (!is_own()) {
+        errno = is_anothers() ? EPERM : ENOENT;
+      } else if (make()) {
+        return true;
+      }
+      if (errno != ENOENT && errno != ESTALE) return false;
     }
     return false;
   }
 
   // A worker never makes the area itself: if that is gone, the job is over.
   void make_folder_for_pieces(const fs::path& folder) {
-    if (!is_own(root())) destination_.fail("its staging area is gone");
+    if (!is_own()) destination_.fail("its staging area is gone");
     destination_.check(::mkdir(folder.c_str(), 0777) == 0 || errno == EEXIST);
     sync_directory(destination_, root());
     sync_directory(destination_, target_.parent_path());
@@ -236,7 +253,10 @@ class FolderArea final : public StagingArea {
 
   const Destination& destination_;
   const fs::path target_;  // the output, behind the user's own links
-  struct stat own_ {};     // of a private folder that we have made beside it
+  Ownership ownership_;
+  mutable std::mutex mutex_;  // guards the next two
+  mutable HeldFolder held_;
+  mutable fs::path held_name_;
   bool has_entered_ = false;
   bool is_shared_ = false;
   std::chrono::steady_clock::time_point next_look_{};

@@ -2,6 +2,7 @@
 
 #include <blockwork/io/whole_file.hpp>
 
+#include "base/held_folder.hpp"
 #include "io/output/files.hpp"
 
 namespace bw {
@@ -24,7 +25,7 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
   try {
     area.begin_attempt(attempt);
     const std::unique_ptr<io::Draft> draft = area.open(attempt);
-    fill(draft->path());
+    fill(for_children(draft->path()));
     if (is_directory(draft->path())) {
       for (const auto& entry : io::fs::recursive_directory_iterator(draft->path())) {
         io::OpenFile(*destination_, entry, O_RDONLY).sync();
