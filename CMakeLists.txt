@@ -9,7 +9,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
-set(CMAKE_INSTALL_RPATH $ORIGIN/../lib)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 if(NOT CMAKE_BUILD_TYPE AND NOT BLOCKWORK_SANITIZE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
@@ -35,6 +35,13 @@ if(BLOCKWORK_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(${sanitizers})
 endif()
+
+# CMake would pad the search path of what is to be installed with empty entries, to rewrite it then.
+# An empty entry stands for the working directory, so such a target is linked with its final path.
+function(search_for_libraries_in target path)
+  set_target_properties(${target} PROPERTIES
+    INSTALL_RPATH ${path} INSTALL_RPATH_USE_LINK_PATH ON BUILD_WITH_INSTALL_RPATH ON)
+endfunction()
 
 include(cmake/optional_parts.cmake)
 include(cmake/dependencies.cmake)

@@ -16,6 +16,7 @@ set_target_properties(blockwork_shared PROPERTIES
 
 write_basic_package_version_file(BlockworkConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 
+search_for_libraries_in(blockwork_shared $ORIGIN)
 install(TARGETS blockwork_shared EXPORT BlockworkTargets
   LIBRARY DESTINATION lib INCLUDES DESTINATION include)
 install(DIRECTORY include/blockwork DESTINATION include)

@@ -12,6 +12,7 @@ function(install_as_shared name)
     EXPORT_NAME ${name}
     SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
     LINKER_LANGUAGE CXX)
+  search_for_libraries_in(blockwork_${name}_shared $ORIGIN)
   install(TARGETS blockwork_${name}_shared EXPORT BlockworkTargets LIBRARY DESTINATION lib)
 endfunction()
 

@@ -12,6 +12,7 @@ target_link_libraries(_engine PRIVATE Blockwork::algorithms Blockwork::blockwork
 target_link_options(_engine PRIVATE LINKER:--exclude-libs,ALL)
 add_dependencies(_engine blockwork_command)
 
+search_for_libraries_in(_engine $ORIGIN)
 install(TARGETS _engine LIBRARY DESTINATION blockwork COMPONENT python)
 install(PROGRAMS $<TARGET_FILE:blockwork_command> DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)
 if(BLOCKWORK_NOTICES)  # the licences of the libraries that tools/manylinux/build.sh links statically

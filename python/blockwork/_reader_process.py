@@ -39,9 +39,10 @@ class ReaderProcess:
         ours, theirs = socket.socketpair()
         with theirs:
             # In a session of its own, it does not get the Ctrl-C at which the workers go on to save their blocks.
+            # With -P, no module in the working directory is imported before the path is set.
             self._process = subprocess.Popen(
-                [sys.executable, "-c", _START, str(theirs.fileno()), *map(str, sys.path)], stdin=subprocess.DEVNULL,
-                pass_fds=[theirs.fileno()], start_new_session=True,
+                [sys.executable, "-P", "-c", _START, str(theirs.fileno()), *map(str, sys.path)],
+                stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()], start_new_session=True,
                 env={name: value for name, value in os.environ.items() if name != HANDOVER_VARIABLE})
         self._connection, self._owner = Connection(ours.detach()), os.getpid()
 

@@ -83,3 +83,12 @@ def test_a_machine_that_dies_while_it_draws_leaves_nothing_beside_the_map(tmp_pa
     done = blockwork("census --synthetic 1,1,9,9 --processes 1 -o c.csv --map maps/m.png", cwd=tmp_path,
                      env=os.environ | {"BLOCKWORK_PYTHON": str(python)})
     assert done.returncode == -9 and not list((tmp_path / "maps").iterdir())
+
+
+def test_no_settings_are_taken_from_the_working_directory(tmp_path):
+    """Some versions of matplotlib run code from that file. All of them obey this line."""
+    command = "census --synthetic 2,1,64,64 --processes 1 -o c.csv --map"
+    assert blockwork(command, "first.png", cwd=tmp_path).returncode == 0
+    (tmp_path / "matplotlibrc").write_text("savefig.facecolor: red\n")
+    assert blockwork(command, "second.png", cwd=tmp_path).returncode == 0
+    assert np.array_equal(imread(tmp_path / "first.png"), imread(tmp_path / "second.png"))

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from search_paths import check_search_paths
 
 ROOT = Path(__file__).parents[2]
 BUILD = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).parents[1]
@@ -28,6 +29,7 @@ def test_a_job_builds_and_runs_against_the_installed_tree(tmp_path):
     linked = ";".join(re.findall('INTERFACE_LINK_LIBRARIES "(.*)"', exported)).split(";")
     assert {name.split("::")[0] for name in linked} == {"Blockwork"}
     assert (tree / "bin/blockwork").exists()
+    check_search_paths(tree.rglob("*"))
 
     build = tmp_path / "examples"
     run("cmake", "-G", "Ninja", "-S", ROOT / "examples", "-B", build, f"-DCMAKE_PREFIX_PATH={tree}")
@@ -40,6 +42,10 @@ def bundle(tmp_path_factory):
     folder = tmp_path_factory.mktemp("bundle")
     run(ROOT / "tools/bundle.sh", BUILD, folder / "made")
     return (folder / "made").rename(folder / "moved")
+
+
+def test_nothing_that_is_built_or_bundled_loads_libraries_from_the_working_directory(bundle):
+    check_search_paths([*BUILD.glob("bin/*"), *BUILD.glob("*.so"), *bundle.rglob("*")])
 
 
 def test_the_bundle_takes_only_glibc_from_the_machine(bundle):

@@ -18,7 +18,7 @@ from harness import BLOCKWORK, ROOT, TIMEOUT_SECONDS
 import blockwork as bw
 
 REAL_CURRENTS = ROOT.parent / "shared/data/nrt_global_allsat_phy_l4_20190223_20190226.nc"
-LIBRARIES = ":".join(str(BLOCKWORK.parents[1] / folder) for folder in ("", "libs/algorithms", "libs/io"))
+LIBRARIES = str(BLOCKWORK.parents[1])
 ENVIRONMENT = os.environ | {
     "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "CPATH": ROOT / "include",
     "LIBRARY_PATH": LIBRARIES, "LD_LIBRARY_PATH": LIBRARIES, "PYTHONWARNINGS": "ignore",

@@ -17,8 +17,8 @@ namespace {
 // Printed after a script. Its exit status would not do, since the launcher reaps every child.
 constexpr std::string_view success = "blockwork: done";
 
-// The last line that the script prints, to either stream. With -P, no module in the working
-// directory can stand in for one that the script imports.
+// The last line that the script prints, to either stream. It runs in the root, since
+// matplotlib would evaluate settings from the working directory, where others may put files.
 std::string last_line_of(const std::string& program, const std::string& script,
                          const std::string& argument, int input) {
   const std::string code = fmt::format("{}\nprint('{}')", script, success);
@@ -32,7 +32,7 @@ std::string last_line_of(const std::string& program, const std::string& script,
     if (input >= 0) dup2(input, STDIN_FILENO);
     dup2(ends[1], STDOUT_FILENO);
     dup2(ends[1], STDERR_FILENO);
-    execvp(words[0], const_cast<char* const*>(words.data()));
+    if (chdir("/") == 0) execvp(words[0], const_cast<char* const*>(words.data()));
     _exit(1);
   }
   close(ends[1]);
@@ -54,7 +54,10 @@ Python Python::with_matplotlib() {
   std::error_code unknown;
   const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", unknown);
   std::vector<std::string> programs{self.parent_path() / "python3", "python3", "/usr/bin/python3"};
-  if (const char* chosen = std::getenv("BLOCKWORK_PYTHON")) programs = {chosen};
+  if (const char* chosen = std::getenv("BLOCKWORK_PYTHON")) {
+    const bool is_path = std::string_view(chosen).find('/') != std::string::npos;
+    programs = {is_path ? std::filesystem::absolute(chosen, unknown).string() : chosen};
+  }
   for (const std::string& program : programs) {
     const char* probe = "import importlib.util; assert importlib.util.find_spec('matplotlib')";
     if (last_line_of(program, probe, "", -1) == success) return Python(program);
