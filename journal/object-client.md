@@ -34,3 +34,15 @@ opened a new connection to it. Hence the limit of one in ten.
 ## Not tried
 
 The tests use versitygw. Nothing has run against AWS or Google, so these follow the documents only: buckets in the host's name, redirects between regions, and Google's header for a conditional write.
+
+## Presigned URLs
+
+A path ends up in messages, the ledger's record of a failure, `job.json`, the report and an output's attributes, and the query of a presigned URL is a key.
+
+| option | verdict |
+| --- | --- |
+| Refuse such a URL, as we do one with a password | Simple, but it is how many people are given data. |
+| Hide the query wherever text is written | Each new message would be a new chance to forget it. |
+| **Take the signature off when the file is opened, and put it back only on the request** | Chosen. Nothing above the client ever has it. Only the command line had to be treated apart, in `job.json` and in the job's fingerprint. |
+
+The name does not depend on the signature, so a job can be resumed with a new one, from `BLOCKWORK_SIGNED_URLS`. A plain token may be all that says which file is meant, so a digest of it stays in the name.

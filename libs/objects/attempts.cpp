@@ -11,6 +11,7 @@
 #include "objects/signing.hpp"
 #include "objects/text.hpp"
 #include "objects/url.hpp"
+#include "objects/signed_urls.hpp"
 
 namespace bw::objects {
 namespace {
@@ -75,6 +76,7 @@ void Attempts::begin(Transfers& transfers, Time now) {
     address_and_sign(transfer_, request_.query, *access_);
   } else {
     transfer_.is_of_web = !request_.is_for_keys;
+    if (transfer_.is_of_web) transfer_.url = with_signature(request_.url);
     if (const char* bundle = std::getenv("AWS_CA_BUNDLE")) transfer_.ca_bundle = bundle;
   }
   const std::string host = host_of(transfer_.url);

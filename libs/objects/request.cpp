@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "objects/attempts.hpp"
+#include "objects/signed_urls.hpp"
 #include "objects/text.hpp"
 #include "objects/url.hpp"
 
@@ -38,7 +39,13 @@ std::string remedy_for(const std::string& url, int status, const std::string& co
                           code.find("AccessKey") != std::string::npos ||
                           code.find("User") != std::string::npos;
   if (status != 401 && status != 403 && !is_of_keys) return "the server has refused the request";
-  if (!is_s3(url)) return "access is denied; put your password in ~/.netrc";
+  if (!is_s3(url)) {
+    return fmt::format("{} put a signed URL in the file that {} names",
+                       with_signature(url) == url
+                           ? "access is denied; put your password in ~/.netrc, or"
+                           : "its signature is wrong or has expired; for a resume,",
+                       signed_urls_variable);
+  }
   const std::shared_ptr<const Access> access = access_to(url);
   if (access->keys.id.empty()) {
     return "access is denied without keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "

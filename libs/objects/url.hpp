@@ -6,9 +6,10 @@
 namespace bw::objects {
 
 inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
-inline bool is_url(std::string_view path) {
-  return is_s3(path) || path.starts_with("http://") || path.starts_with("https://");
+inline bool is_web(std::string_view path) {
+  return path.starts_with("http://") || path.starts_with("https://");
 }
+inline bool is_url(std::string_view path) { return is_s3(path) || is_web(path); }
 
 // The key is taken letter for letter, as the aws command takes it, and may be empty.
 struct S3Name {

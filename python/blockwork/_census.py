@@ -158,13 +158,14 @@ def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
 
 
 def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
-    environment = os.environ | _urls.environment_for(words) | {_node.HANDOVER_VARIABLE: handover or ""}
+    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
     if handover is None:  # a resume of the calling script is not a resume of this job
         del environment[_node.HANDOVER_VARIABLE]
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""
-    with (subprocess.Popen([_command(), "census", *words], env=environment, text=True,
+    with (_urls.environment_for(words) as keys,
+          subprocess.Popen([_command(), "census", *words], env=environment | keys, text=True,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                            preexec_fn=_engine.die_with_parent) as job,
           _passing_on_sigterm(job), _notebook.ProgressBar() as bar):

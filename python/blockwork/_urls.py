@@ -5,11 +5,12 @@ s3://BUCKET~1/KEY, under which the engine knows those settings, so that they nev
 URL. An object with an option that we do not know is not recognised, and its own library reads it.
 """
 
+import contextlib
 import functools
 import json
 import os
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from . import _engine
@@ -17,11 +18,12 @@ from ._identity import is_url
 from ._lazy import require
 
 _ALIASES_VARIABLE = "BLOCKWORK_S3_ALIASES"
+_SIGNED_URLS_VARIABLE = "BLOCKWORK_SIGNED_URLS"
 
 # Options that change how bytes arrive, but not which.
 _HARMLESS = {"asynchronous", "loop", "skip_instance_cache", "use_listings_cache", "listings_expiry_time", "block_size",
              "default_block_size", "default_cache_type", "default_fill_cache", "cache_type", "max_concurrency",
-             "bucket", "allow_http", "timeout", "connect_timeout", "virtual_hosted_style_request"}
+             "bucket", "allow_http", "timeout", "connect_timeout", "virtual_hosted_style_request", "encoded"}
 _SETTINGS = {
     "endpoint": ("endpoint", "endpoint_url"), "region": ("region", "region_name"), "profile": ("profile",),
     "id": ("key", "access_key_id", "aws_access_key_id"), "ca_bundle": ("verify",),
@@ -33,10 +35,17 @@ _aliases: dict[str, dict[str, str]] = {}
 openers: dict[str, Callable[..., Any]] = {}  # by URL, what opens it with xarray as the script did
 
 
-def environment_for(urls: Iterable[str]) -> dict[str, str]:
-    """Tells another process the aliases that these use. Keys must not be on its command line."""
-    used = {bucket: _aliases[bucket] for url in urls if is_url(url) and (bucket := url.split("/")[2]) in _aliases}
-    return {_ALIASES_VARIABLE: json.dumps(used)} if used else {}
+@contextlib.contextmanager
+def environment_for(words: Iterable[str]) -> Iterator[dict[str, str]]:
+    """Tells another process the aliases and signatures that these use. Keys must not be on its command line."""
+    urls = list(filter(is_url, words))
+    used = {bucket: _aliases[bucket] for url in urls if (bucket := url.split("/")[2]) in _aliases}
+    environment = {_ALIASES_VARIABLE: json.dumps(used)} if used else {}
+    with open(os.memfd_create("signed-urls"), "w") as file:
+        if signed := set(map(_engine.signed_url, urls)) - set(urls):
+            print(*signed, sep="\n", file=file, flush=True)
+            environment[_SIGNED_URLS_VARIABLE] = f"/proc/{os.getpid()}/fd/{file.fileno()}"
+        yield environment
 
 
 def _s3_url(path: str, options: Mapping[str, Any]) -> str:
@@ -55,6 +64,8 @@ def _s3_url(path: str, options: Mapping[str, Any]) -> str:
 
 
 def _web_url(url: str, options: Mapping[str, Any]) -> str:
+    if is_url(url) and "?" in url and not re.search(r"[*[]", url.partition("?")[0]):
+        url, = _engine.expand_urls([url])  # which takes off a signature
     require(is_url(url) and options.keys() <= _HARMLESS and not re.search("[?#@]", url))
     return url
 

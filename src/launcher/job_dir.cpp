@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "objects/signed_urls.hpp"
 #include "storage/permissions.hpp"
 
 template <class T>
@@ -217,7 +218,8 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   return job;
 }
 
-void JobDir::write(const JobFile& job) const {
+void JobDir::write(JobFile job) const {
+  for (std::string& word : job.command) word = objects::without_signatures(word);
   replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
 }
 

@@ -91,7 +91,7 @@ class JobDir {
   // Like read(), but it also throws if another account may have written the file. Use it before
   // acting on what the file says.
   JobFile read_trusted() const;
-  void write(const JobFile& job) const;
+  void write(JobFile job) const;  // without the signatures of URLs
 
  private:
   bool lease_instead();

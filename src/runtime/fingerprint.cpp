@@ -4,6 +4,7 @@
 #include <link.h>
 #include <sys/stat.h>
 
+#include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/system.hpp"
 
@@ -79,8 +80,10 @@ Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Has
   if (plan.rereadable) {
     for (const auto& [path, stamp] : plan.rereadable->inspected) inspected.push_back(stamp);
   }
-  return hash_of(to_bytes(fingerprint_of(plan), program_contents(), options.arguments,
-                          options.schedule, input, inspected));
+  std::vector<std::string> arguments = options.arguments;  // a resume may have new signatures
+  for (std::string& word : arguments) word = objects::without_signatures(word);
+  return hash_of(to_bytes(fingerprint_of(plan), program_contents(), arguments, options.schedule,
+                          input, inspected));
 }
 
 }  // namespace bw

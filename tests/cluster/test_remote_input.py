@@ -157,6 +157,36 @@ def test_a_store_that_goes_away_leaves_the_job_resumable(jobs, s3, local, monkey
     assert (jobs.folder / "c.csv").read_bytes() == expected
 
 
+def test_a_presigned_url_is_recorded_without_its_signature_and_a_resume_takes_a_new_one(jobs, s3, local, monkeypatch):
+    path, expected = local("deflated")
+    url = s3.upload(path)
+    first, second = s3.presign(url), s3.presign(url, seconds=7200)
+    said = refusal(jobs, first[:-4] + "0000")
+    assert "signature is wrong or has expired" in said
+
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "2")
+    s3.faults(latency_ms=100, stream_mb_s=1)
+    job = jobs.start("census", first, "-o c.csv --labels labels.zarr --processes 1")
+    wait_until(job.status, "the job to begin")
+    s3.faults(reset=1)
+    assert job.wait() == 1 and "ocean.nc: " in job.stderr, job.stderr
+    s3.faults(reset=0, latency_ms=0, stream_mb_s=0)
+    monkeypatch.delenv("BLOCKWORK_INPUT_TIMEOUT")
+    unsigned = jobs.resume(job)
+    assert unsigned.wait() == 2 and "BLOCKWORK_SIGNED_URLS" in unsigned.stderr, unsigned.stderr
+    signed = s3.folder / "signed.txt"
+    signed.write_text(second)
+    monkeypatch.setenv("BLOCKWORK_SIGNED_URLS", str(signed))
+    resumed = jobs.resume(job)
+    resumed.outcome()
+    assert (jobs.folder / "c.csv").read_bytes() == expected
+
+    assert blockwork("report", job.dir, "-o", jobs.folder / "report.html").returncode == 0
+    texts = [text.encode() for text in (said, job.stderr, unsigned.stderr, resumed.stderr)]
+    texts += [file.read_bytes() for file in jobs.folder.rglob("*") if file.is_file() and file != signed]
+    assert not any(key.encode() in text for text in texts for key in (KEY_ID, first[-64:-4], second[-64:]))
+
+
 def test_an_error_while_a_library_reads_the_header_is_passed_on(jobs, s3):
     """The header's later pages are fetched from within HDF5."""
     path = write(jobs.folder, "plain")

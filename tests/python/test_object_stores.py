@@ -142,6 +142,23 @@ def test_what_xarray_has_opened_in_a_store_is_read_by_the_engine(s3, ocean, anal
         assert not file.is_file() or SECRET.encode() not in file.read_bytes(), file
 
 
+def test_the_signature_of_a_presigned_url_is_written_nowhere(s3, ocean, analyse, tmp_path, monkeypatch):
+    monkeypatch.setenv("URL", url := s3.presign("s3://bucket/ocean.nc"))
+    job = analyse("", """
+        import os
+        url, local = os.environ["URL"], xr.open_dataset("ocean.nc")
+        opened = xr.open_dataset(fsspec.open(url, expand=False, encoded=True).open(), engine="h5netcdf")
+        for number, u in enumerate([bw.open(url)["u"], opened.u]):
+            mean = bw.reduce(u, "mean", "time", processes=1, dir=f"mean{number}", output=f"mean{number}.zarr")
+            np.testing.assert_allclose(mean, local.u.mean("time"), atol=1e-6)
+        assert bw.census(url, processes=1, output="c.nc", dir="census").equals(
+            bw.census(local, processes=1, output="local.nc"))
+        """)
+    assert job.returncode == 0 and url[-64:] not in job.stderr, job.stderr
+    for file in tmp_path.rglob("*"):
+        assert not file.is_file() or url[-64:].encode() not in file.read_bytes(), file
+
+
 def test_an_object_that_was_replaced_since_xarray_opened_it_is_refused(ocean, analyse):
     job = analyse(SOURCES["h5netcdf"], """
         s3fs.S3FileSystem(**options).pipe("bucket/ocean.nc", open("ocean.nc", "rb").read() + bytes(8))

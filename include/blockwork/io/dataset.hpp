@@ -74,8 +74,11 @@ class Dataset {
 };
 
 // Replaces each URL that has `*` or `[...]` in it, or for S3 `?`, by those that match, in
-// alphabetical order. Throws BadInput if there are none.
+// alphabetical order. Throws BadInput if there are none. A presigned URL loses its signature, which
+// this process keeps for its requests.
 std::vector<std::string> expand_urls(const std::vector<std::string>& paths);
+// Such a URL with its signature again. Any other path is returned as it is.
+std::string signed_url(const std::string& url);
 
 // Gives a bucket settings of its own under a name of the form BUCKET~ANYTHING, which URLs may then
 // use, in this process and those that it forks. `settings` is a JSON object with any of the strings

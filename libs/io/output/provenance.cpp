@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "objects/signed_urls.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -75,7 +77,7 @@ std::string inputs_text(const std::vector<std::string>& inputs) {
   std::set<std::string> seen;
   std::vector<std::string> lines;
   for (const std::string& input : inputs) {
-    bool is_covered = !seen.insert(input).second;
+    bool is_covered = !seen.insert(objects::without_signatures(input)).second;
     for (std::size_t slash = 0; (slash = input.find('/', slash + 1)) < input.size() - 1;) {
       is_covered = is_covered || all.contains(input.substr(0, slash));
     }

@@ -10,6 +10,7 @@
 #include "base/threads.hpp"
 #include "io/input_file.hpp"
 #include "objects/client.hpp"
+#include "objects/signed_urls.hpp"
 
 namespace bw::io {
 namespace {
@@ -84,7 +85,8 @@ std::vector<std::string> names_beneath(const std::string& folder, const std::str
 
 std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
   std::vector<std::string> all;
-  for (const std::string& path : paths) {
+  for (const std::string& given : paths) {
+    const std::string path = objects::keep_signature(given);
     if (!objects::is_url(path) || io::first_wildcard(path, 0) == io::none) {
       all.push_back(path);
       continue;
