@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "objects/shared.hpp"
+#include "objects/signed_urls.hpp"
 #include "objects/signing.hpp"
 #include "objects/text.hpp"
 #include "objects/url.hpp"
-#include "objects/signed_urls.hpp"
 
 namespace bw::objects {
 namespace {
@@ -37,6 +37,16 @@ bool is_passing_trouble(const Reply& reply, int failures) {
          reply.status == 408 || code == "RequestTimeout" || code == "IncompleteBody" ||
          code == "ConditionalRequestConflict" || code == "OperationAborted" ||
          (code == "ExistingObjectIsDirectory" && failures < max_lost_races);
+}
+
+// What is read whole is a record, a marker or a page of a listing. Files are read by ranges.
+std::int64_t max_reply_bytes(const Transfer& transfer) {
+  constexpr std::int64_t max_whole_bytes = 64 << 20;
+  const auto range = transfer.headers.find("range");
+  if (range == transfer.headers.end() || transfer.reply.status != 206) return max_whole_bytes;
+  const std::string_view ends = std::string_view(range->second).substr(std::strlen("bytes="));
+  const std::size_t dash = ends.find('-');
+  return parse_integer(ends.substr(dash + 1)) - parse_integer(ends.substr(0, dash)) + 1;
 }
 
 }  // namespace
@@ -65,7 +75,7 @@ void Attempts::begin(Transfers& transfers, Time now) {
   transfer_ = {request_.method, request_.url, request_.headers, request_.body};
   transfer_.on_body = [this](std::string_view bytes) { return take_body(bytes); };
   asked_bytes_ = missing_bytes_;
-  has_checked_range_ = has_stopped_body_ = false;
+  has_checked_range_ = has_stopped_body_ = is_too_long_ = false;
   if (asked_bytes_ > 0) {
     transfer_.headers["range"] =
         fmt::format("bytes={}-{}", next_offset_, next_offset_ + asked_bytes_ - 1);
@@ -109,7 +119,8 @@ bool Attempts::take_body(std::string_view bytes) {
     reply.body += bytes;
     has_stopped_body_ =
         (is_whole_for_range || !reply.is_ok()) && reply.body.size() > max_error_bytes;
-    return !has_stopped_body_;
+    is_too_long_ = !has_stopped_body_ && std::ssize(reply.body) > max_reply_bytes(transfer_);
+    return !has_stopped_body_ && !is_too_long_;
   }
   if (!std::exchange(has_checked_range_, true)) has_stopped_body_ = !is_right_range();
   if (has_stopped_body_ || std::ssize(bytes) > missing_bytes_) return false;
@@ -173,6 +184,10 @@ bool Attempts::has_last_reply(Time now) {
                               "authority, name that in AWS_CA_BUNDLE",
                               request_.url, transfer_.error),
                   0, "");
+  }
+  if (is_too_long_) {
+    throw Refused(request_.url + ": the server sent more than was asked for; download the file",
+                  reply.status, "");
   }
   if (asked_bytes_ > 0 && reply.is_ok() && has_stopped_body_) {
     const std::string etag = reply.header("etag");

@@ -46,6 +46,7 @@ class Attempts {
   std::int64_t next_offset_ = 0;
   bool has_checked_range_ = false;
   bool has_stopped_body_ = false;
+  bool is_too_long_ = false;
 
   Time began_at_{};
   Time overdue_at_{};

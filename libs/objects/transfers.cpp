@@ -30,6 +30,9 @@ struct Handle {
 };
 
 std::size_t on_header(char* data, std::size_t /*one*/, std::size_t size, Handle* handle) {
+  constexpr std::size_t max_header_bytes = 1 << 20;  // older versions of libcurl keep any number
+  handle->transfer->header_bytes += size;
+  if (handle->transfer->header_bytes > max_header_bytes) return 0;
   Reply& reply = handle->transfer->reply;
   const std::string_view line(data, size);
   if (line.starts_with("HTTP/")) {  // of a new reply, after a redirect or a proxy's own

@@ -40,6 +40,7 @@ struct Transfer {
   Reply reply;
   std::string error;  // why it is broken or untrusted
   std::int64_t moved_bytes = 0;
+  std::size_t header_bytes = 0;
 };
 
 // Runs transfers side by side on the calling thread. Its connections outlive it, and serve the next

@@ -268,6 +268,23 @@ def test_a_web_server_must_have_ranges_and_etags_and_may_redirect(jobs, s3, loca
     assert census(jobs, f"{web.url}/oc*.nc").read_bytes() == expected
 
 
+@pytest.mark.parametrize("status, name", [(206, "ocean.nc"), (200, "*.nc")])
+def test_a_reply_that_never_ends_is_broken_off(jobs, web, status, name):
+    sent_mb = []
+
+    def answer(request):
+        request.send_response(status)
+        request.send_header("Content-Range", "bytes 0-1023/1024")
+        request.end_headers()
+        while len(sent_mb) < 300:
+            request.wfile.write(bytes(1 << 20))
+            sent_mb.append(1)
+        raise ConnectionError
+
+    web.answers = {"/ocean.nc": answer, "/": answer}
+    assert "more than was asked for" in refusal(jobs, f"{web.url}/{name}") and len(sent_mb) < 300
+
+
 def test_expired_keys_are_called_so(jobs, s3, web, monkeypatch):
     web.answers["/bucket/a.nc"] = lambda request: (400, {}, (
         f"<Error><Code>ExpiredToken</Code><Token-0>{request.headers['x-amz-security-token']}</Token-0></Error>"))
