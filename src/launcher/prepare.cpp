@@ -230,8 +230,7 @@ LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFi
 
 void warn_if_unencrypted(const LedgerPlace& ledger) {
   for (const std::string& url : ledger.endpoints) {
-    const bool is_here = url.starts_with("http://127.") || url.starts_with("http://localhost:");
-    if (!url.starts_with("http://") || is_here) continue;
+    if (!url.starts_with("http://")) continue;  // loopback too is open to other accounts
     return say(fmt::format("anyone who can reach {} can read and change this job; use https", url));
   }
 }

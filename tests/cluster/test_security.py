@@ -224,6 +224,14 @@ def test_etcd_members_answer_only_under_tls_and_to_the_jobs_certificate(jobs):
         assert [answers(url, context) for context in (certified, anonymous, None)] == [True, False, False]
 
 
+def test_an_etcd_without_tls_is_warned_of_even_on_loopback(jobs):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        job = jobs.start("drill", DRILL, "--processes 1 --ledger", url)
+        wait_until((job.dir / "job.json").exists, "the job to begin")
+    assert f"anyone who can reach {url}" in job.stderr
+
+
 def test_a_replica_that_is_damaged_before_it_is_encrypted_is_fetched_again(jobs):
     drill = "--blocks 1,1,2 --rounds 4 --state-bytes 1048576"
     preload = ["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libbad_memory.so'}", "ASAN_OPTIONS=verify_asan_link_order=0"]
