@@ -61,7 +61,7 @@ def test_a_large_array_is_listed_in_spans_and_its_chunks_are_read_side_by_side(s
 
 
 def test_a_slice_outside_a_job_lists_nothing_and_a_new_opening_sees_new_cells(s3, upload):
-    old = bw.open(upload("a.nc"), "v")
+    old = bw.open(upload("a.nc", VALUES + 2), "v")  # cells that no earlier test has left in this process's cache
     assert_reads(bw.open(upload("a.nc", VALUES + 1), "v"), VALUES + 1)
     with pytest.raises(bw.BadInput, match="s3://bucket/a.nc: changed"):
         old.values
