@@ -5,11 +5,14 @@ be one object, which changes when a state is restored, and replay compares bytes
 array and a view of it into two arrays, so a job would behave differently after a recovery.
 """
 
+import copyreg
 import ctypes
+import functools
 import io
 import itertools
 import pickle
-from collections.abc import Container, Iterator
+import sys
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -51,6 +54,43 @@ def _view_of_objects(owner: np.ndarray, offset: int, interface: dict) -> np.ndar
     return np.asarray(_View(owner, offset, interface))
 
 
+@functools.lru_cache(maxsize=1024)
+def _is_of_pandas(kind: type) -> bool:
+    return any(str(base.__module__).partition(".")[0] == "pandas" for base in kind.__mro__)
+
+
+def _set_table(table: Any, saved: tuple) -> None:
+    state, sharers = saved
+    table.__setstate__(state)
+    for block, refs in zip(table._mgr.blocks, sharers, strict=True):
+        block.refs = refs
+        refs.add_reference(block)
+
+
+def _index_among(refs: Any, make: Callable, arguments: tuple) -> Any:
+    index = make(*arguments)
+    index._references = refs
+    refs.add_index_reference(index)
+    return index
+
+
+def _reduce_pandas(value: Any) -> Any:
+    """Tables that share memory copy it before they write, by a list of the sharers which their own pickles leave out.
+
+    Here the memory is still shared afterwards, so the lists are made again.
+    """
+    pandas = sys.modules["pandas"]
+    if type(value).__name__ == "BlockValuesRefs":
+        return type(value), ()
+    if isinstance(value, (pandas.DataFrame, pandas.Series)) and hasattr(value._mgr, "blocks"):
+        make, arguments, *rest = value.__reduce_ex__(5)
+        if make is copyreg.__newobj__:  # and not a subclass's own
+            return make, arguments, (rest[0], [block.refs for block in value._mgr.blocks]), None, None, _set_table
+    if isinstance(value, pandas.Index) and vars(value).get("_references") is not None:
+        return _index_among, (value._references, *value.__reduce__()[:2])
+    return NotImplemented
+
+
 class _Pickler(pickle.Pickler):
     """Stands in a number for an array, one object for equal strings, a sorted list for a set."""
 
@@ -78,7 +118,7 @@ class _Pickler(pickle.Pickler):
         and soften a hard mask."""
         kind = type(value)
         if not issubclass(kind, np.ndarray) or value is np.ma.masked:
-            return NotImplemented
+            return _reduce_pandas(value) if _is_of_pandas(kind) else NotImplemented
         if kind is np.ma.MaskedArray:
             # Reading `fill_value` would settle it, and so saving a state would change it.
             return _masked, (value.data, np.ma.getmask(value), value._fill_value, value.hardmask)

@@ -102,3 +102,22 @@ def test_a_restored_state_gives_the_same_bytes_in_a_message():
     names -= set(range(100)) - {1, 8}
     state = {"cells": SQUARE[::2], "names": names}
     assert bytes_of(message(as_if_restored(state))) == bytes_of(message(state))
+
+
+@pytest.mark.parametrize("derive", [
+    lambda table: table.rename(columns={"x": "y"}), lambda table: table.reset_index(drop=True),
+    lambda table: table["x"], lambda table: table[1:], lambda table: table.set_index("x"), lambda table: table.T,
+    lambda table: table.copy(deep=False), lambda table: table["day"], lambda table: table["kind"].to_frame()])
+@pytest.mark.parametrize("changed", [0, 1])
+def test_tables_that_share_memory_change_each_other_no_more_than_before(derive, changed):
+    def make():
+        table = pd.DataFrame({"x": [1.5, 2, 3], "n": pd.array([1, 2, None]), "kind": pd.Categorical(list("abc")),
+                              "day": pd.date_range("2020-01-01", periods=3)})
+        return [table, derive(table)]
+
+    wanted, restored = make(), as_if_restored(as_if_restored(make()))
+    for state in wanted, restored:
+        table = state[changed]
+        for column in [(column,) for column in range(table.shape[1])] if table.ndim == 2 else [()]:
+            table.iloc[(-1, *column)] = table.iloc[(0, *column)]
+    assert all(ours.equals(theirs) for ours, theirs in zip(restored, wanted))
