@@ -12,10 +12,12 @@ import io
 import itertools
 import pickle
 import sys
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
 import numpy as np
+
+from . import _layouts
 
 _MAX_ARRAYS_COMPARED = 16
 
@@ -187,7 +189,7 @@ def _code_of(dtype: np.dtype) -> str | bytes:
     return dtype.str if is_plain else pickle.dumps(dtype)
 
 
-def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], list[Any]]:
+def _lay_out(arrays: list[np.ndarray], keep_views: bool, is_new: Callable[[np.ndarray], bool]) -> tuple[list, list]:
     """The buffers to save, and for each array how to find it in one of them."""
     spans = {}
     if keep_views and len(arrays) > 1:
@@ -197,6 +199,7 @@ def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], l
     buffers: list[Any] = []
     buffer_of_span: dict[int, int] = {}
     for index, array in enumerate(arrays):
+        is_exact = keep_views and not is_new(array)
         if index in spans:
             low, high = spans[index]
             if low not in buffer_of_span:
@@ -204,12 +207,33 @@ def _lay_out(arrays: list[np.ndarray], keep_views: bool) -> tuple[list[tuple], l
                 span: Any = (ctypes.c_char * (high - low)).from_address(low)
                 span.kept_alive = array
                 buffers.append(span)
-            place: tuple = buffer_of_span[low], array.ctypes.data - low, array.strides, False
+            owns = array.flags.owndata and _addresses(array) == (low, high)
+            place: tuple = buffer_of_span[low], array.ctypes.data - low, array.strides, None, owns
         else:
-            place = len(buffers), 0, None, array.flags.fnc
-            buffers.append(array.ravel("A"))
-        table.append((_code_of(array.dtype), array.shape, *place))
+            layout = _layouts.layout_of(array) if is_exact else _layouts.plain_layout(array)
+            place = len(buffers), 0, None, layout, keep_views and (array.flags.owndata or not is_exact)
+            buffers.append(_layouts.cells_in(array, layout))
+        table.append((_code_of(array.dtype), array.shape, is_exact and not array.flags.writeable, *place))
     return table, buffers
+
+
+def _arrays_in(table: list[tuple], buffers: list[Any]) -> list[np.ndarray]:
+    """The inverse of `_lay_out`. Only an array that owns its memory can be resized."""
+    arrays: dict[int, np.ndarray] = {}
+    for index in sorted(range(len(table)), key=lambda index: not table[index][-1]):  # owners before their views
+        code, shape, _, buffer, offset, strides, layout, owns = table[index]
+        dtype = pickle.loads(code) if isinstance(code, bytes) else code
+        if layout is not None:
+            arrays[index] = _layouts.array_from(buffers[buffer], shape, dtype, layout, owns)
+            continue
+        arrays[index] = np.ndarray(shape, dtype, buffers[buffer], offset, strides)
+        if owns:
+            arrays[index] = arrays[index].copy("K")
+            buffers[buffer] = arrays[index].ravel("K").view(np.uint8)
+    for index, (_, _, is_read_only, *_) in enumerate(table):
+        if is_read_only:
+            arrays[index].flags.writeable = False
+    return [arrays[index] for index in range(len(table))]
 
 
 def _parted_views(pickler: _Pickler) -> list[np.ndarray]:
@@ -225,8 +249,11 @@ def _can_own_views(owner: np.ndarray) -> bool:
             and owner.flags.forc)
 
 
-def pack(value: Any, keep_views: bool = False) -> list[Any]:
-    """The parts of `value`. Some are its own memory, so they are to be copied before it changes."""
+def pack(value: Any, keep_views: bool = False, is_new: Callable[[np.ndarray], bool] = lambda array: False) -> list[Any]:
+    """The parts of `value`. Some are its own memory, so they are to be copied before it changes.
+
+    With `keep_views`, as for a state, arrays also keep their layout, unless `is_new` asks for that of a new array.
+    """
     pickler = _Pickler(file := io.BytesIO())
     pickler.dump(value)
     if keep_views and (parted := _parted_views(pickler)):
@@ -236,25 +263,29 @@ def pack(value: Any, keep_views: bool = False) -> list[Any]:
         for array in _parted_views(pickler):
             raise TypeError(f"the state holds two views of one {type(array).__name__} of {array.dtype}, "
                             "which a recovery would part: keep one, and make the other when it is needed")
-    table, buffers = _lay_out(pickler.arrays, keep_views)
+    table, buffers = _lay_out(pickler.arrays, keep_views, is_new)
     return [file.getvalue(), pickle.dumps(table, protocol=5), *buffers]
 
 
 def unpack(parts: list[Any]) -> Any:
     """The value again. Its arrays lie in `parts`, and are read-only if those are."""
     stream, table, *buffers = parts
-    arrays = [
-        np.ndarray(shape, pickle.loads(code) if isinstance(code, bytes) else code,
-                   buffers[buffer], offset, strides, "F" if fortran else "C")
-        for code, shape, buffer, offset, strides, fortran in pickle.loads(table)
-    ]
-    return _Unpickler(io.BytesIO(stream), arrays).load()
+    return _Unpickler(io.BytesIO(stream), _arrays_in(pickle.loads(table), buffers)).load()
 
 
-def as_if_restored(state: Any) -> Any:
-    """A copy of `state` that shares nothing with the rest of the process."""
+def as_if_restored(state: Any, shared: Iterable[Any] | None = None) -> Any:
+    """A copy of `state` that shares nothing with the rest of the process.
+
+    Its arrays are like new ones: writable and without gaps. If `shared` is given, that holds only for those among
+    these objects, and their views. The others come back as they do in a recovery.
+    """
+    ids = None if shared is None else set(map(id, shared))
+
+    def is_new(array: Any) -> bool:
+        return ids is None or id(array) in ids or id(_owner_of(array)) in ids
+
     return unpack([bytearray(part.view(np.uint8) if isinstance(part, np.ndarray) else part)
-                   for part in pack(state, keep_views=True)])
+                   for part in pack(state, keep_views=True, is_new=is_new)])
 
 
 class _FloatSplitter(pickle.Pickler):

@@ -2,6 +2,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import blockwork as bw
 from blockwork._pickling import as_if_restored, pack
 
 SQUARE = np.arange(36.).reshape(6, 6)
@@ -121,3 +122,42 @@ def test_tables_that_share_memory_change_each_other_no_more_than_before(derive, 
         for column in [(column,) for column in range(table.shape[1])] if table.ndim == 2 else [()]:
             table.iloc[(-1, *column)] = table.iloc[(0, *column)]
     assert all(ours.equals(theirs) for ours, theirs in zip(restored, wanted))
+
+
+def restored(state):
+    """As in a recovery."""
+    return as_if_restored(state, shared=())
+
+
+CUBE = np.random.default_rng(0).normal(288, 3, (200, 12, 150)).astype("f4")
+
+
+@pytest.mark.parametrize("array", [
+    np.moveaxis(CUBE, 0, -1), np.moveaxis(CUBE, 0, -1).copy("K"), CUBE[1:-1, 1:-1, 1:-1], CUBE[::2], CUBE[..., ::3],
+    CUBE[::-1, :, ::-1], CUBE[:, 3].T, CUBE[:, None, :1, 5:], np.broadcast_to(CUBE[:, :1], CUBE.shape), CUBE.T,
+    np.lib.stride_tricks.sliding_window_view(CUBE[0], 100, 1), np.rec.fromarrays([CUBE, CUBE > 0]).f0])
+def test_a_restored_array_gives_the_same_bits(array):
+    copy = restored(restored(array))
+    assert np.array_equal(copy, array)
+    assert all(copy.flags[flag] == array.flags[flag] for flag in "CFW")
+    for axis in None, *range(array.ndim), (0, -1):
+        assert np.array_equal(copy.sum(axis), array.sum(axis))
+
+
+def test_a_restored_array_owns_its_memory_if_it_did():
+    whole = np.zeros((3, 4), "M8[s]")
+    alone, whole, row = restored([np.zeros(3), whole, whole[1]])
+    assert alone.flags.owndata and whole.flags.owndata and row.base is whole
+
+
+def test_a_death_changes_no_bit_of_a_state_whose_axes_were_moved(run):
+    def means(**options):
+        job = bw.Job(cells=(365, 12, 12), blocks=(1, 3, 2))
+        job.load(np.random.default_rng(0).normal(288, 3, (365, 12, 12)).astype("f4"))
+        job.each(lambda cells: np.moveaxis(cells, 0, -1))
+        with job.repeat(10):
+            job.merge(lambda series: 0, max)
+        found = job.gather(lambda series: series.mean(axis=-1).ravel())
+        return run(job, processes=1, **options).get(found).tolist()
+
+    assert means(machines=3, commit=1, kill="m1@12") == means(machines=1)
