@@ -44,6 +44,14 @@ def _owner_of(array: np.ndarray) -> np.ndarray:
     return array
 
 
+def objects_in(array: np.ndarray) -> list[Any]:
+    """For the engine: each object to which an array refers, as often as it does."""
+    array = np.asarray(array)
+    if array.dtype.names:
+        return [one for name in array.dtype.names for one in objects_in(array[name])]
+    return array.ravel().tolist() if array.dtype.kind == "O" else []
+
+
 class _View:
     """NumPy lays an array of objects over existing memory only through the array interface."""
 

@@ -30,7 +30,7 @@ void make_field(bw::Field* self, const Numbers& shape, nb::handle sample, nb::ha
 // `find(state, block)` returns an array, and whether that has the ghost layer.
 Source source_in_state(Callback find) {
   return [find](State& state, const bw::Block& block) {
-    const nb::object found = call_for(block, find, state.object());
+    const nb::object found = call_for(block, find, state.object_to_search());
     return values_of(found[0], nb::cast<bool>(found[1]) ? block.ghost_bounds() : block.bounds());
   };
 }

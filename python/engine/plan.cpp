@@ -67,6 +67,7 @@ template <class Box>
 auto sender(Callback send) {
   return [send](State& state, Box& box, const bw::Block& block) {
     call_for(block, send, state.object(), Loan(box).object());
+    state.unshare();
   };
 }
 
@@ -86,7 +87,9 @@ void exchange(Job& job, const bw::Links& links, Callback send, Callback receive)
 
 void exchange_until_quiet(Job& job, const bw::Links& links, Callback send, Callback receive) {
   const auto is_busy_after_sending = [send](State& state, Outbox& box, const bw::Block& block) {
-    return nb::cast<bool>(call_for(block, send, state.object(), Loan(box).object()));
+    const bool is_busy = nb::cast<bool>(call_for(block, send, state.object(), Loan(box).object()));
+    state.unshare();
+    return is_busy;
   };
   job.exchange_until_quiet<Parts>(links, is_busy_after_sending, receiver(receive));
 }

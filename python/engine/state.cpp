@@ -4,105 +4,145 @@
 #include "state.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "engine.hpp"
 
 namespace engine {
 namespace {
 
-// Looking at this many takes a few microseconds, which is about what any callback costs.
-constexpr std::size_t max_references_in_quick_look = 256;
-constexpr std::size_t no_limit = std::numeric_limits<std::size_t>::max();
+// What a copy of a state has been seen to share with the original, since it is saved by name: the
+// members of an enum, ufuncs and the like. It holds a reference to each, and is never destroyed.
+std::unordered_set<PyObject*>& saved_by_name = *new std::unordered_set<PyObject*>();
+
+bool is_instance(PyObject* object, nb::handle type) {
+  return PyObject_TypeCheck(object, reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
+}
 
 bool is_array(PyObject* object) {
-  static const nb::handle type =
-      nb::object(nb::module_::import_("numpy").attr("ndarray")).release();
-  return PyObject_TypeCheck(object, reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
+  static const nb::handle type = function_in("numpy", "ndarray");
+  return is_instance(object, type);
+}
+
+bool holds_objects(nb::handle array) {
+  return nb::cast<bool>(array.attr("dtype").attr("hasobject"));
 }
 
 // Not numbers and strings, which cannot change, nor code, which is saved by name.
 bool is_data(PyObject* object) {
+  static const nb::handle function = function_in("types", "FunctionType");
   if (PyType_IS_GC(Py_TYPE(object)) == 0) return PyByteArray_Check(object) || is_array(object);
-  return PyCallable_Check(object) == 0 && !PyModule_Check(object) && !PyMemoryView_Check(object);
+  return !PyType_Check(object) && !is_instance(object, function) && !PyModule_Check(object) &&
+         !PyMemoryView_Check(object) && !saved_by_name.contains(object);
 }
 
 bool can_change(PyObject* object) {
-  if (is_array(object)) return nb::cast<bool>(nb::handle(object).attr("flags").attr("writeable"));
-  if (!PyTuple_Check(object)) return !PyFrozenSet_Check(object) && !PySlice_Check(object);
-  return std::ranges::any_of(nb::borrow<nb::tuple>(object), [](nb::handle item) {
-    return is_data(item.ptr()) && can_change(item.ptr());
-  });
+  if (is_array(object)) {
+    return nb::cast<bool>(nb::handle(object).attr("flags").attr("writeable")) ||
+           holds_objects(object);
+  }
+  if (!PyTuple_Check(object) && !PyFrozenSet_Check(object)) return !PySlice_Check(object);
+  for (const nb::handle item : nb::handle(object)) {
+    if (is_data(item.ptr()) && can_change(item.ptr())) return true;
+  }
+  return false;
 }
 
-// The objects that a state reaches, the nearest first, and how often it refers to each.
+// The objects that a state reaches, and how often it refers to each.
 class ReferenceCounts {
  public:
-  ReferenceCounts(nb::handle state, std::size_t max_references) : budget_(max_references) {
+  explicit ReferenceCounts(nb::handle state) {
     add(state.ptr());
-    for (std::size_t next = 0; next < objects_.size() && budget_ > 0; ++next) {
-      add_referents_of(objects_[next]);
+    for (std::size_t next = 0; next < objects_.size(); ++next) add_referents_of(objects_[next]);
+  }
+
+  // Sorted. The pointers are valid while the state is unchanged.
+  std::vector<PyObject*> shared() const {
+    std::vector<PyObject*> found;
+    for (const auto& [object, count] : counts_) {
+      if (Py_REFCNT(object) > count && can_change(object)) found.push_back(object);
     }
+    std::ranges::sort(found);
+    return found;
   }
 
-  bool is_complete() const { return budget_ > 0; }
-
-  std::size_t count_shared() const {
-    return std::ranges::count_if(counts_, [](const auto& entry) {
-      const auto [object, count] = entry;
-      return Py_REFCNT(object) > count && can_change(object);
-    });
-  }
+  bool counts(PyObject* object) const { return counts_.contains(object); }
 
  private:
-  // Returns whether to stop.
-  bool add(PyObject* object) {
-    if (budget_ == 0) return true;
-    --budget_;
+  void add(PyObject* object) {
     // Most objects have no other reference, and need no count.
     if (is_data(object) && (Py_REFCNT(object) == 1 || ++counts_[object] == 1)) {
       objects_.push_back(object);
     }
-    return false;
+  }
+
+  // An array shows the collector neither its base nor its elements.
+  void add_referents_of_array(nb::handle array) {
+    static const nb::handle objects_in = function_in("blockwork._pickling", "objects_in");
+    const nb::object base = array.attr("base");
+    if (is_array(base.ptr())) return add(base.ptr());
+    if (!holds_objects(array)) return;
+    if (!base.is_none()) return add(base.ptr());
+    for (const nb::handle element : call_back(objects_in, array)) add(element.ptr());
   }
 
   void add_referents_of(PyObject* object) {
-    if (is_array(object)) {  // which does not show its base to the collector
-      const nb::object base = nb::handle(object).attr("base");
-      if (is_array(base.ptr())) add(base.ptr());
-    }
+    if (is_array(object)) add_referents_of_array(object);
     if (PyType_IS_GC(Py_TYPE(object)) == 0) return;
     const auto traverse =
         reinterpret_cast<traverseproc>(PyType_GetSlot(Py_TYPE(object), Py_tp_traverse));
     const visitproc visit = [](PyObject* referent, void* self) -> int {
-      return static_cast<ReferenceCounts*>(self)->add(referent) ? 1 : 0;
+      static_cast<ReferenceCounts*>(self)->add(referent);
+      return 0;
     };
     traverse(object, visit, this);
   }
 
-  std::size_t budget_;
   std::vector<PyObject*> objects_;
   std::unordered_map<PyObject*, Py_ssize_t> counts_;
 };
 
-std::size_t count_shared(nb::handle state, std::size_t expected) {
-  forget_measured_pickle();  // which holds views of a state's arrays
-  const ReferenceCounts quick(state, max_references_in_quick_look);
-  const std::size_t count = quick.count_shared();
-  if (count <= expected || quick.is_complete()) return count;
-  return ReferenceCounts(state, no_limit).count_shared();  // the rest may account for them
+void learn_what_is_saved_by_name(const ReferenceCounts& original, nb::handle copy) {
+  for (PyObject* object : ReferenceCounts(copy).shared()) {
+    if (original.counts(object)) saved_by_name.insert(nb::handle(object).inc_ref().ptr());
+  }
 }
 
 }  // namespace
 
+nb::handle State::object() {
+  if (may_share_) unshare();
+  return object_to_search();
+}
+
+nb::handle State::object_to_search() {
+  forget_measured_pickle();  // which holds views of a state's arrays
+  may_share_ = true;
+  return pickled_.object;
+}
+
 void State::set(nb::object object) {
-  static const nb::handle copy = function_in("blockwork._pickling", "as_if_restored");
+  pickled_.object = std::move(object);
+  unshare();
+}
+
+void State::unshare() {
+  static const nb::handle as_if_restored = function_in("blockwork._pickling", "as_if_restored");
+  forget_measured_pickle();
   nb::object& state = pickled_.object;
-  state = std::move(object);
-  if (count_shared(state, shared_in_copy_) <= shared_in_copy_) return;
-  state = call_back(copy, state);
-  shared_in_copy_ = count_shared(state, 0);
+  const ReferenceCounts original(state);
+  std::vector<PyObject*> shared = original.shared();
+  if (!std::ranges::includes(seem_shared_, shared)) {
+    nb::list objects;
+    for (PyObject* object : shared) objects.append(nb::handle(object));
+    nb::object copy = call_back(as_if_restored, state, objects);
+    learn_what_is_saved_by_name(original, copy);
+    state = std::move(copy);
+    shared = ReferenceCounts(state).shared();
+  }
+  seem_shared_ = std::move(shared);
+  may_share_ = false;
 }
 
 }  // namespace engine

@@ -12,12 +12,18 @@ class State {
   State() = default;
   explicit State(nb::object object) : pickled_{std::move(object)} {}
 
-  nb::handle object() const { return pickled_.object; }
+  // For a callback. Any may put a shared object into the state, and is then followed by set() or
+  // unshare(); or if it returns a part of the state, which would seem shared, by the next of these.
+  nb::handle object();
+  // For a callback that only finds cells, while those of an earlier one may still be held.
+  nb::handle object_to_search();
 
-  // Takes what a callback returned as the state. If that reaches an array, a list or another
-  // changeable object that something else holds too, it takes a copy instead. Only the first few
-  // hundred references of a state are looked at.
+  // Takes what a callback returned as the state, and unshares it.
   void set(nb::object object);
+
+  // If the state reaches an array, a list or another changeable object that something else holds
+  // too, replaces it with a copy. This looks at every reference in the state.
+  void unshare();
 
   NativeValues& native() { return native_; }
 
@@ -26,8 +32,10 @@ class State {
  private:
   Pickled<Views::kept> pickled_;
   NativeValues native_;
-  // How many objects still seemed shared in the last copy, such as the members of an enum.
-  std::size_t shared_in_copy_ = 0;
+  bool may_share_ = false;
+  // Sorted. Those that seemed shared even in a fresh copy, since an object of an extension holds
+  // references that it does not show. They are only compared.
+  std::vector<PyObject*> seem_shared_;
 };
 
 }  // namespace engine

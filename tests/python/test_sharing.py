@@ -18,6 +18,17 @@ ZEROS, EMPTY, TEMPLATE = np.zeros(4), [], xr.DataArray(np.zeros(4), dims="x")
 GENERATOR, LEGACY = np.random.default_rng(0), np.random.RandomState(0)
 
 
+class Callable:
+    def __init__(self):
+        self.sums = np.zeros(4)
+
+    def __call__(self):
+        return self.sums
+
+
+CALLABLE = Callable()
+
+
 @functools.cache
 def cached_zeros():
     return np.zeros(4)
@@ -29,6 +40,9 @@ def cached_zeros():
     (lambda state: setattr(state, "sums", cached_zeros()), lambda state: state.sums),
     (lambda state: {"parts": (1, [ZEROS])}, lambda state: state["parts"][1][0]),
     (lambda state: TEMPLATE, lambda state: state.data),
+    (lambda state: [*([i] for i in range(300)), [ZEROS]], lambda state: state[-1][0]),
+    (lambda state: [CALLABLE], lambda state: state[0].sums),
+    (lambda state: np.array([None, {"sums": ZEROS}]), lambda state: state[1]["sums"]),
 ])
 def test_an_array_that_many_blocks_take_becomes_each_ones_own(run, share, array_in):
     job = bw.Job(blocks=8)
@@ -50,6 +64,33 @@ def test_so_does_a_list(run):
 
 class Phase(enum.Enum):
     WARM = 1
+
+
+def put_zeros(state):
+    state.update(phase=None, sums=ZEROS)
+
+
+@pytest.mark.parametrize("declare", [
+    lambda job: [job.each(lambda state: state.update(phase=Phase.WARM)), job.each(lambda state: put_zeros(state))],
+    lambda job: job.exchange(job.grid.adjacent(), lambda state, outbox: put_zeros(state),
+                             lambda state, inbox: state["sums"].__iadd__(1).fill(state["sums"][0])),
+    lambda job: job.merge(lambda state: put_zeros(state) or 0, max)], ids=["after-an-enum", "send", "value_of"])
+def test_no_callback_can_leave_a_shared_array(run, declare):
+    job = bw.Job(blocks=8)
+    job.load(lambda: {}, rereadable=True)
+    declare(job)
+    job.each(lambda state: state["sums"].__iadd__(1).fill(state["sums"][0]))
+    firsts = job.gather(lambda state: [state["sums"][0]])
+    assert set(run(job).get(firsts)) in ({1}, {2})
+
+
+def test_an_array_of_the_state_can_be_resized_whatever_was_saved(run):
+    job = bw.Job(blocks=3)
+    job.load(lambda: {"track": np.zeros(1000)})
+    with job.repeat(12):
+        job.each(lambda state: state["track"].resize(len(state["track"]) + 1))
+        total = job.merge(lambda state: len(state["track"]), operator.add)
+    assert run(job, machines=3, processes=1, commit=3, kill="m1@10").get(total) == 3036
 
 
 def test_a_state_that_shares_nothing_is_not_copied_again(run):
