@@ -418,7 +418,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
-        self._generators.find(named)
+        reachable = self._variables.reachable()
+        self._generators.find(reachable, self.grid.block_count)
         self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
         values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
                            self._variables.callbacks)

@@ -4,15 +4,17 @@ Every worker inherits a copy of each generator. Left alone, all would draw the s
 replay would draw others. So a shared generator is seeded before each callback, from `block.seed`.
 """
 
+import functools
 import itertools
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 import numpy.random
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
+_MAX_SEEDED_FOR_OTHER_BLOCKS = 64
 
 
 def _generator_behind(value: Any) -> Any:
@@ -22,7 +24,7 @@ def _generator_behind(value: Any) -> Any:
     owner = value.__self__ if type(value).__name__ in ("method", "builtin_function_or_method") else value
     if isinstance(owner, np.random.Generator):
         return owner.bit_generator
-    return owner if isinstance(owner, (np.random.RandomState, random.Random)) else None
+    return owner if isinstance(owner, (np.random.RandomState, np.random.BitGenerator, random.Random)) else None
 
 
 def _seeder_of(generator: Any) -> Callable[[int], None]:
@@ -39,29 +41,71 @@ def _seeder_of(generator: Any) -> Callable[[int], None]:
     return lambda seed: generator.seed((base ^ seed) % 2**32)
 
 
+def _resetter_of(generator: Any) -> Callable[[], None]:
+    """Puts it back as it is now."""
+    if isinstance(generator, random.Random):
+        return functools.partial(generator.setstate, generator.getstate())
+    if isinstance(generator, np.random.RandomState):
+        return functools.partial(generator.set_state, generator.get_state(legacy=False))
+    return functools.partial(setattr, generator, "state", generator.state)
+
+
+class _OneForEachBlock:
+    """A list of generators, for `generators[block.id]`. A block is loaded with its own as the script made it.
+
+    Of a long list only the block's own is seeded, or a step would take time with the square of the blocks.
+    """
+
+    def __init__(self, generators: list[Any]) -> None:
+        self._resetters = list(map(_resetter_of, generators))
+        self._seeders = list(map(_seeder_of, generators))
+        for reset in self._resetters:
+            reset()
+
+    def seed(self, seed: int, lent: Any) -> None:
+        block = lent.id() if hasattr(lent, "id") else None  # a condition has none
+        is_long = block is not None and len(self._seeders) > _MAX_SEEDED_FOR_OTHER_BLOCKS
+        for seeder in [self._seeders[block]] if is_long else self._seeders:
+            seeder(seed)
+        if block is not None and lent.round() == 0:
+            self._resetters[block]()
+
+
 class Generators:
     """The shared generators of one job."""
 
     def __init__(self) -> None:
         self._callbacks = itertools.count()
         self._seeders: list[Callable[[int], None]] = []
+        self._lists: list[_OneForEachBlock] = []
 
-    def find(self, named_by_callbacks: Iterable[Any]) -> None:
-        """Call as the job starts. NumPy's global generator always counts, since SciPy and others
-        draw from it unseen. Python's counts only if it is named, since seeding it is slow, and a
+    def find(self, reachable: Sequence[Any], block_count: int) -> None:
+        """Call as the job starts, with all that callbacks can reach. NumPy's global generator always counts, since
+        SciPy and others draw from it unseen. Python's counts only if it is named, since seeding it is slow, and a
         forked interpreter gives it a new seed anyway."""
-        found = map(_generator_behind, [np.random.rand, *named_by_callbacks])
-        distinct = {id(generator): generator for generator in found if generator is not None}
+        found = map(_generator_behind, [np.random.rand, *reachable])
+        distinct = {id(generator): generator for generator in found
+                    if generator is not None and not isinstance(generator, random.SystemRandom)}
+        for legacy in [one for one in distinct.values() if isinstance(one, np.random.RandomState)]:
+            distinct.pop(id(legacy._bit_generator), None)
+        self._lists = []
+        for value in reachable:
+            if type(value) in (list, tuple) and len(value) == block_count > 1:
+                own = set(ids := [id(_generator_behind(one)) for one in value]) & distinct.keys()
+                if len(own) == block_count:
+                    self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids))))
         self._seeders = list(map(_seeder_of, distinct.values()))
 
     def seeded(self, call: Callable) -> Callable:
-        """Wraps a function whose first argument is the engine's block."""
+        """Wraps a function whose first argument is the engine's block, or the context of a condition."""
         salt = next(self._callbacks) * _GOLDEN_RATIO % 2**64  # send and receive are one step
 
         def seed_and_call(lent: Any, *arguments: Any) -> Any:
             seed = lent.seed() ^ salt
             for seeder in self._seeders:
                 seeder(seed)
+            for generators in self._lists:
+                generators.seed(seed, lent)
             return call(lent, *arguments)
 
         return seed_and_call

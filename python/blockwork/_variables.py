@@ -8,11 +8,15 @@ Callbacks run once the loop has ended, so both of these would give the total at 
 
 import builtins
 import functools
+import gc
 import inspect
+import types
 from typing import Any
 
+import numpy as np
+
 from ._block import Merged
-from ._digest import variables_of
+from ._digest import _is_analysts, names_in_code, variables_of
 from ._errors import BadInput
 from ._grid import Grid
 
@@ -32,6 +36,24 @@ def _functions_from(callback: Any) -> list[Any]:
             if called and called.__globals__ is function.__globals__ and called not in functions:
                 functions.append(called)
     return functions
+
+
+def _referents(value: Any) -> list[Any]:
+    """Of a library's code only the closures count, since its globals are caches and settings."""
+    if inspect.isfunction(value):
+        is_own = _is_analysts(value.__globals__.get("__name__", ""))
+        named = [one for _, holder, one in variables_of(value) if is_own or holder is not value.__globals__]
+        names = names_in_code(value.__code__)
+        modules = [vars(one) for one in named if inspect.ismodule(one) and _is_analysts(one.__name__)]
+        in_modules = [module[name] for module in modules for name in sorted(names & module.keys())]
+        return [*named, *in_modules, value.__defaults__, value.__kwdefaults__, vars(value)]
+    if isinstance(value, type):
+        return [*vars(value).values(), *value.__bases__] if _is_analysts(value.__module__) else []
+    if isinstance(value, np.ndarray):
+        return value.ravel().tolist() if value.dtype.kind == "O" else []
+    # The generators in a graph of Dask are its data, and must not be touched.
+    is_opaque = str(type(value).__module__).partition(".")[0] in (__package__, "dask", "logging", "pandas", "xarray")
+    return [] if is_opaque or isinstance(value, (types.ModuleType, types.FrameType)) else gc.get_referents(value)
 
 
 def _is_same(a: Any, b: Any) -> bool:
@@ -59,6 +81,16 @@ class Variables:
                 values += [value for _, _, value in variables_of(function)]
                 values += [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
         return values
+
+    def reachable(self) -> list[Any]:
+        """Also what those hold, at any depth: in containers, attributes, methods and the analyst's own modules."""
+        found, seen = list(self.callbacks), set(map(id, self.callbacks))
+        for value in found:  # which grows
+            for one in _referents(value):
+                if type(one) not in (int, float, str, bytes) and id(one) not in seen:
+                    seen.add(id(one))
+                    found.append(one)
+        return found
 
     def check(self, *callbacks: Any) -> None:
         """Raises BadInput if a variable has changed since an earlier callback named it."""

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import BLOCKWORK
+from scipy import stats
 
 import blockwork as bw
 
@@ -173,3 +174,39 @@ def test_the_functions_of_fields_steps_and_conditions_are_seeded_too(run, tmp_pa
     numbers, chosen = drawn()
     assert len(set(numbers)) == 16 and 0 < len(chosen) < 8 * 40
     assert drawn(machines=1, processes=1) == (numbers, chosen)
+
+
+class Ensemble:
+    def __init__(self):
+        self.rng = np.random.default_rng(0)
+        self.settings = SimpleNamespace(noise={"sst": [random.Random(0)]}, normal=stats.norm())
+        self.settings.normal.random_state = np.random.RandomState(0)
+
+    def own(self):
+        return self.rng.random()
+
+    def nested(self):
+        return self.settings.noise["sst"][0].random()
+
+    def of_scipy(self):
+        return self.settings.normal.rvs()
+
+
+@pytest.mark.parametrize("method", ["own", "nested", "of_scipy"])
+def test_a_generator_inside_an_object_is_seeded_too(run, method):
+    def numbers(**options):
+        job = bw.Job(blocks=8)
+        job.load(getattr(Ensemble(), method))
+        drawn = job.gather(lambda number: [number])
+        return run(job, **options).get(drawn)
+
+    first = numbers()
+    assert len(set(first)) == 8 and numbers(machines=1, processes=1) == first
+
+
+def test_a_generator_for_each_block_is_loaded_as_the_script_made_it(run):
+    generators = [np.random.default_rng(block) for block in range(4)]
+    job = bw.Job(blocks=4)
+    job.load(lambda block: generators[block.id])
+    drawn = job.gather(lambda generator: [generator.random()])
+    assert run(job).get(drawn) == [np.random.default_rng(block).random() for block in range(4)]
