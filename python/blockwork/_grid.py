@@ -8,7 +8,7 @@ from typing import Any, Literal
 from . import _engine
 from ._dimensions import Dimensions
 from ._errors import BadInput
-from ._input import Input
+from ._input import Input, is_flag, names_in, periodic_names
 
 Neighbors = Literal["all", "faces"]
 Axes = int | Hashable | Sequence[int | Hashable]
@@ -24,6 +24,17 @@ def _axis_number(axis: Any, axis_of: Mapping[Hashable, int]) -> int:
         raise BadInput(f"the grid has no axis named {axis!r}; its names are {list(axis_of)}, "
                        "which `dims` sets")
     return axis_of[axis] if axis in axis_of else operator.index(axis)
+
+
+def _periodic_flags(periodic: Any, dims: Sequence[Hashable]) -> list[bool]:
+    given = periodic_names(periodic)
+    if isinstance(periodic, Iterable) and not isinstance(periodic, Mapping) and all(map(is_flag, given)):
+        return list(map(bool, given))
+    for name in names_in(periodic) if isinstance(periodic, Mapping) else given:
+        if name not in dims:
+            raise BadInput(f"`periodic` takes True or False for each axis, or names among {list(dims)}, which `dims` "
+                           f"sets, and not {name!r}")
+    return [name in given for name in dims]
 
 
 def neighbors_named(name: Neighbors) -> object:
@@ -55,7 +66,7 @@ class Grid:
             `variable.sizes` also names the axes.
         blocks: how many along each axis. A job that has no grid gives only `blocks=count`.
         ghost: the width of the ghost layer: one number for all axes, or one for each.
-        periodic: for each axis, whether it wraps around.
+        periodic: for each axis, whether it wraps around; or the names of those that do.
         boundaries: for each axis, the first cell of every block after the first; or nothing, for blocks
             of near equal size.
         dims: the names of the axes, by which the dimensions of variables are matched to them. By
@@ -67,18 +78,19 @@ class Grid:
 
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
-                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
+                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
                  windows: Windows | None = None) -> None:
         if isinstance(cells, Mapping):
             dims = dims or list(cells)
             cells = [cells[name] for name in dims]
         self.windows = windows
-        self._periodic_axes = {axis for axis, wraps in enumerate(periodic) if wraps}
+        flags = _periodic_flags(periodic, dims)
+        self._periodic_axes = {axis for axis, wraps in enumerate(flags) if wraps}
         axis_of = {name: axis for axis, name in enumerate(dims)}
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
-            [bool(p) for p in periodic], [whole_numbers(along) for along in boundaries],
+            flags, [whole_numbers(along) for along in boundaries],
             windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
                                         windows.max_block_cells))
         self.window_count: int = self._decomposition.window_count()

@@ -151,6 +151,19 @@ def names_in(dims: Hashable | Iterable[Hashable] | None) -> list[Hashable]:
     return list(dims) if is_several else [] if dims is None else [dims]
 
 
+def is_flag(value: Any) -> bool:
+    return isinstance(value, (int, np.integer, np.bool_)) and value in (0, 1)
+
+
+def periodic_names(periodic: Any) -> list[Hashable]:
+    """Of an argument that is one dimension's name, several, or a mapping of names to flags."""
+    if not isinstance(periodic, Mapping):
+        return names_in(periodic)
+    if not all(map(is_flag, periodic.values())):
+        raise BadInput(f"`periodic` takes the names of the dimensions that wrap around, and not {periodic!r}")
+    return [name for name, wraps in periodic.items() if wraps]
+
+
 def grid_like(sizes: Mapping[Hashable, int], chunk_boundaries: list[list[int]],
               blocks: Mapping[str, int] | None, ghost: int | Mapping[str, int],
               periodic: str | Iterable[str], windows: Hashable | None, run_options: Any,
@@ -167,6 +180,6 @@ def grid_like(sizes: Mapping[Hashable, int], chunk_boundaries: list[list[int]],
     chosen = _engine.grid_like(
         list(map(str, dims)), list(sizes.values()), [] if counts else chunk_boundaries, run_options, counts,
         counts_by_name(ghost if isinstance(ghost, Mapping) else dict.fromkeys(dims, ghost), "ghost", dims, 0),
-        list(map(str, names_in(periodic))), "" if windows is None else str(windows), max_worker_bytes)
+        list(map(str, periodic_names(periodic))), "" if windows is None else str(windows), max_worker_bytes)
     return dict(zip(["blocks", "ghost", "periodic", "boundaries", "windows"], chosen),
                 cells=list(sizes.values()), dims=dims)

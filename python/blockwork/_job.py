@@ -52,7 +52,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
-                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] = (),
+                 ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
                  windows: Windows | None = None) -> None:
         self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)

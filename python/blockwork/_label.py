@@ -3,7 +3,7 @@ from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 from ._errors import BadInput, warn
-from ._input import names_in
+from ._input import periodic_names
 from ._label_step import LabelStep, checked_measure
 from ._library import LibraryCall
 from ._matching import Fields, without_epoch
@@ -61,7 +61,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         raise BadInput(f"the field and its measures have different dimensions, {', '.join(map(str, fields.dims))} "
                        "in all: rename those that are the same, or interpolate the measures to the field's cells")
     track_axis = None if track is None else fields.axis(track, "track")
-    if track is not None and track in names_in(periodic):
+    if track is not None and track in periodic_names(periodic):
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
     call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
     call.job.record_settings(above=above, below=below, connectivity=connectivity, min_cells=min_cells, track=track)

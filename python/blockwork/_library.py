@@ -41,7 +41,7 @@ class LibraryCall:
                  grid: dict[str, Any] | None = None) -> None:
         self.fields = fields if isinstance(fields, Fields) else Fields(fields)
         self.dims, self.shape, self.axis = self.fields.dims, self.fields.shape, self.fields.axis
-        periodic, options = _input.names_in(periodic), dict(options or {})
+        periodic, options = _input.periodic_names(periodic), dict(options or {})
         self.fields.check_names(periodic=periodic, blocks=blocks)
         grid = grid or _input.grid_like(self.fields.sizes, [] if blocks else self.fields.chunk_boundaries(), blocks,
                                         ghost, periodic, windows, _options.run_options(options))

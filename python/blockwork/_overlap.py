@@ -86,7 +86,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     depths = [int(depth.get(dim, 0)) for dim in inputs.dims]
 
     boundaries = [] if blocks else inputs.chunk_boundaries()
-    windows = _dimension_of_windows(inputs, _input.names_in(periodic), boundaries, blocks)
+    windows = _dimension_of_windows(inputs, _input.periodic_names(periodic), boundaries, blocks)
     run_options = _options.run_options(options)
     grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})

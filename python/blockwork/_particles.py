@@ -55,7 +55,7 @@ def advect(u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end:
     u, v = arranged(u, v, dims)
     fields = Fields({"u": u, "v": v})
     time_dim = u.dims[0]
-    for dim in [*_input.names_in(periodic), *(blocks or ())]:
+    for dim in [*_input.periodic_names(periodic), *(blocks or ())]:
         if fields.axis(dim, "periodic or blocks") == 0:
             raise BadInput(f"particles go through {time_dim} in order, so it cannot be periodic or divided")
     # The blocks divide one snapshot, and each spans all times.

@@ -85,3 +85,20 @@ def test_a_field_may_take_the_block(run, tmp_path):
     job.write_zarr(tmp_path / "out.zarr", right=lambda state, block: state[block.id][2:])
     run(job)
     assert xr.open_zarr(tmp_path / "out.zarr", consolidated=False)["right"].values.tolist() == [0] * 3 + [1] * 5
+
+
+@pytest.mark.parametrize("periodic", ["lon", ["lon"], {"time": False, "lat": 0, "lon": True}])
+def test_only_the_dimensions_that_periodic_names_wrap_around(run, tmp_path, periodic):
+    sst = xr.DataArray(np.zeros((4, 4, 4)), dims=("time", "lat", "lon"))
+    sst[0, 0, 0] = sst[3, 0, 0] = sst[0, 3, 0] = sst[0, 0, 3] = 1
+    assert len(bw.label(sst, above=0, periodic=periodic, processes=1, dir=tmp_path / "call")) == 3
+    for job in bw.Job(sst.sizes, blocks=(2, 2, 2), periodic=periodic), bw.Job.like(sst, periodic=periodic):
+        job.load(sst)
+        regions = job.label(None, above=0)
+        assert len(run(job).get(regions)) == 3
+
+
+@pytest.mark.parametrize("periodic", ["lat", ["no", "yes"], [0, 2], {"x": "no"}, {"lon": False}, True])
+def test_periodic_is_refused_unless_it_is_flags_or_names(periodic):
+    with pytest.raises(bw.BadInput, match="periodic"):
+        bw.Job(U.sizes, blocks=(2, 2), periodic=periodic)
