@@ -87,15 +87,20 @@ def checked_list(given: Any) -> Any:
     raise TypeError(f"gather needs a list, an array, a DataFrame or None, and not a {type(given).__name__}")
 
 
+def _only_counts_rows(index: Any) -> bool:
+    """As opposed to one that holds keys, as after `groupby`."""
+    return index.names == [None] and index.dtype.kind == "i" and np.array_equal(index, np.arange(len(index)))
+
+
 def joined_lists(parts: list[Any]) -> Any:
     """Empty parts are left out, since their type is often not what was meant."""
     parts = [part for part in parts if len(part) > 0] or parts[:1]
     if parts and all(hasattr(part, "iloc") for part in parts):
         import pandas
 
-        return pandas.concat(parts, ignore_index=True)
+        return pandas.concat(parts, ignore_index=all(_only_counts_rows(part.index) for part in parts))
     if parts and all(isinstance(part, np.ndarray) for part in parts):
-        return np.concatenate(parts)
+        return (np.ma.concatenate if any(map(np.ma.isMaskedArray, parts)) else np.concatenate)(parts)
     if any(hasattr(part, "columns") for part in parts):
         raise BadInput("some blocks gave a DataFrame to gather, and others did not")
     return [item for part in parts for item in part]

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import blockwork as bw
@@ -260,3 +261,17 @@ def test_a_gather_reads_the_last_merge(run):
     total = job.merge(np.sum, operator.add)
     above = job.gather(lambda cells, block: cells[cells > block.get(total) / 4])
     assert run(job).get(above).tolist() == [9]
+
+
+def test_a_gather_keeps_masks_and_keys(run):
+    sst = np.ma.masked_greater([10.0, 1e20, 12, 14], 1e10)
+    rows = pd.DataFrame({"station": [1, 1, 5, 7], "sst": [10.0, 20, 30, 40]})
+    job = bw.Job(cells=4, blocks=2)
+    job.load(lambda block: block.bounds[0])
+    cells = job.gather(lambda own: sst[own] if own.start == 0 else sst[own].data)
+    means = job.gather(lambda own: rows[own].groupby("station").mean())
+    counted = job.gather(lambda own: rows[own].reset_index(drop=True))
+    result = run(job)
+    assert result.get(cells).tolist() == [10, None, 12, 14]
+    pd.testing.assert_frame_equal(result.get(means), rows.groupby("station").mean())
+    pd.testing.assert_frame_equal(result.get(counted), rows)

@@ -1,0 +1,13 @@
+# Gathered masked arrays lose their masks
+
+Group: library. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** Land counted as 1e20.
+
+**Cause.** `np.concatenate` drops masks.
+
+**Fix.** `np.ma.concatenate` joins the parts if any is a masked array.
+
+**Test.** `test_plan.py::test_a_gather_keeps_masks_and_keys`
+
+**Cost.** None.

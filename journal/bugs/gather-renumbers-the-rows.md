@@ -1,0 +1,13 @@
+# A gathered DataFrame loses its index
+
+Group: library. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** After `groupby`, looking up station 2 gave the mean of another station.
+
+**Cause.** The rows were always numbered afresh.
+
+**Fix.** They are only if every part's index is unnamed and counts from 0.
+
+**Test.** `test_plan.py::test_a_gather_keeps_masks_and_keys`
+
+**Cost.** Rows that were filtered keep their labels, as in `pandas.concat`.
