@@ -132,7 +132,9 @@ class _ComputedByDask(LazyArray):
             return self._kept[position][tuple(slice(max(start - starts[i], 0), end - starts[i]) for
                                               starts, i, start, end in zip(self._starts, position, lower, upper))]
 
-        return _joined({position: part(position) for position in wanted})[0]
+        parts = {position: part(position) for position in wanted}
+        dtype = np.result_type(*{one.dtype for one in parts.values()})  # masked chunks of integers may differ
+        return _joined({position: _fields.exactly(one, dtype) for position, one in parts.items()})[0]
 
     def chunk_boundaries(self) -> Boundaries:
         return [sorted(set(starts) - {0, starts[-1]}) for starts in self._starts]

@@ -5,6 +5,8 @@ from typing import Any
 
 import numpy as np
 
+from ._errors import BadInput
+
 Field = str | Callable[..., np.ndarray]
 """The name of an attribute or key of the state, or a function that finds an array in the state. Like
 any callback, the function may take the block too."""
@@ -23,12 +25,34 @@ def find(field: str, state: Any) -> np.ndarray:
 
 
 def unmasked(cells: Any) -> np.ndarray:
-    """With NaN for masked cells, where `np.asarray` would lay bare whatever is under the mask."""
+    """With NaN for masked cells, where `np.asarray` would lay bare whatever is under the mask.
+
+    Masked integers become floats, whether or not a cell is masked, so that all blocks have one type. Those that would
+    be rounded stay integers if no cell is masked, and are otherwise refused.
+    """
     if hasattr(cells, "dask"):  # its chunks may be masked
         cells = cells.compute()
-    if isinstance(cells, np.ma.MaskedArray):
-        return np.ma.filled(cells.astype(np.result_type(cells.dtype, np.float32)), np.nan)
-    return np.asarray(cells)
+    if not isinstance(cells, np.ma.MaskedArray):
+        return np.asarray(cells)
+    if not np.ma.is_masked(cells) and (cells.dtype.kind not in "biufc" or _would_round(cells.data)):
+        return cells.data
+    converted = exactly(cells.filled(0) if cells.dtype.kind in "iu" else cells.data,
+                        np.result_type(cells.dtype, np.float32))
+    return np.ma.MaskedArray(converted, cells.mask).filled(np.nan)
+
+
+def _would_round(values: np.ndarray) -> bool:
+    """Whether it holds integers that float64 cannot."""
+    return values.dtype.kind in "iu" and values.itemsize == 8 and bool(
+        (values.astype(float) != values.astype(np.longdouble)).any())
+
+
+def exactly(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    """Converts the cells of a masked array to the type that has NaN for them, or raises BadInput."""
+    if dtype.kind == "f" and _would_round(values):
+        raise BadInput("a masked array holds integers beyond 2**53, which would be rounded as its masked cells become "
+                       "NaN: call .filled(value), or netCDF4's set_auto_mask(False) and read it into an array")
+    return values.astype(dtype, copy=False)
 
 
 def can_hold(dtype: np.dtype, values: np.ndarray) -> bool:

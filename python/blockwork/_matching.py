@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _input, _outputs, _sources
+from . import _fields, _input, _outputs, _sources
 from ._datasets import Variable
 from ._errors import BadInput
 from ._packing import has_unmasked_land
@@ -24,6 +24,16 @@ def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in attrs.items() if not (is_dates and name in ("units", "calendar"))}
 
 
+def _without_mask(array: Any) -> Any:
+    """xarray would drop the mask of a variable of netCDF4, and round the integers of other masked arrays."""
+    if np.ma.isMaskedArray(getattr(array, "_meta", None)):
+        dtype = _sources.type_of(array)
+        return array.map_blocks(lambda chunk: _fields.exactly(_fields.unmasked(chunk), dtype), dtype=dtype,
+                                meta=np.empty((0,) * array.ndim, dtype))
+    is_masked = np.ma.isMaskedArray(array) or type(array).__module__.startswith("netCDF4")
+    return _fields.unmasked(array[...]) if is_masked else array
+
+
 def _checked(field: Any, name: str) -> Any:
     if hasattr(field, "data_vars"):
         raise BadInput(f"{name} is a Dataset: pick one of its variables, which are {list(field.data_vars)}")
@@ -32,7 +42,7 @@ def _checked(field: Any, name: str) -> Any:
             raise BadInput(f"{name} must be an xarray.DataArray, and not a {type(field).__name__}")
         import xarray
 
-        field = xarray.DataArray(field)
+        field = xarray.DataArray(_without_mask(field))
     _sources.working_type(field.dtype, name)
     if has_unmasked_land(field):
         raise BadInput(f"xarray has not masked the land of {name}, as it does not match the fill value, so land would "

@@ -43,7 +43,7 @@ class BroadcastReader:
         if 0 in shape:
             return np.empty(shape, self._dtype)
         cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
-        cells = cells.transpose(self._order)[self._widen]
+        cells = _fields.exactly(cells, self._dtype).transpose(self._order)[self._widen]
         return np.require(cells if cells.shape == shape else np.broadcast_to(cells, shape), self._dtype, "CAE")
 
     def prefetch(self, lower: Corner, upper: Corner) -> None:

@@ -1,0 +1,87 @@
+"""Every way in for an array keeps its mask and its integers, or refuses it."""
+
+import dask.array
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import blockwork as bw
+
+TIMES = 1_700_000_000_000_000_001 + 2 * np.arange(4)
+LAND = [False, True, False, False]
+
+
+@pytest.fixture(autouse=True)
+def in_scratch(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def in_netcdf4(cells):
+    with netCDF4.Dataset("in.nc", "w") as file:
+        file.createDimension("x", len(cells))
+        file.createVariable("cells", cells.dtype, "x", fill_value=-999)[:] = cells
+    return netCDF4.Dataset("in.nc")["cells"]
+
+
+def through_a_job(declare):
+    def highest(source):
+        job = bw.Job(cells=4, blocks=2)
+        job.load(lambda block: dask.compute(source[block.bounds])[0])
+        read = declare(job, source)
+        return read(job.run(processes=1))
+
+    return highest
+
+
+@through_a_job
+def by_block_read(job, source):
+    cells = job.gather(lambda state, block: block.read(source))
+    return lambda result: np.nanmax(result.get(cells))
+
+
+@through_a_job
+def by_a_step(job, source):
+    top = job.top(source, 1)
+    return lambda result: result.get(top).value[0]
+
+
+@through_a_job
+def by_a_table(job, source):
+    kind = "i8" if source.dtype == np.int64 else "f8"
+    job.write_table(bw.Table("out.csv", {"cell": kind, "one": "i1"}), lambda own: {"cell": own, "one": [1, 1]})
+    return lambda result: pd.read_csv("out.csv").cell.max()
+
+
+@through_a_job
+def by_a_field(job, source):
+    job.write_field("out.nc", cells=lambda own: own)
+    return lambda result: xr.load_dataset("out.nc").cells.max()
+
+
+def by_a_call(source):
+    return bw.reduce(source, "max", processes=1)
+
+
+ENTRIES = pytest.mark.parametrize("highest", [by_block_read, by_a_step, by_a_table, by_a_field, by_a_call],
+                                  ids=["read", "step", "table", "field", "call"])
+HOLDERS = pytest.mark.parametrize("hold", [np.ma.asarray, in_netcdf4, lambda cells: dask.array.from_array(cells, 2)],
+                                  ids=["numpy", "netCDF4", "dask"])
+
+
+@ENTRIES
+@HOLDERS
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+def test_masked_cells_do_not_count(highest, hold, dtype):
+    assert highest(hold(np.ma.array([-3000, 7, -2000, -4000], dtype, mask=LAND))) == -2000
+
+
+@ENTRIES
+@HOLDERS
+@pytest.mark.parametrize("mask", [False, LAND])
+def test_large_integers_are_exact_or_refused(highest, hold, mask):
+    try:
+        assert int(highest(hold(np.ma.array(TIMES, mask=mask)))) == int(TIMES.max())
+    except bw.BadInput as error:
+        assert ".filled" in str(error) and (mask or highest in (by_a_step, by_a_call))
