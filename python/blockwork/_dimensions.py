@@ -1,9 +1,15 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
+from ._datasets import Variable
 from ._errors import BadInput
+
+_REORDERED = ("two variables have the same {} in different orders: call v.reindex_like(u) or v.sortby(...) "
+              "before the job")
 
 
 def names_of(source: Any) -> tuple[Hashable, ...] | None:
@@ -16,6 +22,64 @@ def names_of(source: Any) -> tuple[Hashable, ...] | None:
     else:
         names = getattr(source, "dims", None)
     return tuple(names) if isinstance(names, (tuple, list)) and None not in names else None
+
+
+def labels_of(field: Any, dim: Hashable) -> Any:
+    """None if it has no coordinate there. A variable of `bw.open` has none along a dimension that was cut."""
+    if not isinstance(field, Variable):
+        return field.indexes[dim] if dim in getattr(field, "xindexes", ()) else None
+    labels = field._labels[dim]() if dim in field._labels else None
+    return labels if labels is not None and len(labels) == field.sizes[dim] else None
+
+
+def is_same_coordinate(a: Any, b: Any) -> bool:
+    """One file may hold a coordinate as float32, and another as float64."""
+    if hasattr(a, "equals") and hasattr(b, "equals"):
+        if a.equals(b):
+            return True
+    elif "U" in (a.dtype.kind, b.dtype.kind):  # the dates of `bw.open`, which are to the second
+        a, b = (one.round("s").strftime("%Y-%m-%dT%H:%M:%S") if hasattr(one, "strftime") else one for one in (a, b))
+        return np.asarray(a).dtype.kind in "fiu" or np.asarray(b).dtype.kind in "fiu" or list(a) == list(b)
+    elif b.dtype.kind not in "fiu" or a.dtype.kind not in "fiu" or np.array_equal(a, b, equal_nan=True):
+        return True
+    a, b = np.asarray(a), np.asarray(b)
+    if {a.dtype.name, b.dtype.name} != {"float32", "float64"}:
+        return False
+    return np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
+
+
+def _is_reordered(a: Any, b: Any) -> bool:
+    """Other values may be meant, such as a later day. The same in another order hardly are."""
+    if len(a) != len(b) or is_same_coordinate(a, b):
+        return False
+    if is_same_coordinate(*(one.sort_values() if hasattr(one, "sort_values") else np.sort(one) for one in (a, b))):
+        return True
+    if a.dtype.kind not in "fiu" or b.dtype.kind not in "fiu" or len(a) < 2:
+        return False
+    a, b = np.asarray(a, float), np.asarray(b, float)  # reversed, and rounded differently or staggered
+    return bool((np.diff(a) * np.diff(b) < 0).all() and abs(a - b[::-1]).max() <= 0.6 * abs(np.diff(a)).max())
+
+
+def _labels_key(source: Any, name: Hashable) -> Any:
+    """Equal for the variables of `bw.open` whose coordinate is one, which takes time to read. None for others."""
+    read = source._labels.get(name) if isinstance(source, Variable) else None
+    return read and (id(read.args[0]), *read.args[1:])
+
+
+def _is_array(value: Any) -> bool:
+    package = str(type(value).__module__).partition(".")[0]
+    return isinstance(value, Variable) or (package in ("netCDF4", "xarray", "zarr") and hasattr(type(value), "shape"))
+
+
+def joined_lessons(earlier: tuple[dict, dict], later: tuple[dict, dict]) -> tuple[dict, dict]:
+    """Combines what two workers have learned; see `Dimensions.lessons`. Raises BadInput if they disagree."""
+    if any(earlier[0].get(name, axis) != axis for name, axis in later[0].items()):
+        raise BadInput("blocks began with variables whose dimensions are in different orders, so some have transposed "
+                       "the grid: name its axes, as in bw.Job(..., dims=('y', 'x'))")
+    for name in earlier[1].keys() & later[1].keys():
+        if _is_reordered(earlier[1][name], later[1][name]):
+            raise BadInput(_REORDERED.format(name))
+    return later[0] | earlier[0], later[1] | earlier[1]
 
 
 class Dimensions:
@@ -32,7 +96,8 @@ class Dimensions:
         self._cells = cells
         self.declared = tuple(names)
         self.axis_of: dict[Hashable, int] = {name: axis for axis, name in enumerate(names)}
-        self._labels: dict[Hashable, Any] = {}  # the first coordinate that was seen with each name
+        self._labelled: dict[Hashable, Any] = {}  # for each name, the first variable that had a coordinate
+        self._read_labels: dict[Any, tuple[Any, Any]] = {}  # holds the variable, so that its key is not reused
         self._unchecked: list[Any] = []
 
     def names(self) -> list[Hashable]:
@@ -79,6 +144,28 @@ class Dimensions:
             except ValueError as error:
                 raise BadInput(str(error)) from None
 
+    def lessons(self) -> tuple[dict, dict]:
+        """The axis and the coordinate that this process knows for each name."""
+        labels = {name: self._labels(source, name) for name, source in self._labelled.items()}
+        return self.axis_of, {name: one for name, one in labels.items() if one is not None}
+
+    def workers_may_disagree(self, reachable: Iterable[Any]) -> bool:
+        """Whether they could learn different things, if they began with different ones of these variables."""
+        common: tuple[dict, dict] = {}, {}
+        for value in reachable:
+            is_dataset = isinstance(value, Mapping) and hasattr(type(value), "data_vars")
+            for variable in value.data_vars.values() if is_dataset else [value] if _is_array(value) else []:
+                if not (names_of(variable) and self.spans(variable)):
+                    continue
+                names = self._names_on_grid(variable)
+                labels = {name: self._labels(variable, name) for name in names}
+                try:
+                    common = joined_lessons(common, ({name: axis for axis, name in enumerate(names)},
+                                                     {name: one for name, one in labels.items() if one is not None}))
+                except BadInput:
+                    return True
+        return False
+
     def order(self, source: Any) -> list[int]:
         """As `match`, by what is known so far, and without learning or checking."""
         known: dict[int, int] = {}
@@ -102,13 +189,24 @@ class Dimensions:
     def _learn(self, source: Any) -> None:
         for axis, name in enumerate(self._names_on_grid(source)):
             self.axis_of.setdefault(name, axis)
-            if name in getattr(source, "xindexes", ()):
-                self._labels.setdefault(name, source.indexes[name])
+            if name in getattr(source, "xindexes", ()) or _labels_key(source, name):
+                if name not in self._labelled or (self._lacks_labels(name) and source is not self._labelled[name]):
+                    self._labelled[name] = source
+
+    def _lacks_labels(self, name: Hashable) -> bool:
+        """A variable of `bw.open` tells only once it has looked in its files."""
+        return self._labels(self._labelled[name], name) is None
+
+    def _labels(self, source: Any, name: Hashable) -> Any:
+        if not (key := _labels_key(source, name)):
+            return labels_of(source, name)
+        if key not in self._read_labels:
+            self._read_labels[key] = source, labels_of(source, name)
+        return self._read_labels[key][1]
 
     def _check_labels(self, source: Any) -> None:
-        """Other values may be meant, such as a later day. The same in another order hardly are."""
-        for name in self._labels.keys() & getattr(source, "xindexes", {}).keys():
-            ours, theirs = self._labels[name], source.indexes[name]
-            if not ours.equals(theirs) and ours.sort_values().equals(theirs.sort_values()):
-                raise ValueError(f"two variables have the same {name} in different orders: "
-                                 "call v.reindex_like(u) or v.sortby(...) before the job")
+        for name in self._labelled.keys() & set(names_of(source) or ()):
+            if source is self._labelled[name] or (theirs := self._labels(source, name)) is None:
+                continue
+            if (ours := self._labels(self._labelled[name], name)) is not None and _is_reordered(ours, theirs):
+                raise ValueError(_REORDERED.format(name))

@@ -13,7 +13,7 @@ from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging,
 from ._algorithm_steps import AlgorithmSteps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from ._digest import Digest, cells_of
-from ._dimensions import names_of
+from ._dimensions import joined_lessons, names_of
 from ._errors import BadInput, JobFailed
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._output_steps import OutputSteps
@@ -70,6 +70,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
+        self._compares_dimensions = False
         self._checks_remote = False  # whether the plan ends in the check of remote input
 
     @classmethod
@@ -428,12 +429,21 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
+        self._compare_dimensions_in_last_step(reachable)
         with remote:
             self._check_in_last_step(remote)
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             with _explaining_refusals():
                 return self._launch(run_options, identity, rereadable, remote, live, finish)
+
+    def _compare_dimensions_in_last_step(self, reachable: list[Any]) -> None:
+        """Each worker learns the order of the axes, and of their coordinates, from the first variable that it reads."""
+        dimensions = self.grid._dimensions
+        if not self._compares_dimensions and dimensions.workers_may_disagree(reachable):
+            self._compares_dimensions = True
+            self._plan.name_steps("check dimensions")
+            self._plan.merge(lambda state, lent: dimensions.lessons(), joined_lessons, _merging.hints(()))
 
     def _check_in_last_step(self, remote: _remote.RemoteInput) -> None:
         """Outputs are published as soon as the plan has run. The merge waits until every block has read its input."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from . import _fields, _input, _outputs, _sources
 from ._datasets import Variable
+from ._dimensions import is_same_coordinate, labels_of
 from ._errors import BadInput
 from ._packing import has_unmasked_land
 
@@ -53,30 +54,6 @@ def _checked(field: Any, name: str) -> Any:
     return field
 
 
-def _labels_of(field: Any, dim: Hashable) -> Any:
-    """None if it has no coordinate there. A variable of `bw.open` has none along a dimension that was cut."""
-    if not isinstance(field, Variable):
-        return field.indexes[dim] if dim in field.xindexes else None
-    labels = field._labels[dim]() if dim in field._labels else None
-    return labels if labels is not None and len(labels) == field.sizes[dim] else None
-
-
-def _is_same_coordinate(a: Any, b: Any) -> bool:
-    """One file may hold a coordinate as float32, and another as float64."""
-    if hasattr(a, "equals") and hasattr(b, "equals"):
-        if a.equals(b):
-            return True
-    elif "U" in (a.dtype.kind, b.dtype.kind):  # the dates of `bw.open`, which are to the second
-        a, b = (one.round("s").strftime("%Y-%m-%dT%H:%M:%S") if hasattr(one, "strftime") else one for one in (a, b))
-        return np.asarray(a).dtype.kind in "fiu" or np.asarray(b).dtype.kind in "fiu" or list(a) == list(b)
-    elif b.dtype.kind not in "fiu" or a.dtype.kind not in "fiu" or np.array_equal(a, b, equal_nan=True):
-        return True
-    a, b = np.asarray(a), np.asarray(b)
-    if {a.dtype.name, b.dtype.name} != {"float32", "float64"}:
-        return False
-    return np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
-
-
 class Fields(Mapping[str, Any]):
     """Fields that are known to match, and the grid to which they broadcast.
 
@@ -118,9 +95,9 @@ class Fields(Mapping[str, Any]):
                 other, its_length = sizes.setdefault(dim, (name, length))
                 if length != its_length:
                     raise BadInput(f"{name} has {length} cells along {dim}, but {other} has {its_length}")
-                if len(self) > 1 and (own := _labels_of(field, dim)) is not None:
+                if len(self) > 1 and (own := labels_of(field, dim)) is not None:
                     other, its_labels = labels.setdefault(dim, (name, own))
-                    if not _is_same_coordinate(its_labels, own):
+                    if not is_same_coordinate(its_labels, own):
                         raise BadInput(f"{name} and {other} have different coordinates along {dim}: in xarray, align "
                                        f"them, or call .drop_vars({dim!r}) on one to match their cells by position")
         return {dim: length for dim, (_, length) in sizes.items()}

@@ -9,6 +9,7 @@ from collections.abc import Hashable
 from typing import Any
 
 from . import _pickling
+from ._dimensions import joined_lessons
 
 _axis_of: dict[Hashable, int] = {}
 
@@ -24,5 +25,5 @@ def pack(state: Any) -> list[Any]:
 
 
 def unpack(parts: list[Any]) -> Any:
-    _axis_of.update(pickle.loads(parts[-1]))
+    _axis_of.update(joined_lessons((_axis_of, {}), (pickle.loads(parts[-1]), {}))[0])
     return _pickling.unpack(parts[:-1])

@@ -102,3 +102,25 @@ def test_only_the_dimensions_that_periodic_names_wrap_around(run, tmp_path, peri
 def test_periodic_is_refused_unless_it_is_flags_or_names(periodic):
     with pytest.raises(bw.BadInput, match="periodic"):
         bw.Job(U.sizes, blocks=(2, 2), periodic=periodic)
+
+
+@pytest.mark.parametrize("change", [lambda lat: lat.astype("f4"), lambda lat: lat.round(3), lambda lat: lat])
+@pytest.mark.parametrize("opened", [lambda path: bw.open(path, "sst"), lambda path: xr.open_dataset(path).sst])
+def test_a_reversed_field_is_refused_however_its_coordinate_is_stored(run, tmp_path, change, opened):
+    sst = xr.DataArray(np.arange(24.0), {"lat": -60 + np.arange(24) / 12}, name="sst")
+    sst.to_netcdf(tmp_path / "model.nc")
+    sst.assign_coords(lat=change(sst.lat.values))[::-1].to_netcdf(tmp_path / "observed.nc")
+    model, observed = opened(tmp_path / "model.nc"), opened(tmp_path / "observed.nc")
+    job = bw.Job.like(model, blocks={"lat": 2})
+    job.load(lambda block: block.read(model) - block.read(observed))
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="same lat in different orders"):
+        run(job)
+
+
+@pytest.mark.parametrize("east, message", [(V, "name its axes"), (U[::-1], "same y in different orders")])
+def test_workers_that_learn_different_things_fail_the_job(run, east, message):
+    job = bw.Job(cells=(8, 8), blocks=(1, 2))
+    job.load(lambda block: block.read(east if block.id else U), rereadable=True)
+    job.merge(np.sum, operator.add)
+    with pytest.raises(bw.BadInput, match=message):
+        run(job, machines=1, processes=2)
