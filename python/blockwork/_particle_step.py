@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 _NAMES = {"x": r"x|lon.*|x[tuqh_].*", "y": r"y|lat.*|y[tuqh_].*"}
 _DEGREES = {"x": r"degrees?_?e(ast)?", "y": r"degrees?_?n(orth)?"}
+_LENGTH = r"(c|k|centi|kilo)?m(et(er|re)s?)?|(nautical[ _])?miles?|nmi|ft|feet"
 _SPEED = r"(c|centi)?m(et(er|re)s?)?\s*(/\s*|per )?[ .*]?s(ec(ond)?)?(\^?-1|\*\*-1)?"
 _SECONDS_IN = {"s": 1, "sec": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400}
 
@@ -179,7 +180,8 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
 
     time_dim, y_dim, x_dim = u.dims
     if sphere is None:
-        sphere = str(x_dim).lower().startswith("lon") or "degree" in str(u[x_dim].attrs.get("units")).lower()
+        units = str(u[x_dim].attrs.get("units")).strip().lower()
+        sphere = "degree" in units or (str(x_dim).lower().startswith("lon") and not re.fullmatch(_LENGTH, units))
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")

@@ -144,3 +144,10 @@ def test_a_mistake_is_refused(change, how, says):
     u, v = map(change, random_flow(np.random.default_rng(4)))
     with pytest.raises(bw.BadInput, match=says):
         bw.advect(u, v, **{"x": [1, 2], "y": [3, 4], "step": 0.1, **how})
+
+
+def test_units_of_length_overrule_a_name_like_longitude(tmp_path):
+    metres = {dim: (dim, [0, 500.0, 1000], {"units": "m"}) for dim in ("offshore", "longshore")}
+    u = xr.DataArray(np.ones((3, 3)), metres, attrs={"units": "m/s"})
+    ends = bw.advect(u, 0 * u, x=[10], y=[10], step=1, duration=100, processes=1, dir=tmp_path / "job")
+    assert float(ends.x[0]) == pytest.approx(110)
