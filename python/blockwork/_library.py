@@ -86,7 +86,8 @@ def load_xarray() -> None:
 
 def _open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
     """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
-    array = _read_back.open_dataset(_outputs.absolute(path))[name]
+    array = _read_back.open_dataset(_outputs.absolute(path), decode_times={name: False},  # it holds numbers
+                                    decode_timedelta={name: False})[name]
     if not array.dims or not importlib.util.find_spec("dask"):
         return array
     from dask.array.core import normalize_chunks

@@ -329,3 +329,14 @@ def test_a_deviation_passes_the_check(tmp_path):
     sst = xr.DataArray(np.random.default_rng(0).normal(20, 3, (16, 10)), dims=("time", "x"))
     found = bw.reduce(sst, "std", "time", blocks={"time": 8}, check=True, dir=tmp_path / "job")
     np.testing.assert_allclose(found, sst.std("time"))
+
+
+@pytest.mark.parametrize("output", ["out.nc", "out.zarr"])
+def test_numbers_whose_units_are_a_time_come_back_from_an_output_as_numbers(tmp_path, monkeypatch, output):
+    monkeypatch.chdir(tmp_path)
+    onset = xr.DataArray([[3.0, 4], [5, 9]], {"time": np.array(["2000", "2001"], "M8[ns]"), "x": [0, 1]},
+                         attrs={"units": "days since 2000-01-01"})
+    latest = bw.reduce(onset, "max", "x", output=output, processes=1)
+    assert latest.values.tolist() == [4, 9] and latest.time.equals(onset.time)
+    later = bw.map_overlap(lambda days: days + 1, onset, depth=0, output="later-" + output, processes=1)
+    assert later.values.tolist() == [[4, 5], [6, 10]] and later.attrs["units"] == onset.units
