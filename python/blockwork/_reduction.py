@@ -94,6 +94,9 @@ class Reduction:
         self._reduced = self._dims_to_reduce(dim, groups)
         # As in xarray, groups make no difference unless their dimensions are reduced.
         self._groups = groups if groups and set(groups.dims) & set(self._reduced) else None
+        if groups and not self._groups and groups.of_cell is not None and (groups.of_cell < 0).any():
+            raise BadInput(f"`dim` does not name {groups.dims[0]}, so `by` would only drop the cells that are in no "
+                           "group: select the others first, and leave out `by`")
         if self._groups and (kept := [name for name in self._groups.dims if name not in self._reduced]):
             raise BadInput(f"`by` varies along {kept[0]}, so `dim` must name that too")
 

@@ -340,3 +340,9 @@ def test_numbers_whose_units_are_a_time_come_back_from_an_output_as_numbers(tmp_
     assert latest.values.tolist() == [4, 9] and latest.time.equals(onset.time)
     later = bw.map_overlap(lambda days: days + 1, onset, depth=0, output="later-" + output, processes=1)
     assert later.values.tolist() == [[4, 5], [6, 10]] and later.attrs["units"] == onset.units
+
+
+def test_groups_that_would_only_drop_cells_are_refused():
+    field = xr.DataArray(np.ones((3, 2)), {"basin": ("x", [1, np.nan])}, ("time", "x"))
+    with pytest.raises(bw.BadInput, match="in no group"):
+        bw.reduce(field, "mean", "time", by="basin")
