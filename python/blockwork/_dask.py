@@ -39,6 +39,8 @@ _MAX_COPIED_BYTES = 64 << 20
 _MAX_REDUCED_BYTES = 256 << 20
 _MIN_REDUCTION_FACTOR = 4
 
+_MAX_COPIES = 2  # of each layer, on average, in a formula that is sliced again
+
 
 def _kind(name: str) -> str:
     return name.rpartition("-")[0]
@@ -164,7 +166,7 @@ class Translator:
         self._array, self._graph = array, array.dask
         self._view_of, self._computed = view_of, computed
         self._translate = functools.cache(self._translate)
-        self._max_bytes_under = functools.cache(self._max_bytes_under)
+        self._max_bytes: dict[str, float] = {}
 
     def lazy_array(self) -> LazyArray:
         self._compute_small_results()
@@ -222,9 +224,15 @@ class Translator:
 
     def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
-        own = np.nan_to_num(_bytes_of(self._graph.layers[name]))
-        inputs = () if _kind(name) == "getitem" else self._graph.dependencies[name]
-        return max([own, *map(self._max_bytes_under, inputs)])
+        known, waiting = self._max_bytes, [name]
+        while waiting:  # a graph may be too deep for recursion
+            inputs = () if _kind(waiting[-1]) == "getitem" else self._graph.dependencies[waiting[-1]]
+            if unknown := [one for one in inputs if one not in known]:
+                waiting += unknown
+                continue
+            own = np.nan_to_num(_bytes_of(self._graph.layers[last := waiting.pop()]))
+            known[last] = max([own, *map(known.__getitem__, inputs)])
+        return known[name]
 
     def _translate(self, name: str) -> Translation:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
@@ -242,6 +250,8 @@ class Translator:
             return self._concatenation(name)
         below, = inputs
         array, chunks = self._translate(below)
+        # A slice copies the formula beneath it, so the copies multiply with each pass of a filter.
+        require(not isinstance(array, Expression) or len(array.nodes()) <= _MAX_COPIES * len(self._graph.layers))
         if _kind(name) == "getitem":
             return self._slicing(name, array, chunks)
         if _kind(name) == "transpose":

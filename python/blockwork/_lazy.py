@@ -238,25 +238,43 @@ class Expression(LazyArray):
     function: Callable[..., np.ndarray]
     operands: tuple[Any, ...]
     shape: tuple[int, ...] = dataclasses.field(init=False)
+    height: int = dataclasses.field(init=False)
 
     def __post_init__(self) -> None:
         shapes = [one.shape for one in self.operands if isinstance(one, LazyArray)]
         require(len(set(map(len, shapes))) == 1)
         object.__setattr__(self, "shape", np.broadcast_shapes(*shapes))
+        object.__setattr__(self, "height", 1 + max(getattr(one, "height", 0) for one in _lazy_operands(self)))
 
-    def _evaluate(self, of_leaf: Callable, of_function: Callable, known: dict[int, Any]) -> Any:
-        """An operand that occurs several times, as in `u * u`, is evaluated once."""
-        for one in self.operands:
-            if isinstance(one, LazyArray) and id(one) not in known:
-                known[id(one)] = (one._evaluate(of_leaf, of_function, known) if isinstance(one, Expression)
-                                  else of_leaf(one))
-        return of_function(self.function, tuple(known[id(one)] if isinstance(one, LazyArray) else one
-                                                for one in self.operands))
+    def nodes(self) -> list[LazyArray]:
+        """Each distinct part once, after its operands. The tallest operand comes first, so that few wait for it."""
+        order: list[LazyArray] = []
+        seen: set[int] = set()
+        waiting: list[tuple[LazyArray, bool]] = [(self, False)]
+        while waiting:
+            node, has_operands = waiting.pop()
+            if has_operands:
+                order.append(node)
+            elif id(node) not in seen:
+                seen.add(id(node))
+                operands = sorted(reversed(_lazy_operands(node)), key=lambda one: getattr(one, "height", 0))
+                waiting += [(node, True), *((one, False) for one in operands)]
+        return order
+
+    def _evaluate(self, of_leaf: Callable, of_function: Callable) -> Any:
+        """An operand that occurs several times, as in `u * u`, is evaluated once. Each goes after its last use."""
+        nodes, known = self.nodes(), {}
+        last_user = {id(one): node for node in nodes for one in _lazy_operands(node)}
+        for node in nodes:
+            known[id(node)] = of_leaf(node) if not isinstance(node, Expression) else of_function(
+                node.function, tuple(known[id(one)] if isinstance(one, LazyArray) else one for one in node.operands))
+            for one in _lazy_operands(node):
+                if last_user[id(one)] is node:
+                    known.pop(id(one), None)
+        return known[id(self)]
 
     def _leaves(self) -> list[LazyArray]:
-        leaves: list[LazyArray] = []
-        self._evaluate(leaves.append, lambda function, operands: None, {})
-        return leaves
+        return [node for node in self.nodes() if not isinstance(node, Expression)]
 
     def select(self, selection: Selection) -> "Expression":
         def of_leaf(leaf: Any) -> LazyArray:
@@ -264,14 +282,14 @@ class Expression(LazyArray):
             return leaf.select([item if item is None or next(lengths) > 1 else
                                 range(1) if isinstance(item, range) else 0 for item in selection])
 
-        return self._evaluate(of_leaf, Expression, {})
+        return self._evaluate(of_leaf, Expression)
 
     def transpose(self, order: Sequence[int]) -> "Expression":
-        return self._evaluate(lambda leaf: leaf.transpose(order), Expression, {})
+        return self._evaluate(lambda leaf: leaf.transpose(order), Expression)
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         return self._evaluate(lambda leaf: leaf.read(*_broadcast_box(leaf, lower, upper)),
-                              lambda function, operands: function(*operands), {})
+                              lambda function, operands: function(*operands))
 
     def prefetch(self, lower: Corner, upper: Corner) -> None:
         for leaf in self._leaves():
@@ -283,7 +301,11 @@ class Expression(LazyArray):
 
     def fingerprint(self) -> int:
         return self._evaluate(lambda leaf: leaf.fingerprint(),
-                              lambda function, operands: checksum_of_values(digest_of(function), operands), {})
+                              lambda function, operands: checksum_of_values(digest_of(function), operands))
+
+
+def _lazy_operands(node: LazyArray) -> list[LazyArray]:
+    return [one for one in node.operands if isinstance(one, LazyArray)] if isinstance(node, Expression) else []
 
 
 def _broadcast_box(operand: LazyArray, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:

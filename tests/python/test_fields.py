@@ -1,10 +1,14 @@
 """What the calls of the analysis library take as a field, and how they read it."""
 
+import functools
+import tracemalloc
+
 import numpy as np
 import pytest
 import xarray as xr
 
 import blockwork as bw
+from blockwork._input import Input
 from blockwork._library import LibraryCall
 from blockwork._matching import Fields
 from blockwork._sources import BroadcastReader
@@ -96,3 +100,39 @@ def test_fields_are_matched_by_name_and_broadcast(folder):
 def test_a_mistake_is_refused_in_the_users_terms(folder, mistake, message):
     with pytest.raises(bw.BadInput, match=message):
         mistake(OPENINGS["lazy"](folder))
+
+
+@pytest.fixture
+def lazy_sst(tmp_path):
+    xr.DataArray(np.random.default_rng(0).random((200, 500)), dims=("y", "x"), name="sst").to_netcdf(tmp_path / "t.nc")
+    return xr.open_dataset(tmp_path / "t.nc", chunks={}).sst
+
+
+def reader_of(field):
+    reader = Input()
+    reader.chunk_boundaries(field)  # which translates it
+    return reader
+
+
+@pytest.mark.parametrize("add", [lambda total, term: total + term, lambda total, term: term + total])
+def test_a_long_formula_holds_few_arrays_at_once(lazy_sst, add):
+    formula = functools.reduce(add, [(term + 1.0) * lazy_sst ** (term % 5) for term in range(40)])
+    reader = reader_of(formula)
+    tracemalloc.start()
+    cells = reader.read_box(formula, [0, 0], formula.shape)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert np.array_equal(cells, formula) and peak_bytes < 12 * cells.nbytes
+
+
+def test_a_repeated_filter_is_not_copied_for_each_slice(lazy_sst):
+    for _ in range(8):
+        lazy_sst = (lazy_sst[:-2] + 2 * lazy_sst[1:-1] + lazy_sst[2:]) / 4
+    reader = reader_of(lazy_sst)
+    assert len(getattr(reader._files.view_of(lazy_sst), "_leaves", list)()) < 1000
+    assert np.array_equal(reader.read_box(lazy_sst, [0, 0], lazy_sst.shape), lazy_sst)
+
+
+def test_a_deep_graph_beneath_a_window_is_read(lazy_sst):
+    field = functools.reduce(lambda field, _: field + 1, range(1000), lazy_sst[:4, :4]).rolling(x=2).mean()
+    assert np.array_equal(reader_of(field).read_box(field, [0, 0], field.shape), field, equal_nan=True)
