@@ -72,6 +72,12 @@ def _bytes_of(layer: Any) -> float:
     return math.prod(about["shape"]) * about["dtype"].itemsize
 
 
+def _hides_axes(layer: Any) -> bool:
+    """Whether its chunks may be larger than its shape says. That of `apply_ufunc` lacks the core dimensions."""
+    return bool(getattr(layer, "concatenate", False)) and any(
+        set(axes or ()) - set(layer.output_indices) for _, axes in layer.indices)
+
+
 def _joined(chunks: dict[tuple[int, ...], np.ndarray]) -> tuple[np.ndarray, Chunks]:
     """One array from those at a box of positions."""
     first, last = min(chunks), max(chunks)
@@ -213,6 +219,8 @@ class Translator:
 
     def _is_worth_computing(self, name: str) -> bool:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
+        if _hides_axes(layer):
+            return False
         if _bytes_of(layer) > 0 and layer.collection_annotations["shape"] == ():
             return True
         if _kind(name) in _REARRANGEMENTS or _elementwise_function(layer) or f"original-{name}" in inputs:

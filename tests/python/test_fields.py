@@ -136,3 +136,14 @@ def test_a_repeated_filter_is_not_copied_for_each_slice(lazy_sst):
 def test_a_deep_graph_beneath_a_window_is_read(lazy_sst):
     field = functools.reduce(lambda field, _: field + 1, range(1000), lazy_sst[:4, :4]).rolling(x=2).mean()
     assert np.array_equal(reader_of(field).read_box(field, [0, 0], field.shape), field, equal_nan=True)
+
+
+def test_a_field_from_apply_ufunc_is_not_computed_in_the_script(lazy_sst):
+    calls = []
+    anomaly = xr.apply_ufunc(lambda series: calls.append(1) or series - series.mean(-1, keepdims=True),
+                             lazy_sst.chunk(y=50), dask="parallelized", input_core_dims=[["x"]],
+                             output_core_dims=[["x"]], output_dtypes=[float])
+    calls.clear()
+    reader = reader_of(anomaly)
+    assert not calls
+    assert np.array_equal(reader.read_box(anomaly, [0, 0], anomaly.shape), anomaly)
