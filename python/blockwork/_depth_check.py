@@ -1,106 +1,162 @@
 """Tests whether the function of `map_overlap` looks further than its `depth`.
 
-A smaller or larger block with its own halo is as good a block as any, so the function must give it the same
-values. This is a spot check: it proves nothing if they agree.
+A smaller or larger block with its own halo is as good a block as any, so the function must give it the same values.
+Every block tries both. Only the whole field could prove that none would differ.
 """
 
 import contextlib
+import functools
+import math
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
 from . import _fields
 from ._grid import Grid
 
+Box = list[range]  # the cells along each axis, without the halo
+Read = Callable[[Box], list[np.ndarray]]  # new arrays, with the halo
+
 _MAX_ROUNDING = 1e-4  # of the largest value; a running sum in float32 depends that much on where it starts
 _ROUNDING_PER_NUDGE = 30
+_MAX_LINE_CELLS = 1 << 21
+_LINES_FOR_EACH_WORKER = 3
 
 
 def _largest(*arrays: np.ndarray) -> float:
     return max(float(np.abs(array[np.isfinite(array)] * 1.0).max(initial=0)) for array in arrays)
 
 
-def _differ(a: np.ndarray, b: np.ndarray, tolerance: float) -> bool:
-    return not np.allclose(a, b, rtol=0, atol=tolerance, equal_nan=True)
+def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
+    return ~np.isclose(a, b, rtol=0, atol=tolerance, equal_nan=True)
 
 
-def _nudged(array: np.ndarray) -> np.ndarray:
+def _nudged(array: np.ndarray, direction: int) -> np.ndarray:
     """By the last bit of a float32. Whole numbers stay, since they may be flags."""
     if array.dtype.kind != "f":
-        return array.copy()
-    signs = np.random.default_rng(0).choice([-1, 1], array.shape) * (array != np.rint(array))
+        return array
+    signs = direction * np.random.default_rng(0).choice([-1, 1], array.shape) * (array != np.rint(array))
     return (array * (1 + signs * 2.0 ** -23)).astype(array.dtype)
 
 
-def _rounding(compute: Callable[[list[np.ndarray]], np.ndarray], arrays: list[np.ndarray], result: np.ndarray) -> float:
+def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.ndarray) -> float:
     """By how much rounding may change a result, judged by how it follows the last bits of its input.
 
     No share of the values would do: density varies by 1e-4 of itself, and a high-pass filter leaves less than that.
     """
-    change = _largest(compute([_nudged(array) for array in arrays]) - result)
+    change = _largest(*(one - result for one in nudged))
     if change == 0:
         return _MAX_ROUNDING * _largest(result)
     return min(_ROUNDING_PER_NUDGE * change, _MAX_ROUNDING * _largest(result, *arrays))
 
 
+def _within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
+    """Picks a part out of the array of a box."""
+    return tuple(slice(own.start - whole.start + width, own.stop - whole.start + width)
+                 for own, whole, width in zip(part, box, halo))
+
+
+def _narrowed(box: Box, axes: Sequence[int]) -> Box:
+    return [along[(len(along) + 3) // 4:len(along) - len(along) // 4] if axis in axes and len(along) > 1 else along
+            for axis, along in enumerate(box)]
+
+
 class DepthCheck:
-    """Tests three blocks of the middle window. Since those may be all land, each worker also tests its own blocks
-    until it has met one whose result varies."""
+    """The checks of one worker."""
 
     def __init__(self, func: Callable, grid: Grid, depths: Sequence[int]) -> None:
         self._func, self._grid, self._depths = func, grid, depths
-        self._interior = tuple(slice(width, -width or None) for width in depths)
-        self._has_met_values = False
+        self._has_long_reach: dict[int, bool] = {}  # by axis
+        self._lines_left = _LINES_FOR_EACH_WORKER
 
-    def is_due(self, window: int | None, block: int, result: np.ndarray) -> bool:
-        is_sampled = (window or 0) == self._grid.window_count // 2 and block in [
-            self._grid.block_count * n // 4 for n in (1, 2, 3)]
-        return is_sampled or (not self._has_met_values and _varies(result[self._interior]))
+    def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+        """`result` is what the function has made of the block `box`."""
+        divided = [axis for axis, cells in enumerate(self._grid.cells) if len(box[axis]) < cells]
+        if not divided:
+            return None
+        for resized in _narrowed, self._widened:  # a larger one adds nothing where land lies all around
+            if (other := resized(box, divided)) != box and self._disagree(read, box, result, other):
+                return next((axis for axis in divided[:-1] if self._disagree(read, box, result, resized(box, [axis]))),
+                            divided[-1])
+        lines = self._lines(read, box, divided)
+        return next((axis for axis, line in lines if self._reaches_far(read, line, axis, box)), None)
 
-    def axis_with_too_little_depth(self, read: Callable[[Sequence[int]], list[np.ndarray]], result: np.ndarray,
-                                   bounds: Sequence[slice]) -> int | None:
-        """`read(depths)` gives the arrays of the block at `bounds` with that halo, and `result` is theirs."""
-        has_values = True
-        for axis, (own, cells) in enumerate(zip(bounds, self._grid.cells)):
-            length = own.stop - own.start
-            if length == cells:
-                continue
-            # Along this axis, the other block has the cells from `first` to `end`, counted from this one's first.
-            first, end = ((length + 3) // 4, length - length // 4) if length > 1 else (
-                -(own.start > 0), 1 + (own.stop < cells))
-            wider = read([width + (other == axis) for other, width in enumerate(self._depths)])
-            arrays = [_cut(array, axis, 1 + first, 1 + end + 2 * self._depths[axis]) for array in wider]
-            start, stop = max(first, 0), min(end, length)  # the cells that both have
-            ours = self._shared(result, axis, start, stop)
-            has_values &= _varies(ours)
+    def _widened(self, box: Box, axes: Sequence[int]) -> Box:
+        """By an odd number of cells, for a function that takes them in pairs."""
+        wider = list(box)
+        for axis in axes:
+            more = max(self._depths[axis], len(box[axis]) // 8) | 1
+            first, end = box[axis].start - more, box[axis].stop + more
+            wraps = axis in self._grid._periodic_axes
+            wider[axis] = range(first, end) if wraps else range(max(first, 0), min(end, self._grid.cells[axis]))
+        return wider
 
-            def as_this(arrays: list[np.ndarray]) -> np.ndarray:
-                return self._shared(self._func(*arrays), axis, start, stop)
+    def _lines(self, read: Read, box: Box, divided: Sequence[int]) -> Iterator[tuple[int, Box]]:
+        """Long, thin blocks through a cell of this one, for a reach beyond any halo, such as a lag of a year.
 
-            def as_other(arrays: list[np.ndarray]) -> np.ndarray:
-                return self._shared(self._func(*map(np.copy, arrays)), axis, start - first, stop - first)
+        They may lie in thousands of chunks, so they are read only if made-up values have shown such a reach.
+        """
+        def line(axis: int, cell: Sequence[int]) -> Box:
+            thin = [range(cell[i], cell[i] + 1) if i in divided else along for i, along in enumerate(box)]
+            across = math.prod(len(along) + 2 * self._depths[i] for i, along in enumerate(thin) if i != axis)
+            length = max(min(self._grid.cells[axis], _MAX_LINE_CELLS // across), 1)
+            first = min(max(cell[axis] - length // 2, 0), self._grid.cells[axis] - length)
+            return [*thin[:axis], range(first, first + length), *thin[axis + 1:]]
 
-            # A function that fails on a shape which the job never gives it has done nothing wrong.
-            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-                if not _differ(ours, other := as_other(arrays), 0):
-                    continue
-                tolerance = max(_rounding(as_this, read(self._depths), ours), _rounding(as_other, arrays, other))
-                if _differ(ours, other, tolerance) and not _differ(other, as_other(arrays), tolerance):  # not random
-                    return axis
-        self._has_met_values |= has_values
-        return None
+        for axis in set(divided) - self._has_long_reach.keys():
+            dtypes = [array.dtype for array in read([along[:1] for along in box])]
+            trial = line(axis, [along.start for along in box])
+            self._has_long_reach[axis] = len(trial[axis]) > len(box[axis]) and self._reaches_far(
+                self._made_up(trial, dtypes), trial, axis, box)
+        if self._lines_left > 0 and (axes := [axis for axis in divided if self._has_long_reach[axis]]):
+            has_values = functools.reduce(np.logical_and, map(np.isfinite, read(box)))[_within(box, box, self._depths)]
+            if has_values.any():
+                self._lines_left -= 1
+                cell = [along[at] for along, at in zip(box, np.unravel_index(has_values.argmax(), has_values.shape))]
+                yield from ((axis, line(axis, cell)) for axis in axes)
 
-    def _shared(self, result: np.ndarray, axis: int, start: int, stop: int) -> np.ndarray:
-        """A copy, since the function may return the same buffer each time."""
-        cells = _cut(_fields.unmasked(result)[self._interior], axis, start, stop)
-        return cells.astype(np.result_type(cells.dtype, float))
+    def _made_up(self, line: Box, dtypes: Sequence[np.dtype]) -> Read:
+        shape = [len(along) + 2 * width for along, width in zip(line, self._depths)]
+        generator = np.random.default_rng(0)
+        made_up = [(100 * generator.random(shape, np.float32)).astype(dtype) for dtype in dtypes]
 
+        def read(part: Box) -> list[np.ndarray]:
+            with_halo = [range(along.start, along.stop + 2 * width) for along, width in zip(part, self._depths)]
+            return [array[_within(with_halo, line, [0] * len(line))].copy() for array in made_up]
 
-def _varies(cells: np.ndarray) -> bool:
-    finite = cells[np.isfinite(cells)]
-    return bool((finite != finite[:1]).any())
+        return read
 
+    def _reaches_far(self, read: Read, line: Box, axis: int, box: Box) -> bool:
+        """Whether its ends, if they are as long as the block `box`, get other values by themselves."""
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            result = _fields.unmasked(self._func(*read(line))).copy()
+            return any(self._disagree(read, line, result, [*line[:axis], end, *line[axis + 1:]])
+                       for end in (line[axis][:len(box[axis])], line[axis][-len(box[axis]):]))
+        return False
 
-def _cut(array: np.ndarray, axis: int, start: int, stop: int) -> np.ndarray:
-    return array[(*[slice(None)] * axis, slice(start, stop))]
+    def _disagree(self, read: Read, box: Box, result: np.ndarray, other_box: Box) -> bool:
+        """Whether the function gives another block other values in the cells that both have."""
+        shared = [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
+
+        def cut(cells: np.ndarray, whole: Box) -> np.ndarray:
+            """A copy, since the function may return the same buffer each time."""
+            cells = _fields.unmasked(cells)[_within(shared, whole, self._depths)]
+            return cells.astype(np.result_type(cells.dtype, float))
+
+        def compute(whole: Box, nudge: int = 0) -> np.ndarray:
+            return cut(self._func(*(_nudged(array, nudge) if nudge else array for array in read(whole))), whole)
+
+        # A function that fails on a shape which the job never gives it has done nothing wrong.
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            ours, other = cut(result, box), compute(other_box)
+            if np.array_equal(ours, other, equal_nan=True):
+                return False
+            trials = [(whole, cells, [compute(whole, 1), compute(whole, -1)])
+                      for whole, cells in ((box, ours), (other_box, other))]
+            tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
+            differs = _differences(ours, other, tolerance)
+            for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error
+                differs &= ~(_differences(cells, nudged[0], tolerance) | _differences(cells, nudged[1], tolerance))
+            return differs.any() and not _differences(other, compute(other_box), tolerance).any()  # not if it is random
+        return False

@@ -49,8 +49,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
-            A few blocks test that, by calling it again as a smaller or larger block, and raise BadInput if it
-            is not so. With `check=True` all do.
+            Every block tests that, by calling it again as a smaller and a larger block, and raises BadInput if not.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
         depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
@@ -99,14 +98,16 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
+        box = [range(along.start, along.stop) for along in Block(call.job.grid, lent).bounds]
 
-        def read(widths: Sequence[int]) -> list[np.ndarray]:
-            return [reader(lent, shape, widths) for reader in readers]
+        def read(box: _depth_check.Box) -> list[np.ndarray]:
+            lower = [along.start - width for along, width in zip(box, depths)]
+            upper = [along.stop + width for along, width in zip(box, depths)]
+            return [reader(lent, lower, upper) for reader in readers]
 
-        result = _checked(apply(lent, *read(depths)), with_halo)
-        if 0 not in shape and (run_options.check or check.is_due(lent.window(), lent.id(), result)):
-            result = result.copy()  # the function may return the same buffer each time
-            axis = check.axis_with_too_little_depth(read, result, Block(call.job.grid, lent).bounds)
+        result = _checked(apply(lent, *read(box)), with_halo).copy()  # it may return the same buffer each time
+        if 0 not in shape:
+            axis = check.axis_with_too_little_depth(read, result, box)
             if axis is not None:
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
@@ -143,9 +144,9 @@ def _reader(field: Any, dtype: np.dtype, fill: Any) -> Callable[..., np.ndarray]
     dtype = _type_with_fill(dtype, fill)
     working_type = _sources.working_type(dtype)
 
-    def read(lent: Any, shape: Sequence[int], depths: Sequence[int]) -> np.ndarray:
-        cells = np.empty([length + 2 * width for length, width in zip(shape, depths)], working_type)
-        _engine.read_with_halo(field, lent, depths, cells, working_type.type(fill).item())
+    def read(lent: Any, lower: Sequence[int], upper: Sequence[int]) -> np.ndarray:
+        cells = np.empty(np.subtract(upper, lower), working_type)
+        _engine.read_with_halo(field, lent, lower, upper, cells, working_type.type(fill).item())
         return cells.astype(dtype, copy=False)
 
     return read

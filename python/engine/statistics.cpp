@@ -84,11 +84,12 @@ std::uint32_t reduce_to_script(Job& job, const Source& source, const bw::Reducti
 
 template <class T>
 void read_with_halo(const bw::Field& field, const Borrowed<const bw::Block>& lent,
-                    const Integers& depth, const Contiguous<T>& cells, T fill) {
+                    const Integers& lower, const Integers& upper, const Contiguous<T>& cells,
+                    T fill) {
   const bw::Block& block = lent.get();
-  const bw::Box box = bw::with_halo(block.bounds(), {bw::Coords(depth)});
+  const bw::Box box{bw::Coords(lower), bw::Coords(upper)};
   if (std::cmp_not_equal(cells.size(), box.cells())) {
-    throw std::invalid_argument("the array does not have the shape of the block with its halo");
+    throw std::invalid_argument("the array does not have the shape of the box");
   }
   bw::read_with_halo(field, block.decomposition().grid(), box, fill, {cells.data(), cells.size()});
 }
@@ -138,7 +139,7 @@ void bind_reductions(nb::module_& module) {
 template <class... Types>
 void bind_halos(nb::module_& module) {
   using namespace nb::literals;
-  (module.def("read_with_halo", read_with_halo<Types>, "field"_a, "block"_a, "depth"_a,
+  (module.def("read_with_halo", read_with_halo<Types>, "field"_a, "block"_a, "lower"_a, "upper"_a,
               "cells"_a.noconvert(), "fill"_a),
    ...);
 }

@@ -1,5 +1,6 @@
 """What a newcomer to the library gets wrong. Most of these once gave a plausible answer and no message."""
 
+import contextlib
 import warnings
 
 import numpy as np
@@ -161,3 +162,45 @@ def test_rounding_that_is_large_beside_the_result_is_no_lack_of_depth():
                             blocks={"lat": 4, "lon": 2}, processes=2)
     expected = [ndimage.laplace(plane, mode="wrap") for plane in kelvin.values.astype(float)]
     np.testing.assert_allclose(result, expected, atol=2e-3)
+
+
+def test_too_little_depth_is_refused_if_it_shows_in_only_one_block():
+    def fill_gaps(cells):
+        is_seen = np.isfinite(cells)
+        total, weight = (ndimage.uniform_filter(part, 7) for part in (np.where(is_seen, cells, 0), 1.0 * is_seen))
+        return np.where(is_seen, cells, total / np.maximum(weight, 1e-9))
+
+    field = xr.DataArray(20 + np.random.default_rng(0).normal(size=(160, 160)), dims=("y", "x"))
+    field[128:132, 137:143] = np.nan
+    options = dict(blocks={"y": 8, "x": 8}, output="out.nc", processes=2)
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("x")):
+        bw.map_overlap(fill_gaps, field, depth=2, **options)
+    np.testing.assert_allclose(bw.map_overlap(fill_gaps, field, depth=3, **options), fill_gaps(field.values))
+
+
+SERIES = xr.DataArray(np.random.default_rng(0).normal(size=(1000, 6)), dims=("time", "x"))
+
+
+@pytest.mark.parametrize("func", [lambda cells: xr.DataArray(cells).shift(dim_0=365).values,
+                                  lambda cells: cells - xr.DataArray(cells).shift(dim_0=-365, fill_value=0).values])
+def test_a_reach_that_is_longer_than_a_block_is_refused(func):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("time")):
+        bw.map_overlap(func, SERIES, depth=0, blocks={"time": 20, "x": 2}, output="out.nc", processes=2)
+
+
+def test_a_threshold_on_a_rounded_mean_is_not_taken_for_too_little_depth():
+    field = xr.DataArray(np.random.default_rng(0).integers(195, 205, (200, 200)) / 10 + 0.05, dims=("y", "x"))
+    bw.map_overlap(lambda cells: ndimage.uniform_filter(cells, 3) > 20.05, field, depth=1, fill=0,
+                   blocks={"y": 4, "x": 4}, output="out.nc", processes=2)
+
+
+@pytest.mark.known_issue("map-overlap-misses-a-long-reach-in-few-places")
+def test_an_interpolation_across_a_long_gap_is_right_or_refused():
+    def interpolated(cells):
+        return xr.DataArray(cells).interpolate_na("dim_0").values
+
+    series = SERIES.copy()
+    series[420:580] = np.nan
+    with contextlib.suppress(bw.BadInput):
+        found = bw.map_overlap(interpolated, series, depth=0, blocks={"time": 10}, output="out.nc", processes=2)
+        assert np.allclose(found, interpolated(series.values))
