@@ -110,3 +110,17 @@ def test_nothing_that_was_read_from_a_changed_file_is_committed(run, tmp_path):
         run(job, commit="every", dir=tmp_path / "job")
     status = json.loads(blockwork("status", tmp_path / "job", "--json").stdout)
     assert status["committed_round"] <= 3  # each window is a round
+
+
+@pytest.mark.known_issue("bits-depend-on-workers-despite-fixed-blocks")
+def test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers(run):
+    def means(processes):
+        sst = xr.DataArray(np.random.default_rng(0).normal(size=(64, 64)), dims=("time", "x"))
+        job = bw.Job.like(sst, blocks={"time": 32}, windows="time", machines=1, processes=processes)
+        job.load(lambda: None)
+        with job.each_window():
+            job.each(lambda state: None)
+        mean = job.reduce(sst, "mean", "time")
+        return run(job, machines=1, processes=processes).get(mean).values.tolist()
+
+    assert means(1) == means(3)
