@@ -32,7 +32,7 @@ if(BLOCKWORK_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which it ignores
   # Clang knows neither GCC's pragmas nor that its library may use what it has deprecated.
   add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-unknown-pragmas;-Wno-deprecated-declarations>")
-  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS BLOCKWORK_SANITIZED)
   add_link_options(${sanitizers})
 endif()
 

@@ -15,6 +15,8 @@
 
 #include "base/deadline.hpp"
 #include "base/shared_memory.hpp"
+#include "io/confine.hpp"
+#include "io/input_file.hpp"
 
 namespace bw::io {
 namespace {
@@ -30,13 +32,15 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
   return true;
 }
 
-[[noreturn]] void serve(const std::function<void(const Forked::Send&)>& work, int to_parent) {
+[[noreturn]] void serve(const std::function<void(const Forked::Send&)>& work, int to_parent,
+                        Forked::Rights rights) {
   // The parent reports a crash in one line, so the child adds nothing, as Python's handlers would.
   for (const int fatal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) signal(fatal, SIG_DFL);
   if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
     dup2(null, STDERR_FILENO);
   }
   try {
+    if (rights == Forked::Rights::reading) confine_to_reading(to_parent);
     work([&](const Bytes& result) {
       std::size_t size = result.size();
       if (!transfer(write, to_parent, &size, sizeof size) ||
@@ -58,7 +62,7 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 
 }  // namespace
 
-Forked::Forked(const std::function<void(const Send&)>& work)
+Forked::Forked(const std::function<void(const Send&)>& work, Rights rights)
     : signs_of_progress_(std::static_pointer_cast<Count>(try_map_shared(sizeof(Count)))) {
   std::array<int, 2> ends{};
   if (!signs_of_progress_ || pipe2(ends.data(), O_CLOEXEC) != 0) cannot_start(errno);
@@ -68,7 +72,7 @@ Forked::Forked(const std::function<void(const Send&)>& work)
   if (child_ == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
     leave_deadline_to_parent(*signs_of_progress_);
-    serve(work, ends[1]);
+    serve(work, ends[1], rights);
   }
   const int error = errno;
   close(ends[1]);
@@ -90,7 +94,8 @@ Forked::~Forked() {
   close(from_child_);
 }
 
-std::variant<Bytes, Forked::Failure> Forked::receive() const {
+Bytes Forked::receive_header_of(const std::string& path) const {
+  constexpr std::size_t max_result_bytes = std::size_t{2} << 30;
   const auto is_readable = [&](std::chrono::milliseconds time) {
     const auto until = std::chrono::steady_clock::now() + time;
     pollfd pipe{from_child_, POLLIN, 0};
@@ -100,14 +105,21 @@ std::variant<Bytes, Forked::Failure> Forked::receive() const {
     return pipe.revents != 0;
   };
   for (std::uint64_t signs = *signs_of_progress_; !wait_for_input(is_readable);) {
-    if (signs == *signs_of_progress_) return Failure::timed_out;
+    if (signs == *signs_of_progress_) {
+      refuse(
+          path,
+          fmt::format(
+              "reading its header made {}; copy it again if it is damaged, or see to its storage",
+              describe_timeout()));
+    }
     signs = *signs_of_progress_;
   }
   std::size_t size = 0;
-  if (!transfer(read, from_child_, &size, sizeof size)) return Failure::ended;
-  Bytes bytes(size);
-  if (!transfer(read, from_child_, bytes.data(), size)) return Failure::ended;
-  return bytes;
+  if (transfer(read, from_child_, &size, sizeof size) && size <= max_result_bytes) {
+    Bytes bytes(size);
+    if (transfer(read, from_child_, bytes.data(), size)) return bytes;
+  }
+  refuse(path, "is so damaged that reading its header crashed; copy it again");
 }
 
 }  // namespace bw::io

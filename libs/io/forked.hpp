@@ -6,7 +6,7 @@
 #include <blockwork/bytes.hpp>
 #include <functional>
 #include <memory>
-#include <variant>
+#include <string>
 
 namespace bw::io {
 
@@ -15,15 +15,17 @@ class Forked {
  public:
   using Send = std::function<void(const Bytes&)>;
 
+  enum class Rights : std::uint8_t { all, reading };  // see confine.hpp
+
   // `work` may send any number of results. Throws JobFailed if no process can be started.
-  explicit Forked(const std::function<void(const Send&)>& work);
+  explicit Forked(const std::function<void(const Send&)>& work, Rights rights = Rights::all);
   Forked(const Forked&) = delete;
   Forked& operator=(const Forked&) = delete;
   ~Forked();  // ends the child
 
   // Waits for the next result, but only for input_timeout() without a sign of the child.
-  enum class Failure : std::uint8_t { ended, timed_out };
-  std::variant<Bytes, Failure> receive() const;
+  // Throws BadInput, naming the file that the child is at, if it has crashed or is silent.
+  Bytes receive_header_of(const std::string& path) const;
 
  private:
   using Count = std::atomic<std::uint64_t>;

@@ -126,7 +126,7 @@ using Outcome = std::variant<FileIndex, Failure>;
 // Of the current exception. Any other ending of the child counts as a crash.
 [[noreturn]] void send_failure(const Forked::Send& send) {
   try {
-    if (std::current_exception()) throw;
+    throw;
   } catch (const BadInput& error) {
     send(to_bytes(Outcome(Failure{error.what(), true})));
   } catch (const JobFailed& error) {
@@ -137,17 +137,7 @@ using Outcome = std::variant<FileIndex, Failure>;
 }
 
 FileIndex receive_index(const Forked& child, const std::string& path) {
-  const auto received = child.receive();
-  if (const auto* failure = std::get_if<Forked::Failure>(&received)) {
-    if (*failure == Forked::Failure::ended) {
-      refuse(path, "is so damaged that reading its header crashed; copy it again");
-    }
-    refuse(path,
-           fmt::format(
-               "reading its header made {}; copy it again if it is damaged, or see to its storage",
-               describe_timeout()));
-  }
-  auto outcome = from_bytes<Outcome>(std::get<Bytes>(received));
+  auto outcome = from_bytes<Outcome>(child.receive_header_of(path));
   if (const auto* failure = std::get_if<Failure>(&outcome)) {
     if (failure->is_bad_input) throw BadInput(failure->message);
     throw JobFailed(failure->message);
@@ -160,10 +150,6 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
     children.emplace_back([&](const Forked::Send& send) {
-      // See RemoteImage for why an error may arrive by way of std::terminate.
-      static const Forked::Send* to_parent = nullptr;
-      to_parent = &send;
-      std::set_terminate([] { send_failure(*to_parent); });
       try {
         for (std::size_t i = first; i < paths.size(); i += processes) {
           send(to_bytes(Outcome(inspect_file(paths[i], paths.size()))));

@@ -120,3 +120,41 @@ def test_an_index_is_read_only_for_its_own_variable_and_is_checked(tmp_path, max
     path.write_bytes(data)
     assert bw.open(path, "small").values.tolist() == [0, 1, 2]
     assert "index of chunks is damaged" in refusal(path)
+
+
+def write_stations(path, labels, time=0.):
+    with h5py.File(path, "w", libver=("earliest", "v110")) as file:
+        file["v"], file["time"], file["station"] = np.ones((1, len(labels))), [time], labels
+        for axis, name in enumerate(["time", "station"]):
+            file[name].make_scale(name)
+            file["v"].dims[axis].attach_scale(file[name])
+    return path
+
+
+@pytest.mark.parametrize("owner, letters", [("/", 2000), ("v", 2000), ("/", 60_000)])
+def test_an_attribute_with_a_very_long_name_is_passed_over(tmp_path, owner, letters):
+    with h5py.File(write_stations(tmp_path / "a.nc", [1, 2]), "a") as file:
+        file[owner].attrs["A" * letters] = 1
+        file["v"].attrs["scale_factor"] = 3.
+    assert bw.open(tmp_path / "a.nc", "v").values.tolist() == [[3, 3]]
+
+
+@pytest.mark.parametrize("width", [12, 5000])
+def test_labels_of_a_fixed_width_are_read_and_compared(tmp_path, width):
+    names = [f"station-{number:04}" for number in range(100)]
+    first = write_stations(tmp_path / "a.nc", np.array(names, f"S{width}"))
+    same = write_stations(tmp_path / "b.nc", np.array(names, h5py.string_dtype()), time=1.)
+    assert bw.open([first, same], "v").shape == (2, 100)
+    other = write_stations(tmp_path / "c.nc", np.array(names[::-1], f"S{width}"), time=1.)
+    with pytest.raises(bw.BadInput, match="station"):
+        bw.open([first, other], "v")
+
+
+@pytest.mark.parametrize("name", ["_Netcdf4Dimid", "_QuantizeBitGroomNumberOfSignificantDigits"])
+def test_a_file_that_overruns_the_netcdf_library_itself_is_read_rightly_or_refused(tmp_path, name):
+    with h5py.File(write_stations(tmp_path / "a.nc", [1, 2]), "a") as file:
+        file["station"].attrs[name] = np.full(3000, 0x41414141, "i4")
+    try:
+        assert bw.open(tmp_path / "a.nc", "v").values.tolist() == [[1, 1]]
+    except bw.BadInput as error:
+        assert "a.nc: " in str(error)

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/arithmetic.hpp"
+#include "io/coordinates.hpp"
 #include "io/formats/hdf5_index.hpp"
 #include "io/reorder.hpp"
 
@@ -298,6 +299,22 @@ void refuse_newer_hdf5(const InputFile& file, void* image) {
   refuse(file.path(),
          "is in the format of HDF5 2.0 or later, which the HDF5 in this build cannot open; write "
          "it in an earlier one (in h5py, libver=\"v110\")");
+}
+
+std::optional<std::uint64_t> digest_of_fixed_width_labels(const InputFile& file, void* image,
+                                                          const std::string& variable) {
+  const Hdf5File hdf5(file, image);
+  const Handle dataset(
+      checked(H5Dopen2(hdf5.id, hdf5.dataset_name(variable).c_str(), H5P_DEFAULT), file));
+  const Handle type(checked(H5Dget_type(dataset), file));
+  const std::size_t width = H5Tget_size(type);
+  if (H5Tis_variable_str(type) > 0 || width <= 1) return std::nullopt;  // the latter are NC_CHAR
+  const Handle space(checked(H5Dget_space(dataset), file));
+  const std::size_t count = checked(H5Sget_simple_extent_npoints(space), file);
+  if (count > SIZE_MAX / width) checked(-1, file);
+  std::string cells(count * width, '\0');
+  if (H5Dread(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, cells.data()) < 0) return 0;
+  return digest_of_labels(cells, width);
 }
 
 std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,

@@ -9,6 +9,11 @@ namespace bw::io {
 std::vector<Storage> inspect_hdf5_storage(const InputFile& file, void* image,
                                           std::span<const VariableInfo> variables);
 
+// Nothing unless the variable holds strings of one width, for which NetCDF 4.9.0 would make too
+// little room. 0 if they cannot be read.
+std::optional<std::uint64_t> digest_of_fixed_width_labels(const InputFile& file, void* image,
+                                                          const std::string& variable);
+
 // Says so if a variable is in a newer format than this HDF5 can open, and otherwise returns.
 void refuse_newer_hdf5(const InputFile& file, void* image);
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "io/confined_inspection.hpp"
 #include "io/coordinates.hpp"
 #include "io/formats/formats.hpp"
 #include "io/formats/hdf5_storage.hpp"
@@ -17,7 +18,9 @@
 namespace bw::io {
 namespace {
 
-using Name = std::array<char, NC_MAX_NAME + 1>;
+// The library promises NC_MAX_NAME, but copies an attribute's whole name, which HDF5 limits only by
+// the 16 bits of its length.
+using Name = std::array<char, (1 << 16) + 1>;
 
 class NetcdfHeader {
  public:
@@ -42,9 +45,8 @@ class NetcdfHeader {
     check(nc_inq_unlimdims(id_, &count, dimensions.data()));
     std::vector<std::string> names;
     for (const int dimension : dimensions) {
-      Name name{};
-      check(nc_inq_dimname(id_, dimension, name.data()));
-      names.emplace_back(name.data());
+      check(nc_inq_dimname(id_, dimension, name_.data()));
+      names.emplace_back(name_.data());
     }
     return names;
   }
@@ -62,9 +64,10 @@ class NetcdfHeader {
     check(nc_inq_varnatts(id_, variable, &count));
     Attributes all;
     for (int number = 0; number < count; ++number) {
-      Name name{};
-      check(nc_inq_attname(id_, variable, number, name.data()));
-      all[name.data()] = attribute(variable, name.data());
+      check(nc_inq_attname(id_, variable, number, name_.data()));
+      const std::string name = name_.data();
+      // A longer name cannot be looked up, and is none that we would use.
+      if (name.size() <= NC_MAX_NAME) all[name] = attribute(variable, name.c_str());
     }
     return all;
   }
@@ -98,19 +101,20 @@ class NetcdfHeader {
   }
 
   VariableInfo variable(int id) const {
-    Name name{};
     nc_type type = NC_NAT;
     int rank = 0;
     std::array<int, NC_MAX_VAR_DIMS> dimensions{};
-    check(nc_inq_var(id_, id, name.data(), &type, &rank, dimensions.data(), nullptr));
+    check(nc_inq_varndims(id_, id, &rank));
+    if (rank > NC_MAX_VAR_DIMS) check(NC_EMAXDIMS);
+    check(nc_inq_var(id_, id, name_.data(), &type, &rank, dimensions.data(), nullptr));
     VariableInfo info;
-    info.name = name.data();
+    info.name = name_.data();
     info.type = netcdf_type(type);
     info.attributes = attributes(id);
     for (const int dimension : std::span(dimensions).first(rank)) {
       std::size_t length = 0;
-      check(nc_inq_dim(id_, dimension, name.data(), &length));
-      info.dimensions.emplace_back(name.data());
+      check(nc_inq_dim(id_, dimension, name_.data(), &length));
+      info.dimensions.emplace_back(name_.data());
       info.shape.push_back(static_cast<std::int64_t>(length));
     }
     return info;
@@ -141,6 +145,7 @@ class NetcdfHeader {
 
   const std::string& path_;
   int id_ = -1;
+  mutable Name name_{};  // the last that the library gave
 };
 
 // The library fills in missing records, but not reliably if an inner axis is unlimited (4.9.0), so
@@ -155,9 +160,7 @@ void check_extent(Storage& storage, const VariableInfo& variable, const FileInde
   }
 }
 
-}  // namespace
-
-FileIndex inspect_netcdf4(const InputFile& file) {
+FileIndex inspect_with_libraries(const InputFile& file) {
   const auto remote = objects::is_url(file.path()) ? std::make_unique<RemoteImage>(file) : nullptr;
   void* const image = remote ? remote->data() : nullptr;
   const NetcdfHeader header(file, image);
@@ -168,12 +171,22 @@ FileIndex inspect_netcdf4(const InputFile& file) {
   index.storage = inspect_hdf5_storage(file, image, index.variables);
   for (std::size_t i = 0; i < index.variables.size(); ++i) {
     check_extent(index.storage[i], index.variables[i], index);
-    if (holds_labels(index, index.variables[i])) {
-      index.storage[i].digest =
-          header.digest_of_text(static_cast<int>(i), index.variables[i].shape);
-    }
+    if (!holds_labels(index, index.variables[i])) continue;
+    const auto fixed = digest_of_fixed_width_labels(file, image, index.variables[i].name);
+    index.storage[i].digest =
+        fixed ? *fixed : header.digest_of_text(static_cast<int>(i), index.variables[i].shape);
   }
   return index;
+}
+
+}  // namespace
+
+FileIndex inspect_netcdf4(const InputFile& file) {
+  // The library would read settings from the working directory. It is started here, once for all
+  // files.
+  setenv("NCRCENV_IGNORE", "1", /*replace=*/1);
+  nc_initialize();
+  return inspect_confined(file, inspect_with_libraries);
 }
 
 }  // namespace bw::io

@@ -37,7 +37,7 @@ RemoteImage::~RemoteImage() {
 }
 
 // The fault comes from a copy within those libraries, so this thread holds no lock of the allocator
-// or of the client, and may make a request.
+// and may ask for the page.
 void RemoteImage::on_fault(int signal, siginfo_t* info, void* /*context*/) try {
   const auto* address = static_cast<const std::byte*>(info->si_addr);
   const std::span<std::byte> pages = current->pages_;

@@ -10,8 +10,8 @@ namespace bw::io {
 // lets the NetCDF and HDF5 libraries read a header without a driver for each of their versions.
 //
 // It takes over SIGSEGV, so it is only for the child that inspects files, and only one may exist at
-// a time. An exception cannot pass through those libraries, so if a page cannot be fetched, it
-// calls std::terminate with the error as the current exception.
+// a time. An exception cannot pass through those libraries, so the file must be one whose reads
+// do not throw, as in confined_inspection.hpp.
 class RemoteImage {
  public:
   explicit RemoteImage(const InputFile& file);

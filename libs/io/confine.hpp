@@ -1,0 +1,18 @@
+#pragma once
+
+namespace bw::io {
+
+// The sanitizers make system calls of their own, so a build with one confines nothing.
+#ifdef BLOCKWORK_SANITIZED
+constexpr bool can_confine = false;
+#else
+constexpr bool can_confine = true;
+#endif
+
+// For a child that is about to parse a stranger's file with code that may be overrun. From now on
+// it can compute, read files, and write to this one descriptor. It cannot change a file, use the
+// network, start a program, signal another process, or take more than a few gigabytes. A kernel
+// without seccomp gives only the last of these.
+void confine_to_reading(int output);
+
+}  // namespace bw::io
