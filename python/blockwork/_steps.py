@@ -26,6 +26,8 @@ def _top_cells(raw: bytes, dtype: np.dtype | None) -> "pandas.DataFrame":
 
     cells = np.frombuffer(raw, [("id", "i8"), ("value", "f8"), ("remainder", "f8")])
     values = cells["value"]
+    if dtype is None and cells["remainder"].any():  # the blocks' states held integers that float64 would round
+        dtype = np.dtype("u8" if values.min() >= 0 and values.max() >= 2.0 ** 63 else "i8")
     if dtype is not None:
         is_wide = dtype.kind in "iu" and dtype.itemsize == 8
         values = (values.astype(np.longdouble) + cells["remainder"] if is_wide else values).astype(dtype)

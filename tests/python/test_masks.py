@@ -1,5 +1,7 @@
 """Every way in for an array keeps its mask and its integers, or refuses it."""
 
+import contextlib
+
 import dask.array
 import netCDF4
 import numpy as np
@@ -85,3 +87,21 @@ def test_large_integers_are_exact_or_refused(highest, hold, mask):
         assert int(highest(hold(np.ma.array(TIMES, mask=mask)))) == int(TIMES.max())
     except bw.BadInput as error:
         assert ".filled" in str(error) and (mask or highest in (by_a_step, by_a_call))
+
+
+def test_the_top_of_a_state_keeps_its_large_integers():
+    job = bw.Job(cells=4, blocks=2)
+    job.load(TIMES)
+    top = job.top(None, 2)
+    assert job.run(processes=1).get(top).value.tolist() == TIMES[:1:-1].tolist()
+
+
+@pytest.mark.parametrize("path", ["out.nc", "out.zarr"])
+def test_a_field_of_small_and_large_masked_integers_is_exact_or_refused(path):
+    cells = np.ma.array([1, 2, *TIMES[:2]])
+    job = bw.Job(cells=4, blocks=2)
+    job.load(lambda block: cells[block.bounds])
+    job.write_field(path, cells=lambda own: own)
+    with contextlib.suppress(bw.BadInput, bw.JobFailed):
+        job.run(processes=2)
+        assert xr.load_dataset(path).cells.values.tolist() == cells.tolist()
