@@ -23,12 +23,18 @@ void point_elsewhere(const Record& record, const std::string& machine, const Run
 
 // Runs the job's machines on this host: local machines for all of them, or the one real one.
 // Returns nothing if another machine writes the output.
-std::optional<Result> run(const PreparedJob& job, const RunOptions& options, const Finish& finish) {
+std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Finish& finish) {
   for (const std::string& line : options.announcements) say(line);
   if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
   EventLog log(job.dir.log("launcher"), "launcher");
   log.write(job.resumed ? Event::resumed : Event::launched, "");
   const LedgerReading before = read_earlier_launches(job);
+  // The node must not start from an older record than this, which may have the outcome that a
+  // resume has just removed.
+  if (std::optional<Record>& first = job.setup.joining.record;
+      first && before.record && first->version < before.record->version) {
+    first = before.record;
+  }
   OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
@@ -88,7 +94,7 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   // launcher. The write is to fail as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   note_inherited_files();
-  const PreparedJob job = prepare(plan, options);
+  PreparedJob job = prepare(plan, options);
   std::optional<Result> result = run(job, options, finish);
   if (job.dir_is_new) remove_stores(job);
   return result;

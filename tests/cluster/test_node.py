@@ -3,10 +3,11 @@
 import json
 import re
 import signal
+import socket
 import sys
 
 import pytest
-from harness import BLOCKWORK, wait_until
+from harness import BLOCKWORK, blockwork, wait_until, words
 from probe import Probe
 
 NAMES = ["ash", "birch", "cedar"]
@@ -126,3 +127,17 @@ def test_a_signal_ends_the_wait_for_the_ledger(holder_without_ledger, number):
     node, _, _ = holder_without_ledger
     node.process.send_signal(number)
     assert "stopped by a signal" in node.outcome(exit_status=1)["reason"]
+
+
+def test_a_finished_job_in_etcd_starts_again(jobs, start_node):
+    """A machine that inspects input files reads the record before its launcher removes the outcome."""
+    with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
+        clients, peers = (f"http://127.0.0.1:{free.getsockname()[1]}" for free in (one, other))
+    jobs.spawn(words("env -i ETCD_UNSUPPORTED_ARCH=arm64 etcd --data-dir etcd --listen-client-urls", clients,
+                     "--advertise-client-urls", clients, "--listen-peer-urls", peers), jobs.folder / "etcd")
+    wait_until(lambda: "serving insecure" in jobs.latest.stderr or "serving client" in jobs.latest.stderr, "etcd")
+    assert blockwork("synth 4,1,64,64 -o", jobs.folder / "ocean.nc").returncode == 0
+    census = words(BLOCKWORK, "census ocean.nc -o catalog.csv")
+    nodes = [start_node(name, census, machines=2, ledger=clients) for name in NAMES[:2]]
+    assert [node.wait() for node in nodes] == [0, 0]
+    assert jobs.resume(nodes[0], "--from-start").outcome()["state"] == "done"
