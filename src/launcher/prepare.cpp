@@ -183,13 +183,17 @@ void check_same_job(const JobDir& dir, const JobFile& file) {
 
 // Under `blockwork node` the ledger decides which job this is, and job.json only protects the
 // replicas of another job from being deleted. So a damaged job.json does not keep the machine from
-// joining.
+// joining. But where no machine has ever been, such a file is the user's own.
 void check_store(const JobDir& dir, const JobFile& file) {
   std::optional<JobFile> earlier;
   try {
     earlier = dir.read();
   } catch (const BadInput&) {
-    return;
+    const auto is_there = [](const fs::path& path) { return storage::status_of(path).has_value(); };
+    if (!dir.holds_job() || is_there(dir.store(file.node->name)) || is_there(dir.last_record()))
+      return;
+    throw BadInput(
+        fmt::format("{} is in the way; use an empty --store", (dir.path() / "job.json").string()));
   }
   if (earlier->ledger.key != file.node->ledger.key) {
     throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));

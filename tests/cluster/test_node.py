@@ -141,3 +141,11 @@ def test_a_finished_job_in_etcd_starts_again(jobs, start_node):
     nodes = [start_node(name, census, machines=2, ledger=clients) for name in NAMES[:2]]
     assert [node.wait() for node in nodes] == [0, 0]
     assert jobs.resume(nodes[0], "--from-start").outcome()["state"] == "done"
+
+
+def test_a_job_json_of_the_users_own_is_not_overwritten(jobs, start_node):
+    (jobs.folder / "ash").mkdir(0o700)
+    (mine := jobs.folder / "ash/job.json").write_text('{"viscosity": 1e-4}')
+    node = start_node("ash", [BLOCKWORK, "drill"], machines=1)
+    assert node.wait() == 2 and "job.json is in the way" in node.stderr
+    assert mine.read_text() == '{"viscosity": 1e-4}'
