@@ -7,6 +7,7 @@
 #include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/printing.hpp"
+#include "launcher/stop_signals.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/system.hpp"
 
@@ -135,6 +136,7 @@ std::optional<Bytes> detail::take_turn(std::string_view identity, const RunTurn&
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
   occupy_standard_files();
   options.warn_of_misspellings();
+  if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
   std::optional<Result> result;
   try {
     if (options.check) {

@@ -1,13 +1,15 @@
 #pragma once
 
-#include <array>
-#include <csignal>
 #include <cstdint>
 
 namespace bw {
 
-// Counts SIGINT and SIGTERM for as long as it lives, then puts the caller's handlers back.
-// Only a person's impatience counts twice: a scheduler may send SIGTERM by several routes at once.
+// Counts SIGINT and SIGTERM for as long as any of these lives, on whichever thread, and then puts
+// the caller's handlers back. Only a person's impatience counts twice: a scheduler may send SIGTERM
+// by several routes at once.
+//
+// SIGPIPE is ignored meanwhile, and for good once a stop has been asked for: the same Ctrl-C ends
+// the `tee` that the job prints to, and the job has yet to save and to exit with its own status.
 class StopSignals {
  public:
   enum class Sigint : std::uint8_t {
@@ -19,10 +21,13 @@ class StopSignals {
   StopSignals(const StopSignals&) = delete;
   ~StopSignals();
 
+  // The count outlives these objects, so that a program that was asked to stop begins no other job.
   static int count();
+  static void note_request();  // that some other handler has caught
+  static void forget();        // unless a job is still running
 
  private:
-  std::array<struct sigaction, 2> before_{};
+  Sigint sigint_;
 };
 
 }  // namespace bw

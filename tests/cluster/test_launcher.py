@@ -256,3 +256,15 @@ def test_a_worker_whose_node_dies_while_it_forks_does_not_outlive_the_launcher(j
     wait_until(lambda: children(*children(job.process.pid)), "a worker")
     send_signal(children(job.process.pid), signal.SIGKILL)
     assert job.wait() == 1
+
+
+def test_ctrl_c_saves_although_it_has_ended_the_reader_of_the_messages(jobs, probe):
+    """As in `job 2>&1 | tee log`."""
+    dir = jobs.folder / "job"
+    command = probe.command(LAYOUT, "--commit 100000 --dir", dir)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as job:
+        wait_until(lambda: json.loads(blockwork("status --json", dir).stdout or "{}").get("round", 0) > 3, "round 4")
+        job.stderr.close()
+        job.send_signal(signal.SIGINT)
+        assert job.wait() == 1
+    assert json.loads(blockwork("status --json", dir).stdout)["committed_round"]

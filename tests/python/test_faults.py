@@ -208,3 +208,27 @@ def test_a_node_refuses_a_second_job(jobs, script, tmp_path):
     assert blockwork("secret", tmp_path / "secret").returncode == 0
     node = "node --name a --listen 127.0.0.1 --machines 1 --store a --secret secret --ledger ledger --"
     assert printed_by(jobs, tmp_path, "a", BLOCKWORK, *node.split(), sys.executable, script(TWO_JOBS)) == (2, ["2"])
+
+
+def test_after_two_jobs_on_two_threads_a_signal_still_stops_the_script(jobs, script, tmp_path):
+    path = script("""
+        import os, signal, threading, time
+        import blockwork as bw
+
+        def wait_for(name):
+            while not os.path.exists(name):
+                time.sleep(0.02)
+
+        def run(own, awaited):
+            job = bw.Job(blocks=1)
+            job.load(lambda: None)
+            job.each(lambda state: open(own, "w").close() or wait_for(awaited))
+            job.run(processes=1)
+            open(own + "-done", "w").close()
+
+        threading.Thread(target=run, args=("first", "second")).start()
+        wait_for("first")
+        run("second", "first-done")
+        os.kill(os.getpid(), signal.SIGTERM)
+    """)
+    assert printed_by(jobs, tmp_path, "a", sys.executable, path) == (-signal.SIGTERM, [])
