@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "commands.hpp"
-#include "launcher/sequence_dir.hpp"
+#include "launcher/program_dir.hpp"
 #include "launcher/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -11,10 +11,23 @@ namespace {
 
 // Of a program that runs several jobs, that of the latest.
 bw::JobDir latest_job_in(const std::string& path) {
-  const bw::SequenceDir sequence(path);
-  int job = 1;
-  while (bw::JobDir(sequence.of_job(job + 1)).holds_job()) ++job;
-  return bw::JobDir(sequence.of_job(job));
+  return bw::JobDir(bw::jobs_in(bw::JobDir(path)).back());
+}
+
+// A store that `blockwork slurm` has made is of no use alone.
+bw::JobDir dir_to_resume(const std::string& path) {
+  const bw::JobDir dir(path);
+  const std::optional<bw::NodeOptions> node = dir.read_trusted().node;
+  return bw::JobDir(node && node->is_slurms ? node->jobs_dir : path);
+}
+
+// A resume begins with the program's first job, so it would come to a running one's lock too late.
+void refuse_if_running(const bw::JobDir& program_dir) {
+  for (const bw::fs::path& dir : bw::jobs_in(program_dir)) {
+    if (dir == program_dir.path() || !bw::JobDir(dir).in_use()) continue;
+    throw bw::BadInput(fmt::format("a job is still running in {}; see: {}", dir.string(),
+                                   bw::command_on("status", dir)));
+  }
 }
 
 }  // namespace
@@ -42,7 +55,7 @@ int resume(const Words& words) {
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   parse(app, words);
 
-  const bw::JobDir dir(path);
+  const bw::JobDir dir = dir_to_resume(path);
   bw::JobFile job = dir.read_trusted();
   bw::storage::hold_trusted(job.ledger.dir);
   if (job.command.empty()) throw bw::BadInput("that job was not started from a command line");
@@ -51,8 +64,17 @@ int resume(const Words& words) {
   }
   std::erase(job.command, "--json");
   if (json) job.command.insert(std::ranges::find(job.command, "--"), "--json");
+  handover.resumed = true;
   handover.resume_dir = dir.path();
-  handover.node = job.node;
+  handover.process = getpid();
+  handover.node = job.first_node ? job.first_node : job.node;
+  if (job.node) {
+    handover.node->dir =
+        job.first_node ? dir.path().parent_path() : dir.path();  // it may have moved
+    handover.takes_turns = !job.node->jobs_dir.empty();
+  }
+  refuse_if_running(
+      bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
   become_job(handover, job.executable, job.command);
 }
 
@@ -67,8 +89,8 @@ int restart(const Words& words) {
   const bw::HeldFolder ledger = bw::storage::hold_trusted(job.ledger.dir);
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {
-    throw bw::BadInput(
-        fmt::format("nothing is running; use: blockwork resume --from-start {}", path));
+    throw bw::BadInput("nothing is running; use: " +
+                       bw::resume_command(dir, job, /*from_start=*/true));
   }
   // Status also says "paused" when the ledger does not answer, though no block may be missing.
   if (!status.ledger_answers) {

@@ -14,6 +14,7 @@ struct Texts {
   std::string listen, advertise, ports, logs, ledger, job, ca, certificate, private_key,
       sequence_dir, peers;
   bool claims_parent = false;
+  bool resumed = false;
 };
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
@@ -30,6 +31,9 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
                "the directory that holds --store is the job's too");
   app.add_option("--jobs-dir", texts.sequence_dir,
                  "a new directory that all machines share, for a program that runs several jobs");
+  // These two are for `blockwork slurm` alone, so the help leaves them out.
+  app.add_flag("--by-slurm", node.is_slurms)->group("");
+  app.add_flag("--resumed", texts.resumed)->group("");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
       ->required();
@@ -173,12 +177,9 @@ int node(const Words& words) {
   claim(node.dir);
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
-  // When `blockwork slurm` is resumed, each machine that still has its store resumes from it.
-  bw::Handover handover = bw::Handover::from_environment();
-  const bool resumes = !handover.resume_dir.empty() && bw::JobDir(node.dir).holds_job();
-  handover.resume_dir = resumes ? node.dir : "";
-  handover.node = node;
-  handover.sequence_dir = whole_path(texts.sequence_dir);
+  node.jobs_dir = whole_path(texts.sequence_dir);
+  const bw::Handover handover{
+      .resumed = texts.resumed, .node = node, .takes_turns = !node.jobs_dir.empty()};
   become_job(handover, program.front(), program);
 }
 

@@ -12,6 +12,7 @@
 #include "launcher/delivery.hpp"
 #include "launcher/health_news.hpp"
 #include "launcher/printing.hpp"
+#include "launcher/resumption.hpp"
 #include "launcher/sequence_dir.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
@@ -71,14 +72,16 @@ class Allocation {
     first_ledger_ = job.ledger;
     if (const std::string earlier = job.ledger.is_in_object_store() ? job.ledger.endpoints[0] : "";
         request.ledger != earlier) {
-      throw bw::BadInput(
-          fmt::format("the ledger of the job in {0} is in {1}; use: blockwork resume {0}",
-                      request.dir, earlier.empty() ? "that directory" : earlier));
+      throw bw::BadInput(fmt::format("the ledger of the job in {} is in {}; use: {}", request.dir,
+                                     earlier.empty() ? "that directory" : earlier,
+                                     bw::command_on("resume", dir_.path())));
     }
     if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
       throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
     }
-    if (bw::Handover::from_environment().from_start) sequence_.forget_results();
+    resumed_ = has_begun();
+    if (bw::Handover::from_environment().from_start) start_again();
+    sequence_.make_folder(1);
     for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
 
@@ -117,6 +120,24 @@ class Allocation {
   }
 
  private:
+  // A ledger that does not answer may well have a job.
+  bool has_begun() const {
+    bw::LedgerClient ledger(first_ledger_);
+    return !ledger.refresh() || ledger.latest().record;
+  }
+
+  // The ledger is changed here, since the nodes may have lost their stores, and so know of no job.
+  // Slurm repeats the command when it requeues it, and what has been committed since must stay.
+  void start_again() {
+    if (SlurmRun::current().is_requeue_of(SlurmRun::parse(sequence_.note_of_start()))) return;
+    bw::LedgerClient(first_ledger_).amend(bw::ask_to_start_over);
+    for (const bw::fs::path& path : bw::jobs_in(dir_)) {  // or status would show the earlier start
+      fs::remove(bw::through_held(bw::JobDir(path).shown_record()));
+      if (path != dir_.path()) fs::remove(bw::through_held(path / "job.json"));
+    }
+    sequence_.start_again(SlurmRun::current().text());
+  }
+
   void end_waiting_machines() const {
     try {
       sequence_.set(std::max(job_, 1), Fate::ended);
@@ -134,12 +155,12 @@ class Allocation {
     for (const int latest = sequence_.latest_job(); job_ < latest;) {
       ledger_.reset();
       bw::JobDir dir(sequence_.of_job(++job_));
-      bw::LedgerPlace place = first_ledger_;
-      if (request_.ledger.empty()) place.dir = dir.ledger();
+      const bw::LedgerPlace place = sequence_.ledger_of(job_, first_ledger_);
       if (job_ > 1) {
-        place.key += fmt::format("-{}", job_);  // as each machine's JobSequence does
         bw::JobFile file = dir_.read();
         file.ledger = place;
+        file.start = sequence_.start();
+        file.position.program_dir = "..";
         dir.lock(request_.share_with);
         dir.write(file);
         bw::say(fmt::format("job {} of the program is in {}", job_, dir.path().string()));
@@ -168,12 +189,11 @@ class Allocation {
       ledger = {.endpoints = {request_.ledger},
                 .key = fmt::format("blockwork/{:016x}", bw::random_number())};
     }
-    return {.executable = self_,
-            .command = again,
-            .cwd = fs::current_path(),
-            .machines = static_cast<int>(steps_.size()),
-            .ledger = ledger,
-            .node = bw::NodeOptions()};
+    bw::JobFile job{{self_, again, fs::current_path()}};
+    job.machines = static_cast<int>(steps_.size());
+    job.ledger = ledger;
+    job.node.emplace();
+    return job;
   }
 
   fs::path output(const Step& step, std::string_view stream) const {
@@ -209,7 +229,8 @@ class Allocation {
       words.insert(words.end(),
                    {"--ledger", request_.ledger, "--job", fs::path(first_ledger_.key).filename()});
     }
-    words.insert(words.end(), {"--jobs-dir", dir_.path(), "--peers", peers()});
+    words.insert(words.end(), {"--jobs-dir", dir_.path(), "--by-slurm", "--peers", peers()});
+    if (resumed_) words.emplace_back("--resumed");
     if (!request_.share_with.empty())
       words.insert(words.end(), {"--share-with", request_.share_with});
     words.emplace_back("--");
@@ -319,10 +340,10 @@ class Allocation {
 
   [[noreturn]] void stop(const bw::Status& status) const {
     const std::string why = fmt::format(
-        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: "
-        "blockwork resume {}",
+        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
-        request_.store.empty() ? std::to_string(steps_.size()) : "the same", dir_.path().string());
+        request_.store.empty() ? std::to_string(steps_.size()) : "the same",
+        bw::command_on("resume", dir_.path()));
     fail(why);
   }
 
@@ -335,8 +356,9 @@ class Allocation {
   const Request& request_;
   std::vector<Step> steps_;
   bw::JobDir dir_;
-  const bw::SequenceDir sequence_;
+  bw::SequenceDir sequence_;
   bw::LedgerPlace first_ledger_;
+  bool resumed_ = false;
   int job_ = 0;                          // the one whose ledger is watched, from 1
   std::optional<bw::JobDir> later_dir_;  // holds its lock
   std::optional<bw::LedgerClient> ledger_;
@@ -370,8 +392,9 @@ int slurm(const Words& words) {
   request.json |= std::erase(request.program, "--json") > 0;
 
   const std::string resumed = bw::Handover::from_environment().resume_dir;
-  if (!resumed.empty()) request.dir = bw::SequenceDir::around(resumed).path();
-  if (request.dir.empty()) request.dir = "blockwork-" + slurm_job_id();
+  if (!resumed.empty())
+    request.dir = bw::program_dir_of(bw::JobDir(resumed), bw::JobDir(resumed).read());
+  if (request.dir.empty()) request.dir = "blockwork-" + SlurmRun::current().job_id;
   return Allocation(request, words).run();
 }
 

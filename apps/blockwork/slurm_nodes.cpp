@@ -39,7 +39,19 @@ std::vector<int> cores_by_node() {
 
 }  // namespace
 
-std::string slurm_job_id() { return variable("SLURM_JOB_ID"); }
+SlurmRun SlurmRun::current() {
+  const char* restarts = std::getenv("SLURM_RESTART_COUNT");
+  return parse(
+      fmt::format("{} {}", variable("SLURM_JOB_ID"), restarts == nullptr ? "0" : restarts));
+}
+
+SlurmRun SlurmRun::parse(const std::string& text) {
+  SlurmRun run;
+  std::istringstream(text) >> run.job_id >> run.restarts;
+  return run;
+}
+
+std::string SlurmRun::text() const { return fmt::format("{} {}\n", job_id, restarts); }
 
 std::vector<SlurmNode> slurm_nodes() {
   const std::vector<int> cores = cores_by_node();

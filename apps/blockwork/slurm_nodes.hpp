@@ -14,7 +14,20 @@ struct SlurmNode {
 };
 
 // Both throw bw::BadInput outside an allocation.
-std::string slurm_job_id();
+// One run of a batch script, or one salloc. A job that is requeued keeps its id.
+struct SlurmRun {
+  std::string job_id;
+  int restarts = 0;
+
+  static SlurmRun current();
+  static SlurmRun parse(const std::string& text);  // it has no id if `text` is empty
+  std::string text() const;
+
+  bool is_requeue_of(const SlurmRun& earlier) const {
+    return job_id == earlier.job_id && restarts > earlier.restarts;
+  }
+  bool operator==(const SlurmRun&) const = default;
+};
 std::vector<SlurmNode> slurm_nodes();
 
 }  // namespace command

@@ -66,7 +66,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, filter(os.path.exists, paths))]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
-    return _node.run_command_as_job(identity, lambda handover: _catalog(files, output, options, handover))
+    return _node.run_command_as_job(identity, lambda: _catalog(files, output, options))
 
 
 def _check_arguments(files: Any, options: dict[str, Any]) -> None:
@@ -80,20 +80,29 @@ def _check_arguments(files: Any, options: dict[str, Any]) -> None:
         raise BadInput("the census's `blocks` are four counts, along time, depth, y and x, as in (8, 1, 2, 2)")
 
 
-def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any],
-             handover: str) -> "pandas.DataFrame | None":
+def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any]) -> "pandas.DataFrame | None":
     """None if another machine has it."""
-    command_line, shared_name = _options.from_command_line(), _node.ledger_of(handover)
+    command_line, shared_name = _options.from_command_line(), _node.shared_name()
     with contextlib.ExitStack() as cleanup:
-        paths = _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup)
-        catalog = output or _scratch_catalog(shared_name, options, cleanup)
-        words = _options.as_words(dict(options, output=catalog, json=True))
-        words += [*command_line.given, *_options.as_words({"dir": _options.next_dir_from_command_line()})]
-        outcome = _run([*map(_identity.absolute, paths), *words], handover if shared_name else None,
-                       prints=command_line.json)
+        paths = [*map(_identity.absolute, _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup))]
+        run_options = _options.run_options({name: options.get(name) for name in ("dir", "share_with")})
+        if not (output or shared_name or run_options.dir or run_options.command):  # nothing could be resumed
+            scratch = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
+            run_options = _options.run_options({"dir": Path(scratch, "job")})
+        catalog, outcome = output or "", {}
+
+        def run(handover: bytes, job_dir: bytes) -> None:
+            nonlocal catalog
+            catalog = output or _scratch_catalog(shared_name, Path(os.fsdecode(job_dir)))
+            words = [*paths, *_options.as_words(dict(options, output=catalog, json=True)), *command_line.given]
+            outcome.update(_run(words, os.fsdecode(handover), prints=command_line.json))
+
+        is_copy = "copy_of" in options
+        identity = repr(([] if is_copy else paths, _options.as_words(dict(options, output=output))))
+        _engine.run_command_job(run_options, identity, is_copy, run)
         if "delivered_by" in outcome:
             return None
-        if output is None:
+        if output is None and shared_name:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
         if not os.fspath(catalog).rstrip("/").endswith(".zarr"):
             folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
@@ -148,19 +157,16 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     return table
 
 
-def _scratch_catalog(shared_name: str | None, options: dict[str, Any],
-                     cleanup: contextlib.ExitStack) -> Path:
+def _scratch_catalog(shared_name: str | None, job_dir: Path) -> Path:
+    """In the job's directory it stays, since a resume of the script reads it again."""
     if shared_name is not None:  # the machines of a job must all be given the same arguments
         return Path(f".blockwork-census-{hashlib.sha256(shared_name.encode()).hexdigest()[:16]}.csv")
-    scratch = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
-    options.setdefault("dir", Path(scratch, "job"))  # there is nothing that a resume could write
-    return Path(scratch, "catalog.csv")
+    job_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return job_dir / ".blockwork-census.csv"
 
 
-def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]:
-    environment = os.environ | {_node.HANDOVER_VARIABLE: handover or ""}
-    if handover is None:  # a resume of the calling script is not a resume of this job
-        del environment[_node.HANDOVER_VARIABLE]
+def _run(words: list[str], handover: str, prints: bool) -> dict[str, Any]:
+    environment = os.environ | {_node.HANDOVER_VARIABLE: handover}
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""
@@ -168,14 +174,15 @@ def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]
           subprocess.Popen([_command(), "census", *words], env=environment | keys, text=True,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                            preexec_fn=_engine.die_with_parent) as job,
-          _passing_on_sigterm(job), _notebook.ProgressBar() as bar):
+          _passing_on_signals(job, in_notebook), _notebook.ProgressBar() as bar):
         assert job.stdout and job.stderr
         try:
             for line in job.stderr:
                 if in_notebook and line.startswith("{"):
                     bar.show(**json.loads(line))
                 else:
-                    print(said := line, end="", file=sys.stderr)
+                    with contextlib.suppress(BrokenPipeError):  # Ctrl-C ends a `tee` too
+                        print(said := line, end="", file=sys.stderr)
             printed = job.stdout.read()
         except BaseException:
             job.terminate()
@@ -186,6 +193,8 @@ def _run(words: list[str], handover: str | None, prints: bool) -> dict[str, Any]
         print(printed, end="", flush=True)
     if job.returncode != 0:
         reason = said.strip().removeprefix("blockwork: ")
+        if job.returncode < 0:
+            reason = f"the census was ended by a signal: {signal.strsignal(-job.returncode)}"
         raise (BadInput if job.returncode == 2 else JobFailed)(reason)
     return json.loads(printed)
 
@@ -201,13 +210,21 @@ def _stop_at_once(job: subprocess.Popen) -> None:
 
 
 @contextlib.contextmanager
-def _passing_on_sigterm(job: subprocess.Popen) -> Iterator[None]:
+def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[None]:
     """So that the census saves its work when the script is told to stop, as a `Job` does."""
-    if threading.current_thread() is not threading.main_thread():
-        yield
-        return
-    before = signal.signal(signal.SIGTERM, lambda number, frame: job.terminate())
+    received = []
+
+    def pass_on(number: int, frame: Any) -> None:
+        # A terminal has signalled the census too, and only SIGINT would count as a second request.
+        job.send_signal(number if received else signal.SIGTERM)
+        received.append(number)
+        _engine.note_stop_request()
+
+    numbers = [signal.SIGTERM] if in_notebook else [signal.SIGTERM, signal.SIGINT]
+    is_main = threading.current_thread() is threading.main_thread()
+    before = {number: signal.signal(number, pass_on) for number in numbers if is_main}
     try:
         yield
     finally:
-        signal.signal(signal.SIGTERM, before or signal.SIG_DFL)
+        for number, handler in before.items():
+            signal.signal(number, signal.SIG_DFL if handler is None else handler)

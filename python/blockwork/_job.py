@@ -416,7 +416,6 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
-        run_options.dir = _options.next_dir_from_command_line() or run_options.dir
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()

@@ -16,16 +16,16 @@ HANDOVER_VARIABLE = "BLOCKWORK_HANDOVER"  # how those commands describe the mach
 _is_claimed = False
 
 
-def ledger_of(handover: str) -> str | None:
-    """A text that is the same on all machines of one job. None unless they are separate machines."""
-    node = json.loads(handover).get("node")
+def shared_name() -> str | None:
+    """A text that is the same on all machines of the present job. None unless they are separate machines."""
+    node = json.loads(os.environ.get(HANDOVER_VARIABLE, "{}")).get("node")
     return repr((node["ledger"]["dir"], node["ledger"]["key"])) if node else None
 
 
 def claim() -> None:
     """Call before a job starts. A node without --jobs-dir has only one ledger, so a second call raises."""
     global _is_claimed
-    if _engine.takes_turns() or not ledger_of(os.environ.get(HANDOVER_VARIABLE, "{}")):
+    if _engine.takes_turns() or not shared_name():
         return
     if _is_claimed:
         raise BadInput("under blockwork node a program runs one job: to run several, give each node the same "
@@ -33,21 +33,21 @@ def claim() -> None:
     _is_claimed = True
 
 
-def run_command_as_job(identity: Callable[[], str], run: Callable[[str], T | None]) -> T:
+def run_command_as_job(identity: Callable[[], str], run: Callable[[], T | None]) -> T:
     """Makes a job that another process runs the script's next, and returns as `Job.run` does.
 
     Args:
         identity: gives what decides the result.
-        run: takes that process's handover, and returns the result, or None if another machine got it.
+        run: starts that process, and returns the result, or None if another machine got it.
     """
     claim()
     if not _engine.takes_turns():
-        result = run(os.environ.get(HANDOVER_VARIABLE, "{}"))
+        result = run()
         return sys.exit(0) if result is None else result
     results = []
 
-    def run_here(handover: str) -> bytes | None:
-        results.append(result := run(handover))
+    def run_here() -> bytes | None:
+        results.append(result := run())
         return None if result is None else pickle.dumps(result)
 
     saved = _engine.take_turn(identity(), run_here)

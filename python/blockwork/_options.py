@@ -1,6 +1,5 @@
 """Run options, from a script's command line and from keyword arguments."""
 
-import itertools
 import os
 import re
 import sys
@@ -11,7 +10,6 @@ from . import _engine
 from ._errors import BadInput
 
 _REPEATED = ("kill", "freeze", "copy_of")
-_job_numbers = itertools.count(1)
 
 
 def as_words(options: Mapping[str, Any]) -> list[str]:
@@ -50,12 +48,15 @@ def from_command_line() -> Any:
     return _parse(sys.argv[1:] if _is_script() else [])
 
 
-def next_dir_from_command_line() -> str | None:
-    """Call once for each job. A script's first job takes its --dir, and the later ones job-2 and so on in it."""
-    if not (given := from_command_line().dir):
-        return None
-    number = next(_job_numbers)
-    return given if number == 1 else os.path.join(given, f"job-{number}")
+def _note_start_directory() -> None:
+    """The script may have called os.chdir before it imported us. Python has joined its path to where it started."""
+    main = sys.modules["__main__"]
+    script = os.sep + sys.orig_argv[-len(sys.argv)] if len(sys.argv) <= len(sys.orig_argv) else ""
+    if script and (getattr(main, "__file__", None) or "").endswith(script):
+        _engine.set_start_directory(os.fsencode(main.__file__.removesuffix(script) or os.sep))
+
+
+_note_start_directory()
 
 
 def run_options(keywords: Mapping[str, Any]) -> Any:

@@ -10,6 +10,7 @@
 #include <nanobind/stl/vector.h>
 #include <sys/prctl.h>
 
+#include <blockwork/detail/command_job.hpp>
 #include <csignal>
 
 #include "engine.hpp"
@@ -66,11 +67,11 @@ bw::Result run(Job& job, const bw::RunOptions& options, const std::string& ident
   });
 }
 
-// `run(handover)` returns the serialized result, or None if another machine was given it.
+// `run()` returns the serialized result, or None if another machine was given it.
 std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) {
   const auto run_here = [run](const bw::detail::ShareResult& share) {
     const nb::gil_scoped_acquire gil;
-    const nb::object result = run(std::getenv("BLOCKWORK_HANDOVER"));
+    const nb::object result = run();
     if (result.is_none()) return;
     const auto text = nb::cast<nb::bytes>(result);
     share(bw::Bytes::copy_of({text.c_str(), text.size()}));
@@ -82,6 +83,14 @@ std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) 
   return saved ? std::optional(nb::bytes(saved->data(), saved->size())) : std::nullopt;
 }
 
+// `run(handover, dir)` takes bytes, since a path need not be UTF-8.
+void run_command_job(const bw::RunOptions& options, const std::string& identity, bool temporary,
+                     nb::handle run) {
+  bw::detail::run_command_job(options, identity, temporary, [run](const auto& job) {
+    run(nb::bytes(job.handover.c_str()), nb::bytes(job.dir.c_str()));
+  });
+}
+
 }  // namespace
 
 void bind_launch(nb::module_& module, nb::class_<Job>& job) {
@@ -91,7 +100,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("given", &bw::RunOptions::given)
       .def_ro("json", &bw::RunOptions::json)
       .def_ro("check", &bw::RunOptions::check)
-      .def_rw("dir", &bw::RunOptions::dir)
+      .def_ro("dir", &bw::RunOptions::dir)
       .def_rw("command", &bw::RunOptions::command)
       .def_ro("arguments", &bw::RunOptions::arguments);
   nb::class_<bw::Result>(module, "Result")
@@ -125,6 +134,10 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
     return names;
   });
   module.def("takes_turns", bw::detail::takes_turns).def("take_turn", take_turn);
+  module.def("run_command_job", run_command_job)
+      .def("note_stop_request", bw::detail::note_stop_request);
+  module.def("set_start_directory",
+             [](const nb::bytes& dir) { bw::detail::set_start_directory(dir.c_str()); });
   module.def("die_with_parent", [] { prctl(PR_SET_PDEATHSIG, SIGKILL); });
 }
 

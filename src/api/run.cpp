@@ -20,61 +20,6 @@ struct SharedResult {
   std::vector<Bytes> output_summaries;
 };
 
-// A resumed program passes through its finished jobs again. If a later job has since used the path
-// of one's output, the program would read the wrong file, or write the earlier one over it. So each
-// job after the first notes what it has published, in the directory of the first.
-class LaterOutputs {
- public:
-  LaterOutputs(const detail::Plan& plan, const RunOptions& options)
-      : plan_(plan), dir_(options.dir) {
-    if (const JobSequence* sequence = JobSequence::of_this_process()) {
-      dir_ = sequence->dir();
-      job_ = sequence->next_job();
-    } else if (const std::string name = dir_.filename();
-               name.starts_with("job-") && JobDir(dir_.parent_path()).holds_job()) {
-      dir_ = dir_.parent_path();
-      job_ = std::atoi(name.substr(name.find('-') + 1).c_str());
-    }
-  }
-
-  void refuse_if_any() const {
-    if (dir_.empty()) return;
-    for (const auto& output : plan_.outputs) {
-      const std::string note = read_file(note_of(*output)).value_or("");
-      if (note.empty()) continue;
-      const auto [job, summary] = from_bytes<std::pair<int, Bytes>>(Bytes::copy_of(note));
-      if (job <= job_) continue;
-      if (std::error_code gone; Handover::from_environment().from_start) {
-        fs::remove(through_held(note_of(*output)), gone);
-      } else if (output->is_published(summary)) {
-        throw JobFailed(fmt::format(
-            "{} is no longer what this call wrote, since job {} of the program has used the path "
-            "again; give each job its own, or compute them all again: blockwork resume "
-            "--from-start {}",
-            output->path(), job, dir_.string()));
-      }
-    }
-  }
-
-  void note_published() const try {
-    if (job_ <= 1) return;
-    for (const auto& output : plan_.outputs) {
-      replace_file(note_of(*output), to_bytes(job_, output->summary()).text(), Durable::yes);
-    }
-  } catch (const JobFailed& error) {  // a full directory must not cost the result
-    say(error.what());
-  }
-
- private:
-  fs::path note_of(const Output& output) const {
-    return dir_ / fmt::format("output-{:x}", hash_of(Bytes::copy_of(output.path())).low);
-  }
-
-  const detail::Plan& plan_;
-  fs::path dir_;
-  int job_ = 1;
-};
-
 void check_outputs(const detail::Plan& plan, const RunOptions& options) {
   const Provenance provenance = detail::provenance_of(plan, options);
   for (const std::shared_ptr<Output>& output : plan.outputs) output->check_for(provenance);
@@ -143,14 +88,8 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
       result = check_job(plan, options);
       write_output(*result, finish, options);
     } else {
-      const LaterOutputs later(plan, options);
-      later.refuse_if_any();
-      const Finish noting = [&](Result& ours) {
-        later.note_published();
-        if (finish) finish(ours);
-      };
       if (!takes_turns()) check_outputs(plan, options);
-      result = takes_turns() ? run_in_turn(plan, options, noting) : run_job(plan, options, noting);
+      result = takes_turns() ? run_in_turn(plan, options, finish) : run_job(plan, options, finish);
     }
   } catch (const std::exception& error) {
     if (options.json) print_failure(error.what());

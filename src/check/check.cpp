@@ -151,6 +151,7 @@ class Checker {
 
   Result launch(const detail::Plan& plan, RunOptions options) {
     options.dir = dir_ / "job";
+    options.command.clear();  // a trial is none of the program's jobs, and is never resumed
     fs::remove_all(through_held(options.dir));
     const Hush hush;
     return run_job(plan, options, nullptr).value();  // local machines always deliver here

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -29,18 +30,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
-                                   processes, share_with, peers)
+                                   processes, share_with, peers, jobs_dir, is_slurms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, ordinal, fingerprint,
-                                   machines, processes, ledger, own_etcd, node, resources)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resume_dir, from_start, node, sequence_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named_dir, program_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, position, fingerprint,
+                                   machines, processes, ledger, own_etcd, node, first_node, start,
+                                   resources_by_request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
+                                   others_from_start)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
+                                   takes_turns, first_node, start, program, place)
 
 namespace {
 
 using Json = nlohmann::json;
 
 constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
+constexpr const char* from_start_mark = "from-start";
 
 bool is_utf8(const Json& text) {
   using Handler = Json::error_handler_t;
@@ -69,11 +77,22 @@ std::string text_of(Json json, int indent) {
   return json.dump(indent);
 }
 
+// An older version's job.json must still be read, for status, and so that its store is not taken
+// for a damaged one.
+void add_newer_fields(Json& json) {
+  if (!json.contains("ordinal")) return;
+  Json whole = JobFile();
+  whole.update(json);
+  if (!json.at("node").is_null()) (whole["node"] = NodeOptions()).update(json["node"]);
+  json = std::move(whole);
+}
+
 template <class T>
 T parse(const std::string& text, const std::string& source) {
   try {
     Json json = Json::parse(text);
     join_bytes(json);
+    add_newer_fields(json);
     return json.get<T>();
   } catch (const Json::exception&) {
     throw BadInput(fmt::format("{} is damaged, or from another version of Blockwork", source));
@@ -85,12 +104,15 @@ struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
 
+bool is_local_store(const std::string& name) {
+  return name.size() > 1 && name[0] == 'm' && name.find_first_not_of("0123456789", 1) == name.npos;
+}
+
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
-  static const std::set<std::string> names = {"secret", "ledger", "etcd", "last-record",
-                                              "shown-record"};
-  return names.contains(name) || (name.size() > 1 && name[0] == 'm' &&
-                                  name.find_first_not_of("0123456789", 1) == name.npos);
+  static const std::set<std::string> names = {"secret",      "ledger",       "etcd",
+                                              "last-record", "shown-record", from_start_mark};
+  return names.contains(name) || is_local_store(name);
 }
 
 // `blockwork node` has checked these, but that was before its exec. Each may lie in one before it.
@@ -98,7 +120,7 @@ std::vector<HeldFolder> hold_folders_of(const Handover& handover) {
   const NodeOptions node = handover.node.value_or(NodeOptions());
   std::vector<HeldFolder> held;
   for (const std::string& dir :
-       {handover.sequence_dir, handover.resume_dir, node.dir, node.ledger.dir.native()}) {
+       {node.jobs_dir, handover.resume_dir, node.dir, node.ledger.dir.native()}) {
     if (!dir.empty()) held.push_back(HeldFolder::own(dir));
   }
   return held;
@@ -110,18 +132,51 @@ Handover Handover::from_environment() {
   const char* text = std::getenv(handover_variable);
   if (text == nullptr) return {};
   auto handover = parse<Handover>(text, handover_variable);
+  if (handover.process != getpid()) handover.resume_dir.clear();
   // Those of later jobs lie beneath those of the first.
   static const std::vector<HeldFolder> held = hold_folders_of(handover);
   return handover;
 }
 
 void Handover::put_in_environment() const {
-  checked(setenv(handover_variable, text_of(*this, -1).c_str(), 1), "set the environment");
+  checked(setenv(handover_variable, text().c_str(), 1), "set the environment");
+}
+
+std::string Handover::text() const { return text_of(*this, -1); }
+
+std::string command_on(std::string_view subcommand, const fs::path& dir) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::strchr("/._-+:,@%=", letter) != nullptr;
+  };
+  std::string word = dir;
+  if (!std::ranges::all_of(word, is_plain)) {
+    word = "'";
+    for (const char letter : dir.native())
+      word += letter == '\'' ? R"('\'')" : std::string(1, letter);
+    word += "'";
+  }
+  return fmt::format("blockwork {} {}", subcommand, word);
 }
 
 std::string local_machine_name(std::size_t number) { return fmt::format("m{}", number); }
 
-JobDir::JobDir(const fs::path& path) : path_(fs::absolute(path).lexically_normal()) {}
+JobDir::JobDir(const fs::path& path)
+    : path_((fs::absolute(path) / "").lexically_normal().parent_path()) {}
+
+fs::path JobDir::later_job(int number) const { return path_ / fmt::format("job-{}", number); }
+
+std::vector<int> JobDir::later_jobs() const {
+  std::vector<int> numbers;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(path_), ignored)) {
+    const std::string name = entry.path().filename();
+    int number = 0;
+    if (name.starts_with("job-")) std::from_chars(&name[4], name.data() + name.size(), number);
+    if (number >= 2 && later_job(number).filename() == name) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
 
 JobDir JobDir::make_new() {
   const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
@@ -146,8 +201,8 @@ void JobDir::lock(const std::string& group) {
   }
   struct flock lock = whole_file();
   if (fcntl(lock_.fd(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
-    throw BadInput(
-        fmt::format("a job is still running in {0}; see: blockwork status {0}", path_.string()));
+    throw BadInput(fmt::format("a job is still running in {}; see: {}", path_.string(),
+                               command_on("status", path_)));
   }
   held_logs_ = storage::claim_directory(logs(), group);
   if (!storage::is_shared(path_)) return;
@@ -183,15 +238,22 @@ bool JobDir::holds_job() const {
 
 void JobDir::check_unused() const {
   if (holds_job()) {
-    throw BadInput(fmt::format(
-        "{0} already holds a job: continue it with `blockwork resume {0}`, or use another --dir",
-        path_.string()));
+    throw BadInput(
+        fmt::format("{} already holds a job: continue it with `{}`, or use another --dir",
+                    path_.string(), command_on("resume", path_)));
   }
   for (const auto& entry : fs::directory_iterator(through_held(path_))) {
     if (!is_reserved(entry.path().filename())) continue;
     throw BadInput(fmt::format("{} is in the way; use an empty --dir",
                                (path_ / entry.path().filename()).string()));
   }
+}
+
+void JobDir::check_no_later_jobs() const {
+  const std::vector<int> numbers = later_jobs();
+  if (numbers.empty()) return;
+  throw BadInput(
+      fmt::format("{} is in the way; use an empty --dir", later_job(numbers[0]).string()));
 }
 
 JobFile JobDir::read() const { return job_from(read_file(path_ / "job.json")); }
@@ -214,13 +276,43 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
   auto job = parse<JobFile>(*text, file);
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
-  if (!is_a_store && job.ledger.endpoints.empty()) job.ledger.dir = ledger();  // it may have moved
+  if (!is_a_store && job.ledger.endpoints.empty())
+    job.ledger.dir = ledger(job.start);  // it may have moved
   return job;
 }
 
 void JobDir::write(JobFile job) const {
   for (std::string& word : job.command) word = objects::without_signatures(word);
   replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
+}
+
+void JobDir::remove_stores() const {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(path_), ignored)) {
+    const std::string name = entry.path().filename();
+    if (is_local_store(name)) fs::remove_all(through_held(path_ / name), ignored);
+  }
+}
+
+// job.json goes last, so that what a death leaves behind is still known to be a job's.
+void JobDir::remove_job() const {
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(through_held(path_))) {
+    if (is_reserved(entry.path().filename())) names.push_back(entry.path().filename());
+  }
+  std::erase(names, from_start_mark);
+  names.insert(names.end(), {"job.json", from_start_mark});
+  for (const std::string& name : names) fs::remove_all(through_held(path_ / name));
+}
+
+void JobDir::mark_from_start() const { replace_file(path_ / from_start_mark, "", Durable::yes); }
+
+bool JobDir::is_marked_from_start() const {
+  return storage::status_of(path_ / from_start_mark).has_value();
+}
+
+void JobDir::unmark_from_start() const {
+  if (fs::remove(through_held(path_ / from_start_mark))) storage::sync_directory(path_);
 }
 
 }  // namespace bw

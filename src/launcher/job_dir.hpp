@@ -11,9 +11,13 @@
 //   shown-record  likewise, the last that status itself read
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores
+//   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
+//   from-start    the job's commit is to be dropped when the program next comes to it
 //
 // All of it is private. With --share-with, a group can read what status and the report need.
 // The paths here are the user's names. Give them to a system call only by through_held().
+
+#include <map>
 
 #include "runtime/machine/setup.hpp"
 #include "storage/lock.hpp"
@@ -31,34 +35,79 @@ struct NodeOptions {
   int processes = 0;
   std::string share_with;
   std::vector<Address> peers;  // where they greet, in the order in which this machine asks them
+  std::string jobs_dir;    // empty unless the program may run several jobs; see job_sequence.hpp
+  bool is_slurms = false;  // `blockwork slurm` started it, and `jobs_dir` is that command's
 };
 
-struct JobFile {
+// What `blockwork resume` runs.
+struct Program {
   std::string executable;
-  std::vector<std::string> command;
-  std::string cwd;
-  std::string host;
+  std::vector<std::string> command;  // empty if it cannot be run again, as in a notebook
+  std::string cwd;                   // in which it started
+
+  bool operator==(const Program&) const = default;
+};
+
+// Tells a job from the program's others, when the program is resumed.
+struct JobPosition {
   int ordinal = 0;  // how many jobs the program had launched before this one
+  int serial = 0;   // how many it had made, with this one and those that it never launched
+  Hash identity;    // the fingerprint; or, if another process runs the job, what the program knows
+  std::string named_dir;    // the directory, if the program's code chose one for this job
+  std::string program_dir;  // unless it is this job's own. Relative to that, if it lies inside
+};
+
+struct JobFile : Program {
+  std::string host;
+  JobPosition position;
   Hash fingerprint;
   int machines = 1;
   int processes = 1;
   LedgerPlace ledger;
   bool own_etcd = false;
   std::optional<NodeOptions> node;
-  std::optional<Resources> resources;  // from which the program chose its plan, if it asked
+  std::optional<NodeOptions> first_node;  // for a later job: the same, for the program's first
+  int start = 0;                          // see SequenceDir::start()
+  // From which the program chose its plans, by the options with which it asked.
+  std::map<std::string, Resources> resources_by_request;
+};
+
+// Where a job on local machines is to run, and what becomes of one that is there already.
+struct JobPlace {
+  std::string dir;
+  JobPosition position;
+  bool is_new = false;  // we chose the directory, so the user must be told of it
+  bool resumed = false;
+  bool from_start = false;
+  bool may_differ = false;  // it starts from the start, and its input may have been written again
+  std::vector<std::string> others_from_start;  // the program's other jobs, which are to do so too
 };
 
 // What `blockwork resume` and `blockwork node` pass, in the environment, to the job's program when
-// they exec it.
+// they exec it; and what a program passes to a command that runs one of its jobs.
 struct Handover {
-  std::string resume_dir;  // empty unless resuming
+  bool resumed = false;
   bool from_start = false;
+  // The directory that `blockwork resume` was given. Only `process` sees it, since the programs
+  // that it starts inherit the environment, and have jobs of their own.
+  std::string resume_dir;
+  int process = 0;
+
   std::optional<NodeOptions> node;
-  std::string sequence_dir;  // empty unless the program may run several jobs; see job_sequence.hpp
+  bool takes_turns = false;               // with other machines; see job_sequence.hpp
+  std::optional<NodeOptions> first_node;  // these two are for the JobFile
+  int start = 0;
+
+  std::optional<Program> program;  // these two are for a command
+  std::optional<JobPlace> place;
 
   static Handover from_environment();
   void put_in_environment() const;
+  std::string text() const;
 };
+
+// Such as `blockwork resume --from-start 'Gulf Stream/job'`, ready to be pasted into a shell.
+std::string command_on(std::string_view subcommand, const fs::path& dir);
 
 std::string local_machine_name(std::size_t number);  // m0, m1, ...
 
@@ -72,10 +121,15 @@ class JobDir {
   fs::path logs() const { return path_ / "logs"; }
   fs::path log(const std::string& machine) const { return logs() / (machine + ".jsonl"); }
   fs::path secret() const { return path_ / "secret"; }
-  fs::path ledger() const { return path_ / "ledger"; }
+  fs::path ledger(int start = 0) const {
+    return path_ / (start == 0 ? "ledger" : "ledger-" + std::to_string(start));
+  }
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
+
+  fs::path later_job(int number) const;  // from 2
+  std::vector<int> later_jobs() const;   // the numbers that are taken, in rising order
 
   // Creates it if need be, and holds it until this object ends. Throws BadInput if a launcher has
   // it, or if another account owns it or can write to it. A new one is shared with `group`, if any.
@@ -86,12 +140,20 @@ class JobDir {
   bool in_use() const;
 
   bool holds_job() const;
-  void check_unused() const;  // throws BadInput unless a new job can start here
-  JobFile read() const;       // throws BadInput
+  void check_unused() const;         // throws BadInput unless a new job can start here
+  void check_no_later_jobs() const;  // likewise, for the first job of a program
+  JobFile read() const;              // throws BadInput
   // Like read(), but it also throws if another account may have written the file. Use it before
   // acting on what the file says.
   JobFile read_trusted() const;
   void write(JobFile job) const;  // without the signatures of URLs
+  void remove_stores() const;     // as far as it can
+  void remove_job() const;        // but for its logs, so that another can start here
+
+  // The mark stays until the ledger has dropped the commit, so that a stop cannot lose it.
+  void mark_from_start() const;
+  bool is_marked_from_start() const;
+  void unmark_from_start() const;
 
  private:
   bool lease_instead();

@@ -6,6 +6,8 @@
 #include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
+#include "launcher/program_dir.hpp"
+#include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
 #include "storage/permissions.hpp"
 
@@ -42,17 +44,44 @@ std::optional<int> machines_alive(const LedgerPlace& place) {
 JobSequence* JobSequence::of_this_process() {
   static const std::unique_ptr<JobSequence> sequence = [] {
     Handover handover = Handover::from_environment();
-    const bool has_one = handover.node && !handover.sequence_dir.empty();
-    return has_one ? std::make_unique<JobSequence>(std::move(handover)) : nullptr;
+    return handover.takes_turns ? std::make_unique<JobSequence>(std::move(handover)) : nullptr;
   }();
   return sequence.get();
 }
 
 JobSequence::JobSequence(Handover handover)
     : first_(std::move(handover)),
-      dir_(first_.sequence_dir),
+      dir_(first_.node->jobs_dir),
       process_(getpid()),
-      machines_(first_.node->machines) {}
+      machines_(first_.node->machines) {
+  catch_up_with_start();
+}
+
+// Every machine may be given --from-start, some of them late. So it begins a new start only on a
+// machine that has taken part in the present one. Whatever a store has of an earlier start is void.
+void JobSequence::catch_up_with_start() {
+  const JobDir store(first_.node->dir);
+  std::map<fs::path, int> starts;
+  for (const fs::path& dir : jobs_in(store)) {
+    try {
+      starts[dir] = JobDir(dir).read().start;
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
+    }
+  }
+  const auto is_present = [&](const auto& job) { return job.second == dir_.start(); };
+  if (first_.from_start && std::ranges::any_of(starts, is_present)) dir_.start_again();
+  first_.start = dir_.start();
+  first_.from_start = false;
+  for (const auto& [dir, start] : starts) {
+    if (start >= dir_.start()) continue;
+    if (dir == store.path()) {
+      first_.from_start = true;
+    } else {
+      fs::remove_all(through_held(dir));
+    }
+  }
+  jobs_begun_before_ = dir_.latest_job();
+}
 
 JobSequence::~JobSequence() {
   if (!is_leader_) return;
@@ -71,8 +100,9 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
+  stop_if_asked();
   if (is_leader_) continue_to_next_job();
-  ++job_;
+  dir_.make_folder(++job_);
   registers_ = dir_.registers_of(job_);
   lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
 
@@ -108,26 +138,39 @@ void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
   if (has_shared && !is_told_) on_published(/*is_here=*/true);
 }
 
-// The key keeps a late machine of one job from being heard in the next.
 Handover JobSequence::handover_for(int job) const {
   Handover handover = first_;
-  handover.sequence_dir.clear();
+  handover.takes_turns = false;
   if (job == 1) return handover;
 
+  handover.first_node = first_.node;
+  handover.from_start = false;
   NodeOptions& node = *handover.node;
   const JobDir shared(dir_.of_job(job));
-  node.dir = SequenceDir(node.dir).of_job(job);
-  if (node.ledger.endpoints.empty()) node.ledger.dir = shared.ledger();
-  node.ledger.key += fmt::format("-{}", job);
+  node.dir = JobDir(node.dir).later_job(job);
+  node.ledger = dir_.ledger_of(job, node.ledger);
   node.machines = machines_;
-  for (const fs::path& own : {fs::path(node.dir), shared.ledger(), shared.logs()}) {
+  for (const fs::path& own : {fs::path(node.dir), shared.ledger(dir_.start()), shared.logs()}) {
     storage::claim_directory(own, node.share_with);
   }
   std::error_code ignored;  // as `blockwork node` does for the first job
   fs::create_directory_symlink(shared.logs(), through_held(JobDir(node.dir).logs()), ignored);
-  const bool resumes = !handover.resume_dir.empty() && JobDir(node.dir).holds_job();
-  handover.resume_dir = resumes ? node.dir : "";
+  handover.resumed = first_.resumed && job <= jobs_begun_before_;
   return handover;
+}
+
+// The program has not ended, so a leader leaves its role to the machines that are not stopping.
+void JobSequence::stop_if_asked() {
+  if (StopSignals::count() == 0) return;
+  is_leader_ = false;
+  keeper_ = {};
+  throw JobFailed("stopped by a signal; continue with: " + resume_command());
+}
+
+std::string JobSequence::resume_command(bool from_start) const {
+  JobFile file;
+  file.node = first_.node;
+  return bw::resume_command(JobDir(jobs_in(JobDir(first_.node->dir)).back()), file, from_start);
 }
 
 // Writing the outputs again would change the input of later jobs, unless there are none.
@@ -172,10 +215,12 @@ void JobSequence::continue_to_next_job() {
 
 // Until the program has gone on or has ended, or this machine has become the leader.
 void JobSequence::wait_for_leader(bool has_run) {
+  const StopSignals signals;  // Python's own handler would not run until the wait was over
   for (; !dir_.has(job_, Fate::continued);
        std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
     has_ended_ = dir_.has(job_, Fate::ended);
     if (has_ended_) return;
+    stop_if_asked();
     if (!dir_.has_result(job_)) continue;
     lease_->refresh(lease_clock());
     const bool is_vacant = lease_->entries().empty() && !has_run;  // as after a resume
@@ -202,9 +247,8 @@ Bytes JobSequence::read_result(Hash identity) {
   } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): the hash does not match either
   }
   if (hash_of(checked.second) != checked.first) {
-    throw JobFailed(
-        fmt::format("{} is damaged; to compute it again: blockwork resume --from-start {}",
-                    path.string(), dir_.path().string()));
+    throw JobFailed(fmt::format("{} is damaged; to compute it again: {}", path.string(),
+                                resume_command(/*from_start=*/true)));
   }
   auto saved = from_bytes<SavedResult>(checked.second);
   if (saved.identity != identity) {

@@ -28,8 +28,6 @@ class JobSequence {
   // has_ended() is true.
   std::optional<Bytes> take_turn(Hash identity, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
-  const fs::path& dir() const { return dir_.path(); }
-  int next_job() const { return job_ + 1; }
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.
@@ -44,7 +42,10 @@ class JobSequence {
   };
 
   void run_job(Hash identity, const detail::RunTurn& run);
+  void catch_up_with_start();
   Handover handover_for(int job) const;
+  void stop_if_asked();
+  std::string resume_command(bool from_start = false) const;
   bool is_settled() const;
   RoleLease::Answer try_to_lead();
   void continue_to_next_job();
@@ -56,6 +57,7 @@ class JobSequence {
   SequenceDir dir_;
   pid_t process_;
   int job_ = 0;
+  int jobs_begun_before_ = 0;  // by earlier launches
   int machines_;
   bool has_failed_ = false;
   bool has_ended_ = false;

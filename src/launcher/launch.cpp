@@ -73,11 +73,13 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   return std::move(delivery.result);
 }
 
-void remove_stores(const PreparedJob& job) {
-  std::error_code ignored;
-  for (int i = 0; i < job.file.machines; ++i) {
-    fs::remove_all(through_held(job.dir.store(local_machine_name(i))), ignored);
-  }
+JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& options,
+                    Hash fingerprint) {
+  const Handover handover = Handover::from_environment();
+  if (handover.place) return *handover.place;  // the program that runs us as a command has chosen
+  if (!handover.node) return turn.begin(options, fingerprint, static_cast<int>(plan.serial));
+  return {
+      .dir = handover.node->dir, .resumed = handover.resumed, .from_start = handover.from_start};
 }
 
 }  // namespace
@@ -94,9 +96,12 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   // launcher. The write is to fail as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   note_inherited_files();
-  PreparedJob job = prepare(plan, options);
+  Turn turn;
+  PreparedJob job = prepare(plan, options, [&](Hash fingerprint) {
+    return find_place(turn, plan, options, fingerprint);
+  });
   std::optional<Result> result = run(job, options, finish);
-  if (job.dir_is_new) remove_stores(job);
+  turn.finish();
   return result;
 }
 

@@ -30,20 +30,18 @@ std::uint64_t read_cache_bytes(const RunOptions& options, const JobFile& file) {
   return std::min(std::uint64_t{*options.read_cache_mb} << 20, memory / 4 * 3);
 }
 
-JobFile describe_job(const RunOptions& options, const std::optional<NodeOptions>& node) {
-  static int launches = 0;
+JobFile describe_job(const RunOptions& options, const Handover& handover) {
   static std::set<std::string> ledgers_used;
-  std::error_code ignored;
-  JobFile file{.executable = fs::read_symlink("/proc/self/exe", ignored),
-               .command = options.command,
-               .cwd = fs::current_path(ignored),
-               .host = host_name(),
-               .ordinal = node ? 0 : launches++,
-               .machines = node ? node->machines : options.machines,
-               .processes = node && node->processes > 0 ? node->processes : options.processes,
-               .own_etcd = !node && options.ledger == "etcd",
-               .node = node,
-               .resources = resources_given_out()};
+  const std::optional<NodeOptions>& node = handover.node;
+  JobFile file{program_of(options)};
+  file.host = host_name();
+  file.machines = node ? node->machines : options.machines;
+  file.processes = node && node->processes > 0 ? node->processes : options.processes;
+  file.own_etcd = !node && options.ledger == "etcd";
+  file.node = node;
+  file.first_node = handover.first_node;
+  file.start = handover.start;
+  file.resources_by_request = resources_given_out();
   if (node && !ledgers_used.insert(node->ledger.key).second) {  // it has the first job's result
     throw BadInput(
         "under blockwork node a program runs one job: to run several, give each node the same "
@@ -147,32 +145,6 @@ void check_memory(const detail::Plan& plan, const RunOptions& options, const Job
       blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
 }
 
-// A program may launch several jobs. A resume is for the one at the same place in that sequence,
-// and for any other whose --dir holds it. Two of them may well have one fingerprint, so no
-// directory is resumed twice.
-std::optional<fs::path> dir_to_resume(const Handover& handover, const RunOptions& options,
-                                      const JobFile& file) {
-  if (handover.resume_dir.empty()) return std::nullopt;
-  static std::set<fs::path> taken;
-  const auto take = [](const fs::path& dir) {
-    return taken.insert(fs::weakly_canonical(fs::absolute(dir) / "")).second;
-  };
-  if (JobDir(handover.resume_dir).read().ordinal == file.ordinal && take(handover.resume_dir)) {
-    return handover.resume_dir;
-  }
-  if (!options.dir.empty() && take(options.dir) && JobDir(options.dir).holds_job()) {
-    return options.dir;
-  }
-  return std::nullopt;
-}
-
-JobDir choose_dir(const std::optional<fs::path>& resumed, const RunOptions& options,
-                  const JobFile& file) {
-  if (resumed) return JobDir(*resumed);
-  if (file.node) return JobDir(file.node->dir);
-  return options.dir.empty() ? JobDir::make_new() : JobDir(options.dir);
-}
-
 void check_same_job(const JobDir& dir, const JobFile& file) {
   if (dir.read().fingerprint == file.fingerprint) return;
   throw BadInput(fmt::format(
@@ -199,6 +171,23 @@ void check_store(const JobDir& dir, const JobFile& file) {
     throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));
   }
   check_same_job(dir, file);
+}
+
+// Returns whether the directory already has this job.
+bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file) {
+  if (place.may_differ && dir.holds_job() && dir.read().fingerprint != file.fingerprint) {
+    dir.remove_job();
+  }
+  const bool holds_job = dir.holds_job();
+  if (file.node) {
+    check_store(dir, file);
+  } else if (place.resumed && holds_job) {
+    check_same_job(dir, file);
+  } else {
+    dir.check_unused();
+  }
+  for (const std::string& other : place.others_from_start) JobDir(other).mark_from_start();
+  return holds_job;
 }
 
 // A real machine goes on even if its disk is full, which may hold the very replicas that a paused
@@ -246,9 +235,10 @@ Secret secret_for(const JobDir& dir, const JobFile& file) {
 
 }  // namespace
 
-PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
+PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
+                    const FindPlace& find_place) {
   const Handover handover = Handover::from_environment();
-  JobFile file = describe_job(options, handover.node);
+  JobFile file = describe_job(options, handover);
   if (file.node) warn_of_ignored_options(options, file);
   Settings settings = settings_for(options, file);
   check_plan(plan, settings);
@@ -259,18 +249,12 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
   settings.fingerprint = file.fingerprint =
       with_secret(fingerprint_of_job(plan, options, input), file);
 
-  const std::optional<fs::path> resumed = dir_to_resume(handover, options, file);
-  JobDir dir = choose_dir(resumed, options, file);
+  const JobPlace place = find_place(file.fingerprint);
+  file.position = place.position;
+  JobDir dir(place.dir);
   const std::string& group = file.node ? file.node->share_with : options.share_with;
   dir.lock(group);
-  const bool was_here_before = dir.holds_job();
-  if (file.node) {
-    check_store(dir, file);
-  } else if (resumed && was_here_before) {
-    check_same_job(dir, file);
-  } else {
-    dir.check_unused();
-  }
+  const bool was_here_before = check_dir(dir, place, file);
 
   // The ledger is checked before job.json is written, so that a mistake in its options leaves
   // nothing in the way of the next try.
@@ -299,9 +283,9 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options) {
                     {},
                     file.node ? join(*file.node) : Joining()},
           .etcd = std::move(etcd),
-          .dir_is_new = !resumed && !file.node && options.dir.empty(),
-          .resumed = resumed.has_value(),
-          .from_start = resumed && handover.from_start,
+          .dir_is_new = place.is_new,
+          .resumed = place.resumed,
+          .from_start = place.from_start,
           .was_here_before = was_here_before};
 }
 

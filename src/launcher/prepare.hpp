@@ -1,7 +1,7 @@
 #pragma once
 
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
-#include "launcher/job_dir.hpp"
+#include "launcher/program_dir.hpp"
 
 namespace bw {
 
@@ -11,13 +11,21 @@ struct PreparedJob {
   JobFile file;
   JobSetup setup;
   std::unique_ptr<EtcdCluster> etcd;
-  bool dir_is_new = false;  // we chose it, so nobody expects to find stores there afterwards
+  bool dir_is_new = false;  // we chose it
   bool resumed = false;
   bool from_start = false;
   bool was_here_before = false;  // the directory already held the job
+
+  std::string resume_command(bool drops_commit = false) const {
+    return bw::resume_command(dir, file, drops_commit);
+  }
 };
 
+// It is called once the job has passed the checks that need no directory.
+using FindPlace = std::function<JobPlace(Hash fingerprint)>;
+
 // Throws BadInput.
-PreparedJob prepare(const detail::Plan& plan, const RunOptions& options);
+PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
+                    const FindPlace& find_place);
 
 }  // namespace bw

@@ -125,8 +125,8 @@ void ProgressDisplay::announce_pause(const Status& status) {
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(plan_.decomposition, range)));
   }
-  announce("the job goes on when a copy returns; or, to load the input again: blockwork restart " +
-           dir_.path().string());
+  announce("the job goes on when a copy returns; or, to load the input again: " +
+           command_on("restart", dir_.path()));
 }
 
 void ProgressDisplay::advance(const Status& status, const Completion& completion) {

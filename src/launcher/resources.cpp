@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
 #include <thread>
 
 #include "launcher/joining.hpp"
+#include "launcher/program_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/memory.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
@@ -12,19 +14,25 @@
 namespace bw {
 namespace {
 
-std::optional<Resources> given_out;
+std::mutex given_out_mutex;
+std::map<std::string, Resources> given_out;
 
-// The resources with which this machine took part in the job before, if it is being resumed. Each
-// job of a resumed program that has a --dir is resumed from there.
-std::optional<Resources> recorded_resources(const RunOptions& options, const Handover& handover) {
-  if (!handover.node && handover.resume_dir.empty()) return std::nullopt;
-  for (const std::string& dir : handover.node ? std::vector{handover.node->dir}
-                                              : std::vector{options.dir, handover.resume_dir}) {
-    try {
-      if (!dir.empty()) return JobDir(dir).read().resources;
-    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
-    }
-  }
+// What the answer depends on, apart from the host. All jobs on a real machine get one answer.
+std::string request_of(const RunOptions& options, const Handover& handover) {
+  if (handover.node) return "node";
+  return fmt::format("{},{},{}", options.machines, options.processes,
+                     options.memory_bytes.value_or(0));
+}
+
+// The resources with which this machine took part in the job before, if it is being resumed.
+std::optional<Resources> recorded_resources(const RunOptions& options,
+                                            const Handover& handover) try {
+  const std::string request = request_of(options, handover);
+  if (!handover.node && !handover.place) return earlier_resources(options, request);
+  const JobFile file = JobDir(handover.node ? handover.node->dir : handover.place->dir).read();
+  const auto found = file.resources_by_request.find(request);
+  return found == file.resources_by_request.end() ? std::nullopt : std::optional(found->second);
+} catch (const BadInput&) {  // it holds no job
   return std::nullopt;
 }
 
@@ -81,24 +89,27 @@ std::optional<Resources> agree_on_resources(storage::Registers& registers,
   }
 }
 
-std::optional<Resources> resources_given_out() { return given_out; }
+std::map<std::string, Resources> resources_given_out() {
+  const std::lock_guard lock(given_out_mutex);
+  return given_out;
+}
 
 Resources RunOptions::resources() const {
+  const std::lock_guard lock(given_out_mutex);
   const Handover handover = Handover::from_environment();
-  if (handover.node && given_out) return *given_out;
-  given_out = recorded_resources(*this, handover);
+  const std::string request = request_of(*this, handover);
+  if (handover.node && given_out.contains(request)) return given_out.at(request);
+  std::optional<Resources> answer = recorded_resources(*this, handover);
   const Resources own = own_resources(*this, handover.node);
   const Bytes topic = Bytes::copy_of("resources");
-  if (given_out) {
-    offer(topic, to_bytes(*given_out));
+  if (answer) {
+    offer(topic, to_bytes(*answer));
   } else if (handover.node) {
-    given_out = from_bytes<Resources>(agree_on(*handover.node, topic, [&](auto& registers) {
+    answer = from_bytes<Resources>(agree_on(*handover.node, topic, [&](auto& registers) {
       return to_bytes(resources_of_cluster(registers, *handover.node, own));
     }));
-  } else {
-    given_out = own;
   }
-  return *given_out;
+  return given_out[request] = answer.value_or(own);
 }
 
 }  // namespace bw

@@ -17,7 +17,8 @@ std::optional<Resources> agree_on_resources(storage::Registers& registers,
                                             const std::string& machine, const Resources& own,
                                             const std::function<std::optional<bool>()>& has_begun);
 
-// What RunOptions::resources() last told the program, if it asked. The job's directory keeps it.
-std::optional<Resources> resources_given_out();
+// What RunOptions::resources() last told the program, for each request. The job's directory keeps
+// it.
+std::map<std::string, Resources> resources_given_out();
 
 }  // namespace bw

@@ -27,9 +27,8 @@ void wait_for_an_answer(const PreparedJob& job, LedgerClient& ledger) {
     std::this_thread::sleep_for(Timeouts::ledger_retry + draw_ledger_backoff(*job.file.node));
     answered = ledger.refresh();
     if (StopSignals::count() == 0) continue;
-    throw JobFailed(fmt::format(
-        "stopped by a signal while waiting for the ledger; continue with: blockwork resume {}{}",
-        job.from_start ? "--from-start " : "", job.dir.path().string()));
+    throw JobFailed("stopped by a signal while waiting for the ledger; continue with: " +
+                    job.resume_command(job.from_start));
   }
 }
 
@@ -53,8 +52,8 @@ void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
   if (!seen->commit || is_done(*seen) || version >= seen->version) return;
   throw JobFailed(
       fmt::format("the ledger has gone back from version {} to {}: put the right one in its place, "
-                  "or drop the commit with: blockwork resume --from-start {}",
-                  seen->version, version, job.dir.path().string()));
+                  "or drop the commit with: {}",
+                  seen->version, version, job.resume_command(/*drops_commit=*/true)));
 }
 
 // Whether the coordinator is a process that this machine had not heard of when it stopped.
@@ -82,9 +81,8 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
   });
 }
 
-// Removes any outcome from the record, and asks for the commit to be dropped. Every machine of a
-// cluster may be given --from-start, some of them late. So this acts only if nobody has resumed the
-// job since this machine left it, and otherwise returns false.
+// Every machine of a cluster may be given --from-start, some of them late. So this acts only if
+// nobody has resumed the job since this machine left it, and otherwise returns false.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   const bool is_running = is_job_running(job, ledger);
@@ -92,14 +90,18 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
     has_moved = is_running || (job.file.node && was_resumed_since(seen, record));
-    if (has_moved || !(record.outcome || (record.commit && !record.start_over))) return false;
-    clear_outcome(record, /*drops_commit=*/true);
-    return true;
+    return !has_moved && ask_to_start_over(record);
   });
   return !has_moved;
 }
 
 }  // namespace
+
+bool ask_to_start_over(Record& record) {
+  if (!record.outcome && (!record.commit || record.start_over)) return false;
+  clear_outcome(record, /*drops_commit=*/true);
+  return true;
+}
 
 LedgerReading read_earlier_launches(const PreparedJob& job) {
   // A machine that is new to the job holds no result, so it starts its node without reading the
@@ -117,7 +119,9 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
     std::error_code ignored;
     fs::remove(through_held(job.dir.shown_record()),
                ignored);  // it may be of a ledger that has been lost
-    if (start_over(job, ledger)) return ledger.latest();
+    const bool has_acted = start_over(job, ledger);
+    if (!job.file.node) job.dir.unmark_from_start();
+    if (has_acted) return ledger.latest();
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");
   }

@@ -11,4 +11,8 @@ namespace bw {
 // signal ends that wait.
 LedgerReading read_earlier_launches(const PreparedJob& job);
 
+// Removes any outcome from the record, and asks for the commit to be dropped. Returns false if
+// there is nothing to change. It is for LedgerClient::amend.
+bool ask_to_start_over(Record& record);
+
 }  // namespace bw

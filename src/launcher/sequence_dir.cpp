@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "storage/ledger/registers.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 namespace {
@@ -16,16 +17,42 @@ bool is_there(const fs::path& file) {
 
 }  // namespace
 
-SequenceDir SequenceDir::around(const fs::path& dir) {
-  const fs::path whole = (fs::absolute(dir) / "").lexically_normal().parent_path();
-  const SequenceDir parent(whole.parent_path());
-  const bool is_later_job =
-      whole.filename().string().starts_with("job-") && parent.has(1, Fate::continued);
-  return is_later_job ? parent : SequenceDir(whole);
+SequenceDir::SequenceDir(const fs::path& path) : path_(path) {
+  while (is_there(folder_of_start(start_ + 1) / "note")) ++start_;
 }
 
 fs::path SequenceDir::of_job(int job) const {
-  return job == 1 ? path_ : path_ / fmt::format("job-{}", job);
+  return job == 1 ? path_ : JobDir(path_).later_job(job);
+}
+
+fs::path SequenceDir::folder_of_start(int start) const {
+  return own_folder() / fmt::format("start-{}", start);
+}
+
+void SequenceDir::make_folder(int job) const {
+  for (const fs::path& folder : {own_folder(), folder_of_start(start_), folder_of(job)}) {
+    if (is_there(folder)) continue;
+    storage::claim_directory(folder);
+    storage::sync_directory(folder.parent_path());
+  }
+}
+
+void SequenceDir::start_again(const std::string& note) {
+  ++start_;
+  make_folder(1);
+  replace_file(folder_of_start(start_) / "note", note, Durable::yes);
+}
+
+std::string SequenceDir::note_of_start() const {
+  return read_file(folder_of_start(start_) / "note").value_or("");
+}
+
+// The key keeps a late machine of one job from being heard in the next.
+LedgerPlace SequenceDir::ledger_of(int job, LedgerPlace first) const {
+  if (job == 1) return first;
+  if (first.endpoints.empty()) first.dir = JobDir(of_job(job)).ledger(start_);
+  first.key += start_ == 0 ? fmt::format("-{}", job) : fmt::format("-{}.{}", job, start_);
+  return first;
 }
 
 bool SequenceDir::has_result(int job) const { return is_there(result_of(job)); }
@@ -46,7 +73,7 @@ int SequenceDir::latest_job() const {
 }
 
 fs::path SequenceDir::file_of(int job, Fate fate) const {
-  return of_job(job) / (fate == Fate::continued ? "continued" : "ended");
+  return folder_of(job) / (fate == Fate::continued ? "continued" : "ended");
 }
 
 bool SequenceDir::has(int job, Fate fate) const { return is_there(file_of(job, fate)); }
@@ -61,7 +88,7 @@ void SequenceDir::clear(int job, Fate fate) const {
 }
 
 std::unique_ptr<Registers> SequenceDir::registers_of(int job) const {
-  return storage::directory_registers(of_job(job) / "leader");
+  return storage::directory_registers(folder_of(job) / "leader");
 }
 
 std::string SequenceDir::leader(int job) const {
@@ -73,18 +100,7 @@ std::string SequenceDir::leader(int job) const {
 
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
-  fs::remove_all(through_held(of_job(job) / "leader"));
-}
-
-void SequenceDir::forget_results() const {
-  for (int job = latest_job(); job >= 1; --job) {
-    clear(job, Fate::continued);
-    fs::remove(through_held(result_of(job)));
-    fs::remove(through_held(draft_of(job)));
-    forget_leaders(job);
-    if (job > 1)
-      fs::remove(through_held(of_job(job) / "job.json"));  // or status would show that job
-  }
+  fs::remove_all(through_held(folder_of(job) / "leader"));
 }
 
 }  // namespace bw

@@ -114,8 +114,7 @@ class Watch {
 
   [[noreturn]] void stop(std::string_view why) {
     log_.write(Event::stopped, why);
-    throw JobFailed(
-        fmt::format("{}; continue with: blockwork resume {}", why, job_.dir.path().string()));
+    throw JobFailed(fmt::format("{}; continue with: {}", why, job_.resume_command()));
   }
 
   struct Stopping {

@@ -1,4 +1,4 @@
-foreach(job probe_job gated_job flawed_job merge_job funnel_job saving_job spilling_job)
+foreach(job probe_job gated_job flawed_job merge_job funnel_job saving_job spilling_job sweep_job)
   add_executable(${job} ${job}.cpp)
   target_link_libraries(${job} PRIVATE Blockwork::blockwork)
 endforeach()

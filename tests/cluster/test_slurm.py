@@ -173,3 +173,58 @@ def test_outside_an_allocation_it_says_so(monkeypatch):
     monkeypatch.delenv("SLURM_JOB_ID", raising=False)
     done = blockwork("slurm -- true")
     assert done.returncode == 2 and "inside sbatch or salloc" in done.stderr
+
+
+def wrap(slurm, *command, options=""):
+    return slurm.submit("--no-kill --open-mode append", options, "--wrap", Path(" ".join(words(*command))))
+
+
+def stopped_after_a_commit(slurm, options=""):
+    batch = wrap(slurm, "exec blockwork slurm", options, "--", *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    assert batch.wait() == "FAILED"
+    return batch
+
+
+@pytest.mark.long
+def test_a_requeue_does_not_repeat_from_start(slurm):
+    first = stopped_after_a_commit(slurm)
+    second = wrap(slurm, "exec blockwork resume --json --from-start", first.dir, options="--requeue")
+    second.dir = first.dir
+    wait_for(second, lambda status: status["recoveries"] > 0 and status["state"] == "running"
+             and status["committed_round"])
+    slurm.run("scontrol requeue", second.id)
+    wait_until(lambda: second.state() == "PENDING", "the job to be queued again")
+    (slurm.dir / "gate").touch()
+    slurm.run("scontrol update", f"jobid={second.id}", "starttime=now")
+    wait_until(lambda: '"iterations"' in second.output("out"), lambda: second.output("err"))
+    assert json.loads(second.output("out").splitlines()[-1])["iterations"] > 1
+
+
+def test_nodes_whose_disks_were_wiped_start_again_or_say_that_the_result_is_gone(slurm):
+    first = stopped_after_a_commit(slurm, f"--store {slurm.dir}/local")
+    shutil.rmtree(slurm.dir / "local")
+    (slurm.dir / "gate").touch()
+    assert outcome(wrap(slurm, "blockwork resume --json --from-start", first.dir))["iterations"] == 1
+    shutil.rmtree(slurm.dir / "local")
+    again = wrap(slurm, "blockwork resume", first.dir)
+    assert again.wait() == "FAILED" and f"blockwork resume --from-start {first.dir}\n" in again.output("err")
+
+
+def test_machines_that_are_stopped_name_the_whole_job_and_a_store_resumes_it(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --signal TERM", batch.id)
+    assert batch.wait() == "FAILED" and f"blockwork resume {batch.dir}\n" in batch.output("err")
+    (slurm.dir / "gate").touch()
+    assert outcome(wrap(slurm, "blockwork resume --json", batch.dir / "stores/m1"))["iterations"] > 1
+
+
+def test_files_of_the_users_in_the_directory_stay(slurm):
+    (slurm.dir / "project/leader").mkdir(0o700, parents=True)
+    mine = [slurm.dir / "project" / name for name in ("leader/cruise.csv", "ended", "result")]
+    for file in mine:
+        file.write_text("mine")
+    assert wrap(slurm, "blockwork slurm --dir project -- blockwork drill").wait() == "COMPLETED"
+    assert [file.read_text() for file in mine] == ["mine"] * 3

@@ -1,0 +1,29 @@
+#pragma once
+
+// For a job that a program has a command run, in a process of its own, as Python does the census.
+// It is one of the program's jobs like any other: in the program's directory, and in its resume.
+
+#include <blockwork/options.hpp>
+#include <functional>
+#include <string>
+
+namespace bw::detail {
+
+struct CommandJob {
+  std::string handover;  // for the command's environment, as BLOCKWORK_HANDOVER
+  std::string dir;       // the job's, unless it runs on separate machines
+};
+
+// Calls `run`, which starts the command and waits for it. A resume knows the job by `identity`. If
+// its input is `temporary`, a resume runs it from the start. On separate machines, call this inside
+// take_turn().
+void run_command_job(const RunOptions& options, const std::string& identity, bool temporary,
+                     const std::function<void(const CommandJob&)>& run);
+
+// The program has caught a signal to stop, so it is to begin no other job.
+void note_stop_request();
+
+// Where a resume is to run the program, if it changed its directory before it loaded this library.
+void set_start_directory(const std::string& dir);
+
+}  // namespace bw::detail

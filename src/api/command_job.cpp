@@ -1,0 +1,30 @@
+#include <blockwork/detail/command_job.hpp>
+
+#include "launcher/program_dir.hpp"
+#include "launcher/stop_signals.hpp"
+
+namespace bw {
+
+void detail::run_command_job(const RunOptions& options, const std::string& identity, bool temporary,
+                             const std::function<void(const CommandJob&)>& run) {
+  Handover handover = Handover::from_environment();
+  if (options.command.empty()) {
+    StopSignals::forget();
+  } else {
+    handover.program = program_of(options);
+  }
+  if (handover.node) return run({handover.text(), ""});
+
+  Turn turn;
+  JobPlace& place = handover.place.emplace(
+      turn.begin(options, hash_of(Bytes::copy_of(identity)), static_cast<int>(next_serial())));
+  if (temporary && place.resumed) place.from_start = place.may_differ = true;
+  run({handover.text(), place.dir});
+  turn.finish();
+}
+
+void detail::note_stop_request() { StopSignals::note_request(); }
+
+void detail::set_start_directory(const std::string& dir) { bw::set_start_directory(dir); }
+
+}  // namespace bw

@@ -1,0 +1,271 @@
+#include "launcher/program_dir.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+#include "launcher/earlier_jobs.hpp"
+#include "launcher/stop_signals.hpp"
+#include "storage/permissions.hpp"
+
+namespace bw {
+namespace {
+
+std::string start_directory = [] {
+  std::error_code ignored;
+  return fs::current_path(ignored).string();
+}();
+
+// Whether `options.dir` is that of the whole program, and not one that its code gave to this job.
+bool is_dir_from_command_line(const RunOptions& options) {
+  const std::array<std::string, 2> apart = {"--dir", options.dir};
+  return !std::ranges::search(options.command, apart).empty() ||
+         std::ranges::count(options.command, "--dir=" + options.dir) > 0;
+}
+
+std::string named_dir_of(const RunOptions& options) {
+  return options.dir.empty() || is_dir_from_command_line(options) ? "" : JobDir(options.dir).path();
+}
+
+fs::path dir_by_options(const RunOptions& options) {
+  return (options.dir.empty() ? JobDir::make_new() : JobDir(options.dir)).path();
+}
+
+class ProgramDir {
+ public:
+  // It is never destroyed, since it is needed while the program exits.
+  static ProgramDir& of_this_process() {
+    static auto* const dir = new ProgramDir;
+    return *dir;
+  }
+
+  JobPlace begin(const RunOptions& options, Hash identity, int serial) {
+    const std::lock_guard lock(mutex_);
+    look_back(options);
+    if (StopSignals::count() > 0) stop();
+    JobPlace place{.position = earlier_.position_of(identity, serial)};
+    place.position.named_dir = named_dir_of(options);
+    if (const EarlierJobs::Job* earlier = find(place.position)) {
+      earlier_.take(*earlier, place.position);
+      place.dir = earlier->dir;
+      place.position = earlier->file.position;
+      place.position.identity = identity;
+      place.resumed = true;
+    } else {
+      choose_dir(options, place);
+      earlier_.pass();
+    }
+    taken_.insert(place.dir);
+    if (place.resumed) decide_from_start(place);
+    if (!dir_) adopt(place);
+    if (dir_ && place.dir != dir_->path()) {
+      place.position.program_dir =
+          fs::path(place.dir).parent_path() == dir_->path() ? ".." : dir_->path();
+    }
+    ++running_;
+    return place;
+  }
+
+  void end(const JobPlace& place, bool is_done) {
+    const std::lock_guard lock(mutex_);
+    --running_;
+    const JobDir dir(place.dir);
+    has_unfinished_job_ |= !is_done && dir.holds_job();
+    if (!is_done || !place.is_new) return;
+    if (getpid() != process_) return dir.remove_stores();  // a forked child may skip its exit
+    if (stores_to_remove_.empty()) on_exit(clean_up, this);
+    stores_to_remove_.push_back(place.dir);
+  }
+
+  std::optional<Resources> resources(const RunOptions& options, const std::string& request) {
+    const std::lock_guard lock(mutex_);
+    look_back(options);
+    std::vector<JobFile> files;
+    if (const std::string named = named_dir_of(options); !named.empty() && can_resume(named)) {
+      files.push_back(JobDir(named).read());
+    }
+    for (const EarlierJobs::Job* job : earlier_.still_to_come()) files.push_back(job->file);
+    for (const JobFile& file : files) {
+      if (file.resources_by_request.contains(request)) return file.resources_by_request.at(request);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // A child of the resumed program is not told of any directory, but goes on in one that it names.
+  void look_back(const RunOptions& options) {
+    if (has_looked_back_) return;
+    fs::path given = handover_.resume_dir;
+    if (given.empty() && is_dir_from_command_line(options) && can_resume(options.dir)) {
+      given = JobDir(options.dir).path();
+    }
+    has_looked_back_ = given.empty();
+    if (has_looked_back_) return;
+    hold(program_dir_of(JobDir(given), JobDir(given).read_trusted()));
+    std::vector<EarlierJobs::Job> jobs = {{dir_->path(), dir_->read_trusted()}};
+    for (const int number : dir_->later_jobs()) {
+      const JobDir dir(dir_->later_job(number));
+      if (dir.holds_job()) jobs.push_back({dir.path(), dir.read_trusted()});
+    }
+    if (std::ranges::count(jobs, given, &EarlierJobs::Job::dir) == 0) {
+      jobs.push_back({given, JobDir(given).read_trusted()});
+    }
+    earlier_ = EarlierJobs(std::move(jobs));
+    has_looked_back_ = true;
+  }
+
+  bool can_resume(const fs::path& dir) const {
+    return handover_.resumed && !taken_.contains(dir) && JobDir(dir).holds_job();
+  }
+
+  // A directory that the code names may have been moved, or may have a new name in each run.
+  const EarlierJobs::Job* find(const JobPosition& position) const {
+    if (position.named_dir.empty()) return earlier_.find(position);
+    if (const EarlierJobs::Job* given = earlier_.in(handover_.resume_dir)) {
+      const JobPosition& earlier = given->file.position;
+      const bool stands_here = !earlier.named_dir.empty() && earlier.serial == position.serial &&
+                               earlier.ordinal == position.ordinal;
+      if (earlier.named_dir == position.named_dir ||
+          (stands_here && !can_resume(position.named_dir)))
+        return given;
+    }
+    return earlier_.in(position.named_dir);
+  }
+
+  void choose_dir(const RunOptions& options, JobPlace& place) {
+    // The first job may have been refused, or its directory may have been a temporary one.
+    if (dir_ && running_ == 0 && !dir_->holds_job()) dir_.reset();
+    if (!place.position.named_dir.empty()) {
+      place.dir = place.position.named_dir;
+      place.resumed = can_resume(place.dir);
+    } else if (dir_) {
+      place.dir = make_later_dir(options.share_with);
+      place.is_new = options.dir.empty();
+    } else {
+      place.dir = dir_by_options(options);
+      place.is_new = options.dir.empty();
+    }
+  }
+
+  // Forked children of the program may be doing the same.
+  fs::path make_later_dir(const std::string& group) const {
+    storage::claim_directory(dir_->path(), group);  // its own job may only just be starting
+    const std::vector<int> taken = dir_->later_jobs();
+    for (int number = taken.empty() ? 2 : taken.back() + 1;; ++number) {
+      fs::path dir = dir_->later_job(number);
+      if (mkdir(through_held(dir).c_str(), 0700) == 0) return dir;
+      if (errno == EEXIST) continue;
+      throw BadInput(fmt::format("cannot use {}: {}", dir.string(), std::strerror(errno)));
+    }
+  }
+
+  // The first job to start again has the others marked, so that they do so even after another stop.
+  void decide_from_start(JobPlace& place) {
+    const bool is_marked = JobDir(place.dir).is_marked_from_start();
+    place.from_start = is_marked || handover_.from_start;
+    place.may_differ = is_marked || (handover_.from_start && has_started_again_);
+    if (!handover_.from_start || std::exchange(has_started_again_, true)) return;
+    for (const EarlierJobs::Job* job : earlier_.still_to_come()) {
+      place.others_from_start.push_back(job->dir);
+    }
+  }
+
+  // A directory that has another program's job is about to be refused.
+  void adopt(const JobPlace& first) {
+    const JobDir dir(first.dir);
+    if (!first.resumed && dir.holds_job()) return;
+    if (!first.resumed) dir.check_no_later_jobs();
+    hold(dir.path());
+  }
+
+  void hold(const fs::path& dir) {
+    held_ = storage::hold_trusted(dir);
+    dir_.emplace(dir);
+  }
+
+  [[noreturn]] void stop() {
+    has_unfinished_job_ = true;
+    throw JobFailed(dir_ ? "stopped by a signal; continue with: " +
+                               command_on("resume", dir_->path())
+                         : "stopped by a signal");
+  }
+
+  // A resume takes the results of finished jobs from their stores, so those stay until the program
+  // has ended well.
+  static void clean_up(int status, void* self) {
+    const ProgramDir& program = *static_cast<ProgramDir*>(self);
+    if (status != 0 || program.has_unfinished_job_ || getpid() != program.process_) return;
+    for (const fs::path& dir : program.stores_to_remove_) JobDir(dir).remove_stores();
+  }
+
+  std::mutex mutex_;
+  const pid_t process_ = getpid();
+  const Handover handover_ = Handover::from_environment();
+  bool has_looked_back_ = false;
+  std::optional<JobDir> dir_;
+  HeldFolder held_;
+  EarlierJobs earlier_;
+  std::set<fs::path> taken_;
+  int running_ = 0;
+  bool has_started_again_ = false;
+  bool has_unfinished_job_ = false;
+  std::vector<fs::path> stores_to_remove_;
+};
+
+}  // namespace
+
+Program program_of(const RunOptions& options) {
+  if (const std::optional<Program> program = Handover::from_environment().program) return *program;
+  std::error_code ignored;
+  return {fs::read_symlink("/proc/self/exe", ignored), options.command, start_directory};
+}
+
+void set_start_directory(const std::string& dir) { start_directory = dir; }
+
+fs::path program_dir_of(const JobDir& dir, const JobFile& file) {
+  if (file.position.program_dir.empty()) return dir.path();
+  const JobDir first(dir.path() / file.position.program_dir);
+  const bool is_there = first.holds_job() && first.read().command == file.command;
+  return is_there ? first.path() : dir.path();
+}
+
+std::vector<fs::path> jobs_in(const JobDir& program_dir) {
+  std::vector<fs::path> dirs = {program_dir.path()};
+  for (const int number : program_dir.later_jobs()) {
+    const JobDir dir(program_dir.later_job(number));
+    if (dir.holds_job() && !dir.is_marked_from_start()) dirs.push_back(dir.path());
+  }
+  return dirs;
+}
+
+// A machine that joined at a later job has nothing in its first job's store, so it names the later.
+std::string resume_command(const JobDir& dir, const JobFile& file, bool from_start) {
+  fs::path named = dir.path();
+  if (file.node && file.node->is_slurms) named = file.node->jobs_dir;
+  if (!file.node && file.position.program_dir == "..") named = named.parent_path();
+  return command_on(from_start ? "resume --from-start" : "resume", named);
+}
+
+JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
+  stands_alone_ = options.command.empty();
+  if (!stands_alone_)
+    return place_.emplace(ProgramDir::of_this_process().begin(options, identity, serial));
+  return place_.emplace(JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()});
+}
+
+Turn::~Turn() {
+  if (!place_) return;
+  const JobDir dir(place_->dir);
+  if (place_->is_new && !is_done_) rmdir(through_held(dir.path()).c_str());  // if it is empty
+  if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_);
+  if (stands_alone_ && is_done_ && place_->is_new) dir.remove_stores();
+}
+
+std::optional<Resources> earlier_resources(const RunOptions& options, const std::string& request) {
+  if (options.command.empty()) return std::nullopt;
+  return ProgramDir::of_this_process().resources(options, request);
+}
+
+}  // namespace bw

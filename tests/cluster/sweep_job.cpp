@@ -1,0 +1,29 @@
+// Runs three jobs that have one fingerprint, and writes each one's answer to gain-N. The second
+// goes round until the file "gate" exists. Given an argument, it passes over those whose file is
+// there.
+
+#include <blockwork/blockwork.hpp>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+int main(int argc, char** argv) {
+  for (const int gain : {1, 2, 3}) {
+    const std::string file = "gain-" + std::to_string(gain);
+    bw::Job<std::vector<int>> job(argc, argv, {.blocks = 2});
+    if (!job.options().arguments.empty() && std::filesystem::exists(file)) continue;
+    job.load([gain] { return std::vector{gain, 0}; }, bw::Rereadable{});
+    const auto is_over = [gain](std::vector<int>& state) {
+      ++state[1];
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      return gain != 2 || std::filesystem::exists("gate");
+    };
+    job.repeat_while([&] { return job.merge(is_over, std::logical_and()); }, std::logical_not());
+    const auto answer =
+        job.merge([](std::vector<int>& state) { return state; },
+                  [](std::vector<int>& /*first*/, const std::vector<int>& /*other*/) {});
+    job.run([&](bw::Result& result) {
+      std::ofstream(file) << result.get(answer)[0] << (result.get(answer)[1] > 1 ? " resumed" : "");
+    });
+  }
+}

@@ -1,0 +1,52 @@
+"""A program in C++ whose jobs all have one fingerprint, stopped in its second and resumed."""
+
+import re
+import shlex
+
+import pytest
+from harness import BLOCKWORK, blockwork, wait_until, words
+
+SWEEP = BLOCKWORK.parent / "sweep_job"
+
+
+def stop_and_take_advice(jobs, launchers):
+    for launcher in launchers:
+        launcher.process.terminate()
+    assert {launcher.wait() for launcher in launchers} == {1}
+    (jobs.folder / "gate").touch()
+    told = [re.findall("continue with: blockwork (.*)", launcher.stderr)[-1] for launcher in launchers]
+    return [jobs.spawn([BLOCKWORK, *shlex.split(command)], jobs.folder) for command in told]
+
+
+def check_answers(jobs, resumes):
+    assert {resume.wait() for resume in resumes} == {0}, resumes[0].stderr
+    assert [(jobs.folder / f"gain-{gain}").read_text() for gain in (1, 2, 3)] == ["1", "2 resumed", "3"]
+
+
+@pytest.mark.parametrize("arguments", ["", "skip", "skip --dir job-1"])
+def test_the_commit_goes_to_its_own_job_although_the_program_passes_over_others(jobs, arguments):
+    first = jobs.spawn(words(SWEEP, arguments, "--machines 2 --processes 1 --commit 5"), jobs.folder)
+    first.dir, = wait_until(lambda: list(jobs.folder.glob("*/job-2")), lambda: first.stderr)
+    first.wait_for_commit(10)
+    check_answers(jobs, stop_and_take_advice(jobs, [first]))
+
+
+def test_the_command_that_nodes_print_resumes_all_their_jobs(jobs):
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    nodes = [jobs.spawn(words(BLOCKWORK, f"node --name {name} --store {name}", options, SWEEP, "--commit 5"),
+                        jobs.folder / name / "job-2") for name in "ab"]
+    for node in nodes:
+        node.wait_for_commit(10)
+    check_answers(jobs, stop_and_take_advice(jobs, nodes))
+
+
+def test_the_printed_command_can_be_pasted_whatever_the_directory_is_called(jobs):
+    dir = jobs.folder / "Gulf Stream's job"
+    first = jobs.spawn(words(SWEEP, "--machines 2 --processes 1 --commit 5 --dir", dir), dir / "job-2")
+    first.wait_for_commit(10)
+    check_answers(jobs, stop_and_take_advice(jobs, [first]))
+
+
+def test_a_directory_may_be_called_job_1(jobs):
+    assert blockwork("drill --processes 1 --dir job-1", cwd=jobs.folder).returncode == 0

@@ -1,0 +1,210 @@
+"""Scripts are stopped, the command that they print is run, and they must go on as if undisturbed."""
+
+import json
+import os
+import re
+import shlex
+import signal
+import sys
+
+import pytest
+
+from harness import BLOCKWORK, blockwork, wait_until, words
+
+# held(name) goes round while there is a file of that name, and says whether it has done so.
+PARTS = """
+import os, pathlib, subprocess, time
+import numpy as np
+import blockwork as bw
+
+HOME = os.getcwd()
+
+def held(name, rereadable=True, job=None):
+    job = job or bw.Job(cells=4, blocks=4)
+    job.load(lambda: [0], rereadable=rereadable)
+
+    def count(state):
+        time.sleep(0.02)
+        state[0] += 1
+        if os.path.exists(f"{HOME}/outage"):
+            raise OSError("an outage")
+        if state[0] > 5:
+            pathlib.Path(f"{HOME}/{name}-reached").touch()
+        return os.path.exists(f"{HOME}/{name}")
+
+    with job.repeat_while(lambda now: now.get(is_held)):
+        is_held = job.merge(count, max)
+    rounds = job.merge(lambda state: state[0], max)
+    return "was held" if job.run().get(rounds) > 1 else "began anew"
+
+def ones(path, **options):
+    job = bw.Job(cells=64, blocks=4)
+    job.load(lambda block: np.ones(16), rereadable=True)
+    job.write_field(path, ones=lambda cells: cells)
+    job.run(**options)
+"""
+CHAIN = 'ones("ones.nc")\nprint(held("hold", "ones.nc"))'
+LOCAL = "--machines 2 --processes 1 --commit 3"
+
+
+def write(jobs, body):
+    (jobs.folder / "script.py").write_text(PARTS + body)
+    (jobs.folder / "hold").touch()
+
+
+def start(jobs, options=""):
+    return jobs.spawn([sys.executable, *words("script.py", LOCAL, options)], jobs.folder / "job")
+
+
+def start_nodes(jobs):
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    return [jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store {name}", options), sys.executable,
+                        "script.py", "--commit", "3"], jobs.folder / name) for name in "ab"]
+
+
+def wait_until_reached(jobs, launcher, name="hold"):
+    reached = jobs.folder / f"{name}-reached"
+    wait_until(lambda: reached.exists() or launcher.process.poll() is not None, lambda: launcher.stderr)
+    assert reached.exists(), launcher.stderr
+
+
+def advice_of(launcher):
+    assert launcher.wait() == 1 and "Traceback" not in launcher.stderr, launcher.stderr
+    return shlex.split(re.findall("continue with: blockwork (.*)", launcher.stderr)[-1])
+
+
+def stop(jobs, launcher, name="hold", number=signal.SIGTERM):
+    wait_until_reached(jobs, launcher, name)
+    os.killpg(launcher.process.pid, number)
+    advice = advice_of(launcher)
+    (jobs.folder / name).unlink()
+    (jobs.folder / f"{name}-reached").unlink()
+    return advice
+
+
+def printed(jobs, *commands):
+    launchers = [jobs.spawn([BLOCKWORK, *command], jobs.folder / "job") for command in commands]
+    assert {launcher.wait() for launcher in launchers} == {0}, [launcher.stderr for launcher in launchers]
+    return "".join(launcher.stdout for launcher in launchers)
+
+
+SCRIPTS = {
+    "chain": CHAIN,
+    "skip": 'os.path.exists("ones.nc") or ones("ones.nc")\nprint(held("hold", "ones.nc"))',
+    "own-dir": 'ones("ones.nc", dir="own")\nprint(held("hold", "ones.nc"))',
+    "census": 'bw.census(synthetic=(2, 1, 64, 64), output="e.csv")\nprint(held("hold", "e.csv"))',
+    "census-in-memory": 'assert len(bw.census(synthetic=(2, 1, 128, 128)))\nprint(held("hold"))',
+    "chdir": 'os.makedirs("data", exist_ok=True)\nos.chdir("data")\n' + CHAIN,
+    "child": f'subprocess.run([{str(BLOCKWORK)!r}, "drill", "--processes=1"], check=True, stdout=-3)\n'
+             'print(held("hold"))',
+}
+
+
+@pytest.mark.parametrize("kind, options, number", [
+    *((kind, "", signal.SIGINT) for kind in SCRIPTS), ("chain", "--ledger etcd", signal.SIGTERM),
+    ("census", "--dir job", signal.SIGTERM), ("child", "--dir job", signal.SIGTERM)])
+def test_the_printed_command_goes_on_from_the_commit(jobs, kind, options, number):
+    write(jobs, SCRIPTS[kind])
+    assert printed(jobs, stop(jobs, start(jobs, options), number=number)) == "was held\n"
+
+
+def test_a_script_is_stopped_in_each_of_its_jobs_in_turn(jobs):
+    write(jobs, 'ones("ones.nc")\nprint(held("hold", "ones.nc"), held("again", "ones.nc"))')
+    (jobs.folder / "again").touch()
+    resumed = jobs.spawn([BLOCKWORK, *stop(jobs, start(jobs))], jobs.folder)
+    assert printed(jobs, stop(jobs, resumed, "again")) == "was held was held\n"
+    assert len(list(jobs.folder.glob("blockwork-*"))) == 1
+
+
+def test_a_script_that_changes_directory_before_its_import_is_resumed(jobs):
+    (jobs.folder / "data").mkdir()
+    write(jobs, "")
+    (jobs.folder / "script.py").write_text(
+        "import os\nos.chdir('data')\n" + PARTS + "HOME = os.path.dirname(HOME)\nprint(held('hold'))")
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+@pytest.mark.parametrize("part", ["moved", "moved/job-2"])
+def test_any_part_of_a_directory_that_was_moved_resumes_the_whole(jobs, part):
+    write(jobs, CHAIN)
+    stop(jobs, start(jobs, "--dir job"))
+    (jobs.folder / "job").rename(jobs.folder / "moved")
+    assert printed(jobs, ["resume", part]) == "was held\n"
+    assert not (jobs.folder / "job").exists()
+
+
+def test_a_later_job_keeps_the_blocks_that_it_chose(jobs):
+    write(jobs, """
+import xarray as xr
+cells = xr.DataArray(np.ones((64, 512, 512), "u1"), dims=("time", "y", "x"))
+first = bw.Job.like(cells, processes=1)
+first.load(lambda: 0)
+first.run()
+print(held("hold", job=bw.Job.like(cells, processes=3)))""")
+    launcher = jobs.spawn([sys.executable, *words("script.py --machines 2 --commit 3 --dir job")], jobs.folder)
+    assert printed(jobs, stop(jobs, launcher)) == "was held\n"
+
+
+def test_from_start_reaches_a_later_job_through_another_stop(jobs):
+    write(jobs, 'held("first")\n' + CHAIN)
+    stop(jobs, start(jobs, "--dir job"))
+    (jobs.folder / "first").touch()
+    again = jobs.spawn([BLOCKWORK, "resume", "--from-start", "job"], jobs.folder)
+    assert printed(jobs, stop(jobs, again, "first")) == "began anew\n"
+
+
+def test_nodes_go_on_with_a_later_job_that_has_failed_and_can_start_again(jobs):
+    write(jobs, CHAIN)
+    nodes = start_nodes(jobs)
+    nodes[0].dir = jobs.folder / "a/job-2"
+    nodes[0].wait_for_commit(6)
+    (jobs.folder / "outage").touch()
+    assert [node.wait() for node in nodes] == [1, 1]
+    for name in "outage", "hold":
+        (jobs.folder / name).unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b/job-2"]) == "was held\n"
+    assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "began anew\n"
+
+
+def test_a_signal_is_not_forgotten_when_its_job_ends_first(jobs):
+    write(jobs, """
+def until_signalled(state):
+    pathlib.Path("hold-reached").touch()
+    while os.path.exists("hold"):
+        time.sleep(0.02)
+
+first = bw.Job(blocks=1)
+first.load(lambda: None, rereadable=True)
+first.each(until_signalled)
+try:
+    first.run()
+except bw.JobFailed:  # it saved before it ended
+    pass
+print(held("never"))""")
+    launcher = start(jobs, "--commit 1000")
+    wait_until_reached(jobs, launcher)
+    launcher.process.terminate()
+    wait_until(lambda: "saving before" in launcher.stderr, "the signal to be seen")
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, advice_of(launcher)) == "began anew\n"
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved(jobs, number):
+    write(jobs, 'print("eddies", len(bw.census(synthetic=(4000, 1, 256, 256), smooth=50, window=1)))')
+    launcher = start(jobs, "--commit 1000000")
+    launcher.dir, = wait_until(lambda: list(jobs.folder.glob("blockwork-*")), lambda: launcher.stderr)
+    launcher.wait_for_round(20)
+    os.killpg(launcher.process.pid, number)
+    advice = advice_of(launcher)
+    saved = json.loads(blockwork("status --json", advice[-1]).stdout)["committed_round"]
+    assert saved
+    resumed = jobs.spawn([BLOCKWORK, *advice], launcher.dir)
+    resumed.wait_for(lambda status: status["running"] and status["round"] > saved and status["recoveries"] > 0)
+
+
+def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
+    write(jobs, 'ones("a.nc")\nones("b.nc")')
+    assert start(jobs).wait() == 0
+    assert len(list(jobs.folder.rglob("job.json"))) == 2 and not list(jobs.folder.rglob("m0"))
