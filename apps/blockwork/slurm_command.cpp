@@ -17,7 +17,7 @@
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
-#include "slurm_nodes.hpp"
+#include "slurm_dir.hpp"
 #include "storage/permissions.hpp"
 
 namespace command {
@@ -57,31 +57,23 @@ std::vector<Step> steps_for(const Request& request) {
 
 class Allocation {
  public:
-  Allocation(const Request& request, const Words& words)
+  Allocation(const Request& request, const Words& command)
       : request_(request), steps_(steps_for(request)), dir_(request.dir), sequence_(dir_.path()) {
     dir_.lock(request.share_with);
     if (!request.ledger.empty()) bw::check_ledger({.endpoints = {request.ledger}});
-    if (!dir_.holds_job()) {
-      dir_.check_unused();
+    const bool is_new = !dir_.holds_job();
+    if (is_new) {
+      check_unused(dir_);
       bw::Secret::create(dir_.secret());
-      dir_.write(describe_job(words));
+      dir_.write(describe_job(command));
     }
     const bw::JobFile job = dir_.read_trusted();
     bw::storage::hold_trusted(dir_.ledger());
-    if (!job.node) throw bw::BadInput(request.dir + " holds a job that Slurm did not start");
+    check_request(job);
     first_ledger_ = job.ledger;
-    if (const std::string earlier = job.ledger.is_in_object_store() ? job.ledger.endpoints[0] : "";
-        request.ledger != earlier) {
-      throw bw::BadInput(fmt::format("the ledger of the job in {} is in {}; use: {}", request.dir,
-                                     earlier.empty() ? "that directory" : earlier,
-                                     bw::command_on("resume", dir_.path())));
-    }
-    if (request.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
-      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
-    }
-    resumed_ = has_begun();
-    if (bw::Handover::from_environment().from_start) start_again();
+    if (!is_new) take_over(job, command);
     sequence_.make_folder(1);
+    LastCall{SlurmRun::current()}.write(dir_);
     for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
 
@@ -120,6 +112,34 @@ class Allocation {
   }
 
  private:
+  void check_request(const bw::JobFile& job) const {
+    if (!job.node || !job.node->name.empty())
+      throw bw::BadInput(request_.dir + " holds a job that Slurm did not start");
+    if (const std::string earlier = job.ledger.is_in_object_store() ? job.ledger.endpoints[0] : "";
+        request_.ledger != earlier) {
+      throw bw::BadInput(fmt::format("the ledger of the job in {} is in {}; use: {}", request_.dir,
+                                     earlier.empty() ? "that directory" : earlier,
+                                     bw::command_on("resume", dir_.path())));
+    }
+  }
+
+  // From an earlier call. If its job never began, its command may have been a mistake.
+  void take_over(bw::JobFile job, const Words& command) {
+    const bool is_asked = !handover_.resume_dir.empty();
+    resumed_ = is_asked || has_begun();
+    if (resumed_ && !is_asked) check_may_continue(dir_);
+    if (!resumed_ && job.command != command) {
+      job = describe_job(command);
+      job.ledger = first_ledger_;
+    }
+    if (request_.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
+      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
+    }
+    job.machines = static_cast<int>(steps_.size());
+    dir_.write(job);
+    if (is_asked && handover_.from_start) start_again();
+  }
+
   // A ledger that does not answer may well have a job.
   bool has_begun() const {
     bw::LedgerClient ledger(first_ledger_);
@@ -181,15 +201,13 @@ class Allocation {
   }
 
   // Makes a job.json for the shared directory, so that status, report and resume work on it.
-  bw::JobFile describe_job(const Words& words) const {
-    Words again = {self_, "slurm"};
-    again.insert(again.end(), words.begin(), words.end());
+  bw::JobFile describe_job(const Words& command) const {
     bw::LedgerPlace ledger{.dir = dir_.ledger()};
     if (!request_.ledger.empty()) {
       ledger = {.endpoints = {request_.ledger},
                 .key = fmt::format("blockwork/{:016x}", bw::random_number())};
     }
-    bw::JobFile job{{self_, again, fs::current_path()}};
+    bw::JobFile job{{self_, command, fs::current_path()}};
     job.machines = static_cast<int>(steps_.size());
     job.ledger = ledger;
     job.node.emplace();
@@ -312,11 +330,20 @@ class Allocation {
     if (is_done) {
       fs::remove(bw::through_held(
           sequence_.result_of(job_)));  // so that a resume writes the last output again
+      note_success();
       return 0;
     }
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
+  }
+
+  void note_success() const {
+    try {
+      LastCall{SlurmRun::current(), /*has_succeeded=*/true}.write(dir_);
+    } catch (const bw::JobFailed& error) {  // a full directory must not cost the answer
+      bw::say(error.what());
+    }
   }
 
   void show(const bw::Status& status) {
@@ -353,6 +380,7 @@ class Allocation {
   }
 
   const std::string self_ = fs::read_symlink("/proc/self/exe");
+  const bw::Handover handover_ = bw::Handover::from_environment();
   const Request& request_;
   std::vector<Step> steps_;
   bw::JobDir dir_;
@@ -376,7 +404,7 @@ int slurm(const Words& words) {
   CLI::App app("Runs a job on every node of this Slurm allocation.", "blockwork slurm");
   app.footer("Then: -- PROGRAM ARGS");
   app.add_option("--dir", request.dir,
-                 "that all nodes share; a job in it is continued "
+                 "that all nodes share; an earlier allocation's unfinished job in it is continued "
                  "(blockwork-JOBID)");
   app.add_option("--store", request.store, "keep copies on each node's own disk (in --dir)");
   app.add_option("--ledger", request.ledger, "s3://BUCKET/KEY (in --dir)")
@@ -394,8 +422,10 @@ int slurm(const Words& words) {
   const std::string resumed = bw::Handover::from_environment().resume_dir;
   if (!resumed.empty())
     request.dir = bw::program_dir_of(bw::JobDir(resumed), bw::JobDir(resumed).read());
-  if (request.dir.empty()) request.dir = "blockwork-" + SlurmRun::current().job_id;
-  return Allocation(request, words).run();
+  Words command = {fs::read_symlink("/proc/self/exe"), "slurm"};
+  command.insert(command.end(), words.begin(), words.end());
+  if (request.dir.empty()) request.dir = default_dir(command);
+  return Allocation(request, command).run();
 }
 
 }  // namespace command

@@ -258,7 +258,7 @@ JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
 Turn::~Turn() {
   if (!place_) return;
   const JobDir dir(place_->dir);
-  if (place_->is_new && !is_done_) rmdir(through_held(dir.path()).c_str());  // if it is empty
+  if (place_->is_new) rmdir(through_held(dir.path()).c_str());  // if it is empty
   if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_);
   if (stands_alone_ && is_done_ && place_->is_new) dir.remove_stores();
 }

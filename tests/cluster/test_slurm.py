@@ -228,3 +228,16 @@ def test_files_of_the_users_in_the_directory_stay(slurm):
         file.write_text("mine")
     assert wrap(slurm, "blockwork slurm --dir project -- blockwork drill").wait() == "COMPLETED"
     assert [file.read_text() for file in mine] == ["mine"] * 3
+
+
+def test_a_second_call_in_an_allocation_is_no_resume(slurm):
+    call = "blockwork slurm {} -- blockwork drill >/dev/null; echo $?;"
+    batch = wrap(slurm, *(call.format(dir) for dir in ["", "", "--dir job", "--dir job"]))
+    assert batch.wait() == "COMPLETED" and batch.output("out").split() == ["0", "0", "0", "2"]
+    assert Path(f"{batch.dir}.2/job.json").exists() and "already holds a job" in batch.output("err")
+
+
+def test_a_resume_does_not_run_a_mistake_that_never_began(slurm):
+    call = "blockwork slurm --dir job -- blockwork"
+    batch = wrap(slurm, call, "dril;", call, "drill >/dev/null; blockwork resume --json job")
+    assert outcome(batch)["state"] == "done"

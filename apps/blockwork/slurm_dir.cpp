@@ -1,0 +1,59 @@
+#include "slurm_dir.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/sequence_dir.hpp"
+#include "objects/signed_urls.hpp"
+
+namespace command {
+namespace {
+
+constexpr std::string_view success = "succeeded\n";
+
+bw::fs::path last_call_in(const bw::JobDir& dir) {
+  return bw::SequenceDir(dir.path()).own_folder() / "last-call";
+}
+
+}  // namespace
+
+LastCall LastCall::in(const bw::JobDir& dir) {
+  const std::string text = bw::read_file(last_call_in(dir)).value_or("");
+  return {SlurmRun::parse(text), text.ends_with(success)};
+}
+
+void LastCall::write(const bw::JobDir& dir) const {
+  bw::replace_file(last_call_in(dir), run.text().append(has_succeeded ? success : ""),
+                   bw::Durable::yes);
+}
+
+std::string default_dir(std::vector<std::string> command) {
+  for (std::string& word : command) word = bw::objects::without_signatures(word);  // as job.json is
+  const SlurmRun run = SlurmRun::current();
+  for (int call = 1;; ++call) {
+    std::string name = "blockwork-" + run.job_id + (call == 1 ? "" : fmt::format(".{}", call));
+    const bw::JobDir dir(name);
+    if (!dir.holds_job()) return name;
+    const SlurmRun last = LastCall::in(dir).run;
+    const bool is_requeued = last.job_id.empty() ? run.restarts > 0 : run.is_requeue_of(last);
+    if (is_requeued && dir.read().command == command) return name;
+  }
+}
+
+void check_unused(const bw::JobDir& dir) {
+  dir.check_unused();
+  dir.check_no_later_jobs();
+  for (const bw::fs::path& path :
+       {dir.path() / "stores", bw::SequenceDir(dir.path()).own_folder()}) {
+    if (!bw::storage::status_of(path)) continue;
+    throw bw::BadInput(fmt::format("{} is in the way; use an empty --dir", path.string()));
+  }
+}
+
+void check_may_continue(const bw::JobDir& dir) {
+  const SlurmRun run = SlurmRun::current();
+  const LastCall last = LastCall::in(dir);
+  if (run.is_requeue_of(last.run) || (run != last.run && !last.has_succeeded)) return;
+  dir.check_unused();  // which names the remedies
+}
+
+}  // namespace command
