@@ -18,6 +18,7 @@
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_dir.hpp"
+#include "step_outputs.hpp"
 #include "storage/permissions.hpp"
 
 namespace command {
@@ -81,6 +82,7 @@ class Allocation {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
     for (Step& step : steps_) start(step);
+    outputs_.start_copying();
     bool stopping = false;
     while (true) {
       std::this_thread::sleep_for(100ms);
@@ -257,16 +259,14 @@ class Allocation {
     return words;
   }
 
-  void start(Step& step) const {
-    step.srun = bw::spawn({}, [&] {
+  void start(Step& step) {
+    const bw::Fd printed = outputs_.add(output(step, "out"));
+    step.srun = bw::spawn({printed.get()}, [&] {
       setpgid(0, 0);  // or Ctrl-C would reach srun, which kills its step
-      for (const auto& [stream, number] : {std::pair("out", 1), std::pair("err", 2)}) {
-        const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC;
-        dup2(bw::checked(open(bw::through_held(output(step, stream)).c_str(), flags, 0600),
-                         "write a log"),
-             number);
-        bw::storage::share_as_directory(number, output(step, stream));
-      }
+      const bw::storage::File errors(output(step, "err"), O_WRONLY | O_CREAT | O_TRUNC,
+                                     bw::Readers::as_directory);
+      bw::checked(dup2(printed.get(), STDOUT_FILENO), "write a log");
+      bw::checked(dup2(errors.fd(), STDERR_FILENO), "write a log");
       become("srun", command_for(step));
     });
   }
@@ -318,15 +318,21 @@ class Allocation {
     return last;
   }
 
-  int relay(const Step& step, const bw::Status& status) const {
-    std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
+  int relay(const Step& step, const bw::Status& status) {
+    const std::string errors = bw::read_file(output(step, "err")).value_or("");
+    std::fwrite(errors.data(), 1, errors.size(), stderr);
     const bool is_done = *step.exit_status == 0 && status.state == bw::JobState::done;
     if (is_done && std::ranges::count(result_holders(*status.record), step.machine) == 0 &&
         sequence_.leader(job_) != step.machine) {
       fail(fmt::format("the job is done, but its result is on {}: resume it there",
                        fmt::join(result_holders(*status.record), " and ")));
     }
-    std::fputs(bw::read_file(output(step, "out")).value_or("").c_str(), stdout);
+    try {
+      outputs_.relay(&step - steps_.data());
+    } catch (const bw::JobFailed& error) {
+      throw bw::JobFailed(fmt::format("{}; make room, and then: {}", error.what(),
+                                      bw::command_on("resume", dir_.path())));
+    }
     if (is_done) {
       fs::remove(bw::through_held(
           sequence_.result_of(job_)));  // so that a resume writes the last output again
@@ -387,6 +393,7 @@ class Allocation {
   bw::SequenceDir sequence_;
   bw::LedgerPlace first_ledger_;
   bool resumed_ = false;
+  StepOutputs outputs_;
   int job_ = 0;                          // the one whose ledger is watched, from 1
   std::optional<bw::JobDir> later_dir_;  // holds its lock
   std::optional<bw::LedgerClient> ledger_;

@@ -241,3 +241,11 @@ def test_a_resume_does_not_run_a_mistake_that_never_began(slurm):
     call = "blockwork slurm --dir job -- blockwork"
     batch = wrap(slurm, call, "dril;", call, "drill >/dev/null; blockwork resume --json job")
     assert outcome(batch)["state"] == "done"
+
+
+@pytest.mark.parametrize("limit", ["unlimited", "2000"], ids=["room", "no-room"])
+def test_every_byte_that_the_program_printed_is_relayed(slurm, limit):
+    """The limit on the size of files, in blocks of 512 bytes, stands for a full disk."""
+    (slurm.dir / "program").write_text("blockwork drill --blocks 1,1,2 >/dev/null; head -c 5000000 /dev/zero")
+    batch = wrap(slurm, f"(ulimit -f {limit}; blockwork slurm -- sh program) | wc -c")
+    assert batch.wait() == "COMPLETED" and batch.output("out") == "5000000\n", batch.output("err")
