@@ -83,7 +83,7 @@ class Allocation {
     bw::say("the job's directory is " + dir_.path().string());
     for (Step& step : steps_) start(step);
     outputs_.start_copying();
-    bool stopping = false;
+    std::optional<bw::Clock::time_point> deadline;  // once there has been a signal
     while (true) {
       std::this_thread::sleep_for(100ms);
       reap();
@@ -93,13 +93,19 @@ class Allocation {
       if (!ledger.latest().ended()) exited_early_ = last_to_exit_;
       const bw::Status status = bw::status_of(ledger.latest());
       if (const Step* last = step_that_ends_it(ledger.latest())) {
-        const bool stopped = bw::StopSignals::count() > 0 && !ledger.latest().ended();
-        if (!stopped) return relay(*last, status);
+        const bool has_answer = status.state == bw::JobState::done && last->exit_status == 0;
+        const bool is_final = has_answer || status.state == bw::JobState::failed;
+        if (is_final || bw::StopSignals::count() == 0) return relay(*last, status);
         stop(status);
       }
       show(status);
-      if (bw::StopSignals::count() > 1) stop(status);
-      if (bw::StopSignals::count() > 0 && !std::exchange(stopping, true)) ask_to_save();
+      if (bw::StopSignals::count() == 0) continue;
+      if (!deadline) {
+        deadline = bw::Clock::now() + bw::Timeouts::grace_to_save - 1s;
+        ask_to_save();
+      }
+      if (bw::StopSignals::count() > 1 || bw::Clock::now() > *deadline || have_members_left(status))
+        stop(status);
     }
   }
 
@@ -158,6 +164,16 @@ class Allocation {
       if (path != dir_.path()) fs::remove(bw::through_held(path / "job.json"));
     }
     sequence_.start_again(SlurmRun::current().text());
+  }
+
+  // The step of a dead node does not exit until Slurm notices, which may take it minutes.
+  bool have_members_left(const bw::Status& status) const {
+    if (!status.record || status.record->outcome) return false;
+    return std::ranges::all_of(steps_, [&](const Step& step) {
+      const auto machine =
+          std::ranges::find(status.machines, step.machine, &bw::Status::Machine::name);
+      return step.exit_status || (machine != status.machines.end() && !machine->alive);
+    });
   }
 
   void end_waiting_machines() const {

@@ -249,3 +249,12 @@ def test_every_byte_that_the_program_printed_is_relayed(slurm, limit):
     (slurm.dir / "program").write_text("blockwork drill --blocks 1,1,2 >/dev/null; head -c 5000000 /dev/zero")
     batch = wrap(slurm, f"(ulimit -f {limit}; blockwork slurm -- sh program) | wc -c")
     assert batch.wait() == "COMPLETED" and batch.output("out") == "5000000\n", batch.output("err")
+
+
+def test_a_stop_does_not_wait_for_a_node_that_slurm_takes_for_alive(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
+    status = wait_for(batch, lambda status: status["committed_round"])
+    slurm.kill_node("n1", next(machine for machine in status["machines"] if machine["name"] == "m1")["pids"][0])
+    wait_for(batch, lambda status: status["recoveries"] > 0)
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    wait_until(lambda: f"blockwork resume {batch.dir}\n" in batch.output("err"), lambda: batch.output("err"))

@@ -352,3 +352,12 @@ def test_nor_does_it_write_over_it_on_one_machine(jobs):
     assert (folder / "scratch.nc").stat().st_mtime_ns == written_at
     again = blockwork("resume --from-start", folder / "job")
     assert again.returncode == 0, again.stderr
+
+
+def test_a_stop_between_two_jobs_under_slurm_names_the_resume(slurm):  # noqa: F811
+    prepare(slurm.dir)
+    (slurm.dir / "hold").touch()
+    batch = slurm.submit(SCRIPT, Path(sys.executable), "analysis.py")
+    wait_until_held(slurm.dir)
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    assert batch.wait() == "FAILED" and f"blockwork resume {batch.dir}\n" in batch.output("err")
