@@ -51,4 +51,4 @@ def run_command_as_job(identity: Callable[[], str], run: Callable[[], T | None])
         return None if result is None else pickle.dumps(result)
 
     saved = _engine.take_turn(identity(), run_here)
-    return results[0] if saved is None else pickle.loads(saved)
+    return results[-1] if saved is None else pickle.loads(saved)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "launcher/delivery.hpp"
 #include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
@@ -109,6 +110,13 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn
   const bool must_run = !is_settled();
   if (must_run) run_job(identity, run);
   std::optional<Bytes> saved;
+  if (must_run && !is_told_ && is_result_overdue()) {
+    try {
+      run_job(identity, run);
+    } catch (const std::exception&) {  // the first holder may have removed its scratch files
+      if (is_result_overdue()) throw;
+    }
+  }
   if (!is_leader_) {
     unsaved_.reset();
     wait_for_leader(must_run);
@@ -211,6 +219,24 @@ void JobSequence::continue_to_next_job() {
   dir_.set(job_, Fate::continued);
   is_leader_ = false;
   keeper_ = {};
+}
+
+// A job that runs in a process of its own is published before the program has saved its result. If
+// the machine dies in between, nobody ever will, unless another holder has the job give it again.
+// That does no harm if the first was only slow, since just one of them can become the leader.
+bool JobSequence::is_result_overdue() {
+  const StopSignals signals;
+  const auto deadline = Clock::now() + Timeouts::role_stall_timeout;
+  for (; !dir_.has_result(job_) && !dir_.has(job_, Fate::ended) && !dir_.has(job_, Fate::continued);
+       std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
+    stop_if_asked();
+    if (Clock::now() < deadline) continue;
+    LedgerClient ledger(dir_.ledger_of(job_, first_.node->ledger));
+    if (!ledger.refresh()) continue;
+    return ledger.latest().ended() &&
+           std::ranges::count(result_holders(*ledger.latest().record), first_.node->name) > 0;
+  }
+  return false;
 }
 
 // Until the program has gone on or has ended, or this machine has become the leader.

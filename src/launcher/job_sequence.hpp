@@ -49,6 +49,7 @@ class JobSequence {
   bool is_settled() const;
   RoleLease::Answer try_to_lead();
   void continue_to_next_job();
+  bool is_result_overdue();
   void wait_for_leader(bool has_run);
   void save(const SavedResult& saved) const;
   Bytes read_result(Hash identity);

@@ -361,3 +361,21 @@ def test_a_stop_between_two_jobs_under_slurm_names_the_resume(slurm):  # noqa: F
     wait_until_held(slurm.dir)
     slurm.run("scancel --batch --signal TERM", batch.id)
     assert batch.wait() == "FAILED" and f"blockwork resume {batch.dir}\n" in batch.output("err")
+
+
+def test_another_machine_goes_on_if_the_first_dies_while_it_reads_the_catalog(jobs):
+    (jobs.folder / "analysis.py").write_text("""if True:
+        import os, pandas, blockwork as bw
+
+        def read_csv(*arguments, read=pandas.read_csv, **options):
+            if not os.path.exists("died"):
+                open("died", "w").close()
+                os.kill(os.getpid(), 9)
+            return read(*arguments, **options)
+
+        pandas.read_csv = read_csv
+        print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)
+        """)
+    nodes = start_nodes(jobs, "abc")
+    assert sorted(node.wait() for node in nodes) == [-9, 0, 0]
+    assert "".join(node.stdout for node in nodes) == "True\n"
