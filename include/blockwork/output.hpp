@@ -132,6 +132,8 @@ class Output {
   virtual void set_summary(const Bytes& /*summary*/) {}
   // Whether the file that now has the output's name is the one that this summary describes.
   virtual bool is_published(const Bytes& /*summary*/) const { return false; }
+  // Whether the name has anything, other than an empty file or folder.
+  virtual bool is_occupied() const { return false; }
 };
 
 // The file that `path` names. A rename would replace a symbolic link, and leave the old output in

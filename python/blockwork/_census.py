@@ -66,7 +66,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, filter(os.path.exists, paths))]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
-    return _node.run_command_as_job(identity, lambda: _catalog(files, output, options))
+    written = [os.path.expanduser(path) for path in (options.get("labels"), output) if path]
+    return _node.run_command_as_job(identity, written, lambda: _catalog(files, output, options))
 
 
 def _check_arguments(files: Any, options: dict[str, Any]) -> None:

@@ -33,11 +33,12 @@ def claim() -> None:
     _is_claimed = True
 
 
-def run_command_as_job(identity: Callable[[], str], run: Callable[[], T | None]) -> T:
+def run_command_as_job(identity: Callable[[], str], outputs: list[str], run: Callable[[], T | None]) -> T:
     """Makes a job that another process runs the script's next, and returns as `Job.run` does.
 
     Args:
         identity: gives what decides the result.
+        outputs: the paths that it writes, in the order of its plan.
         run: starts that process, and returns the result, or None if another machine got it.
     """
     claim()
@@ -50,5 +51,5 @@ def run_command_as_job(identity: Callable[[], str], run: Callable[[], T | None])
         results.append(result := run())
         return None if result is None else pickle.dumps(result)
 
-    saved = _engine.take_turn(identity(), run_here)
+    saved = _engine.take_turn(identity(), outputs, run_here)
     return results[-1] if saved is None else pickle.loads(saved)

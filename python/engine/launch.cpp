@@ -11,6 +11,7 @@
 #include <sys/prctl.h>
 
 #include <blockwork/detail/command_job.hpp>
+#include <blockwork/io/table.hpp>
 #include <csignal>
 
 #include "engine.hpp"
@@ -68,7 +69,12 @@ bw::Result run(Job& job, const bw::RunOptions& options, const std::string& ident
 }
 
 // `run()` returns the serialized result, or None if another machine was given it.
-std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) {
+// `paths` are those of its outputs, in the order of its plan. A table serves to look at a field
+// too.
+std::optional<nb::bytes> take_turn(const std::string& identity, const Words& paths,
+                                   nb::handle run) {
+  std::vector<std::shared_ptr<bw::Output>> outputs;
+  for (const std::string& path : paths) outputs.push_back(bw::TableFile::make(path, "row"));
   const auto run_here = [run](const bw::detail::ShareResult& share) {
     const nb::gil_scoped_acquire gil;
     const nb::object result = run();
@@ -78,7 +84,7 @@ std::optional<nb::bytes> take_turn(const std::string& identity, nb::handle run) 
   };
   const std::optional<bw::Bytes> saved = [&] {
     const nb::gil_scoped_release waiting;
-    return bw::detail::take_turn(identity, run_here);
+    return bw::detail::take_turn(identity, outputs, run_here);
   }();
   return saved ? std::optional(nb::bytes(saved->data(), saved->size())) : std::nullopt;
 }

@@ -38,7 +38,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     });
   };
   const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamp_of_input(plan)));
-  const std::optional<Bytes> saved = detail::take_turn(identity.text(), run);
+  const std::optional<Bytes> saved = detail::take_turn(identity.text(), plan.outputs, run);
   if (result) return std::move(*result);
 
   auto shared = from_bytes<SharedResult>(saved.value());
@@ -70,10 +70,11 @@ Provenance detail::provenance_of(const Plan& plan, const RunOptions& options) {
 
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
-std::optional<Bytes> detail::take_turn(std::string_view identity, const RunTurn& run) {
+std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,
+                                       const RunTurn& run) {
   JobSequence* const sequence = JobSequence::of_this_process();
   if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
-  std::optional<Bytes> saved = sequence->take_turn(hash_of(Bytes::copy_of(identity)), run);
+  std::optional<Bytes> saved = sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run);
   if (sequence->has_ended()) std::exit(0);
   return saved;
 }

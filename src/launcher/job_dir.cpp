@@ -39,9 +39,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, posi
                                    machines, processes, ledger, own_etcd, node, first_node, start,
                                    resources_by_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
-                                   others_from_start)
+                                   may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, first_node, start, program, place)
+                                   takes_turns, may_be_followed, first_node, start, program, place)
 
 namespace {
 

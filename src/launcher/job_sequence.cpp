@@ -9,7 +9,9 @@
 #include "launcher/printing.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/stop_signals.hpp"
+#include "protocol/publishing/publisher.hpp"
 #include "protocol/timeouts.hpp"
+#include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -97,7 +99,8 @@ JobSequence::~JobSequence() {
   }
 }
 
-std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn& run) {
+std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
+                                            const detail::RunTurn& run) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
@@ -121,15 +124,17 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const detail::RunTurn
     unsaved_.reset();
     wait_for_leader(must_run);
     if (!has_ended_) saved = read_result(identity);
+    if (!has_ended_) check_published(outputs);
   }
   has_failed_ = false;
   return saved;
 }
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
-  const Handover handover = handover_for(job_);
-  const HandoverInForce in_force(handover, first_);
   had_ended_ = dir_.has(job_, Fate::ended);
+  Handover handover = handover_for(job_);
+  handover.may_be_followed = dir_.has(job_, Fate::continued);
+  const HandoverInForce in_force(handover, first_);
   is_told_ = false;
   bool has_shared = false;
   run([&](Bytes result) {
@@ -257,6 +262,22 @@ void JobSequence::wait_for_leader(bool has_run) {
     if (lease_->takeovers() <= max_takeovers) return;
     throw JobFailed(fmt::format("the program was killed on {} machines in turn after job {}",
                                 max_takeovers + 1, job_));
+  }
+}
+
+// Before the program reads the outputs of a job that it has not run, if a later one may have used
+// their paths. The summaries are the ledger's, since a holder that has been replaced may still save
+// a result.
+void JobSequence::check_published(const Outputs& outputs) const {
+  if (outputs.empty() || (job_ >= jobs_begun_before_ && !dir_.has_result(job_ + 1))) return;
+  const std::unique_ptr<Registers> ledger =
+      storage::open_registers(dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with);
+  std::optional<std::vector<Bytes>> summaries;
+  while (!(summaries = Publisher::published_summaries(*ledger))) {
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
+  }
+  for (std::size_t i = 0; i < std::min(outputs.size(), summaries->size()); ++i) {
+    refuse_if_superseded(*outputs[i], (*summaries)[i]);
   }
 }
 

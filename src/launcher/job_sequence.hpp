@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "launcher/sequence_dir.hpp"
+#include "protocol/publishing/attempts.hpp"
 
 namespace bw {
 
@@ -26,7 +27,7 @@ class JobSequence {
 
   // See detail::take_turn. Returns nothing also if the program has ended elsewhere, and then
   // has_ended() is true.
-  std::optional<Bytes> take_turn(Hash identity, const detail::RunTurn& run);
+  std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
@@ -51,6 +52,7 @@ class JobSequence {
   void continue_to_next_job();
   bool is_result_overdue();
   void wait_for_leader(bool has_run);
+  void check_published(const Outputs& outputs) const;
   void save(const SavedResult& saved) const;
   Bytes read_result(Hash identity);
 

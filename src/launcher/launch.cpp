@@ -78,8 +78,10 @@ JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& opti
   const Handover handover = Handover::from_environment();
   if (handover.place) return *handover.place;  // the program that runs us as a command has chosen
   if (!handover.node) return turn.begin(options, fingerprint, static_cast<int>(plan.serial));
-  return {
-      .dir = handover.node->dir, .resumed = handover.resumed, .from_start = handover.from_start};
+  return {.dir = handover.node->dir,
+          .resumed = handover.resumed,
+          .from_start = handover.from_start,
+          .may_be_followed = handover.may_be_followed};
 }
 
 }  // namespace

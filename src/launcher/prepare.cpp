@@ -286,6 +286,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
           .dir_is_new = place.is_new,
           .resumed = place.resumed,
           .from_start = place.from_start,
+          .may_be_followed = place.may_be_followed,
           .was_here_before = was_here_before};
 }
 

@@ -14,6 +14,7 @@ struct PreparedJob {
   bool dir_is_new = false;  // we chose it
   bool resumed = false;
   bool from_start = false;
+  bool may_be_followed = false;  // see JobPlace
   bool was_here_before = false;  // the directory already held the job
 
   std::string resume_command(bool drops_commit = false) const {

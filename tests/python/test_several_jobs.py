@@ -324,34 +324,64 @@ def test_a_resumed_call_does_not_take_a_later_calls_output_for_its_own(jobs):
 
 
 ONE_PATH = """
-import numpy as np, xarray as xr, blockwork as bw
-for k in 1., 2.:
+import os, numpy as np, xarray as xr, blockwork as bw
+for k, path in (1., "scratch.nc"), (2., "here/scratch.nc"):
+    def finish(result):  # between the rename and anything that could record it
+        if k == 2 and os.path.exists("die"):
+            os.kill(os.getpid(), 9)
+
     job = bw.Job({"x": 8}, blocks=2)
     job.load(lambda block: np.full(block.shape, k))
-    job.write_field("scratch.nc", k=lambda cells: cells)
-    job.run()
+    job.write_field(path, k=lambda cells: cells)
+    job.run(finish)
     assert xr.load_dataset("scratch.nc").k.mean() == k, "a wrong answer"
 """
 
+ONE_CENSUS = """
+import xarray as xr, blockwork as bw
+for seed in 1, 2:
+    bw.census(synthetic=(1, 1, 64, 64), seed=seed, map=f"{seed}.png", labels="scratch.nc", output=f"{seed}.csv")
+    assert f"--seed={seed}" in str(xr.load_dataset("scratch.nc").attrs), "a wrong answer"
+"""
 
-def test_a_resumed_script_does_not_open_a_later_jobs_output(jobs):
-    (jobs.folder / "analysis.py").write_text(ONE_PATH)
+
+@pytest.mark.parametrize("script", [ONE_PATH, ONE_CENSUS], ids=["job", "census"])
+def test_a_resumed_script_does_not_open_a_later_jobs_output(jobs, script):
+    (jobs.folder / "here").symlink_to(".")
+    (jobs.folder / "analysis.py").write_text(script)
     assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
     for node in start_nodes(jobs, "ab"):
-        assert node.wait() == 1 and "job 2 of the program has used the path again" in node.stderr
+        assert node.wait() == 1 and "scratch.nc is no longer what this call wrote" in node.stderr
 
 
-def test_nor_does_it_write_over_it_on_one_machine(jobs):
+@pytest.mark.parametrize("script, status", [(ONE_PATH, 0), (ONE_PATH, -9)], ids=["job", "death"])
+def test_nor_does_it_write_over_it_on_one_machine(jobs, script, status):
     folder = jobs.folder
-    (folder / "analysis.py").write_text(ONE_PATH)
+    (folder / "here").symlink_to(".")
+    (folder / "analysis.py").write_text(script)
+    (folder / ("die" if status else "live")).touch()
     job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
-    assert job.wait() == 0, job.stderr
+    assert job.wait() == status, job.stderr
+    (folder / "die").unlink(missing_ok=True)
     written_at = (folder / "scratch.nc").stat().st_mtime_ns
     refused = blockwork("resume", folder / "job")
     assert refused.returncode == 1 and "--from-start" in refused.stderr
     assert (folder / "scratch.nc").stat().st_mtime_ns == written_at
     again = blockwork("resume --from-start", folder / "job")
     assert again.returncode == 0, again.stderr
+
+
+def test_a_resume_that_dies_as_it_writes_a_deleted_output_again_can_be_resumed(jobs):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(ONE_PATH.replace('(1., "scratch.nc"), (2., "here/scratch.nc")',
+                                                         '[(2., "scratch.nc")]'))
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    assert job.wait() == 0, job.stderr
+    (folder / "scratch.nc").rename(folder / "die")
+    assert blockwork("resume", folder / "job").returncode == -9 and (folder / "scratch.nc").exists()
+    (folder / "die").unlink()
+    resumed = blockwork("resume", folder / "job")
+    assert resumed.returncode == 0, resumed.stderr
 
 
 def test_a_stop_between_two_jobs_under_slurm_names_the_resume(slurm):  # noqa: F811

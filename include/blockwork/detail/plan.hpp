@@ -199,11 +199,13 @@ Result launch(const Plan& plan, const RunOptions& options,
 // While that runs, the environment describes its job. If this machine is given the result, `run`
 // passes it to `share`, serialized, and this returns nothing. Otherwise this waits, and returns the
 // serialized result if the program is to go on here, and exits if it is not. `identity` is what
-// decides the result.
+// decides the result. `outputs` are only looked at, to see that no later job has replaced them.
 using ShareResult = std::function<void(Bytes)>;
 using RunTurn = std::function<void(const ShareResult& share)>;
 bool takes_turns();
-std::optional<Bytes> take_turn(std::string_view identity, const RunTurn& run);
+std::optional<Bytes> take_turn(std::string_view identity,
+                               const std::vector<std::shared_ptr<Output>>& outputs,
+                               const RunTurn& run);
 
 // Sets running_job for as long as it lives.
 class Running {

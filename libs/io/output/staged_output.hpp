@@ -64,6 +64,11 @@ class StagedOutput : public Interface {
     return !stamp.empty() && stamp == from_bytes<Summary>(summary).stamp;
   }
 
+  bool is_occupied() const final {
+    const std::optional<Occupant> occupant = destination_.area().occupant();
+    return occupant && !occupant->is_empty;
+  }
+
  protected:
   Destination destination_;
   std::int64_t row_count_ = 0;  // of a table, once it is published

@@ -7,12 +7,21 @@ namespace bw {
 
 using Answer = RoleLease::Answer;
 
+constexpr const char* role_name = "publisher";
+
+void refuse_if_superseded(const Output& output, const Bytes& summary) {
+  if (output.is_published(summary) || !output.is_occupied()) return;
+  throw JobFailed(output.path() +
+                  " is no longer what this call wrote; give each job a path of its own, or compute "
+                  "them all again with: blockwork resume --from-start");
+}
+
 Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
                      PublisherHost& host)
     : job_(std::move(job)),
       attempts_(attempts),
       host_(host),
-      lease_(registers, {"publisher"}, job_.machine, process),
+      lease_(registers, {role_name}, job_.machine, process),
       has_head_start_(job_.is_first_holder && !attempts.own().empty()) {}
 
 Publisher::Status Publisher::step() {
@@ -49,11 +58,25 @@ Publisher::Status Publisher::look() {
   if (is_published && lease_.is_done() && host_.may_have_gone_on()) {
     return lease_.refresh(host_.now()) == Answer::no ? Status::not_needed : Status::waiting;
   }
+  if (is_published && lease_.is_done() && job_.may_be_superseded && !finds_no_later_file())
+    return Status::waiting;
 
   const bool is_free = latest < job_.epoch ? job_.is_first_holder : lease_.is_done();
   if (!is_free && !lease_.has_lapsed(host_.now()) && !takes_role_back()) return Status::waiting;
   attempts_.begin(job_.epoch);
   return go_to(Stage::claiming);
+}
+
+// This comes before the claim, so a file that appears after one is a claimant's own, which it may
+// not have lived to record. For the same reason, a refusal counts only if nobody has claimed.
+bool Publisher::finds_no_later_file() try {
+  const std::vector<Bytes> summaries = note_of(*publication()).summaries;
+  for (std::size_t i = 0; i < summaries.size(); ++i)
+    refuse_if_superseded(*attempts_.outputs().at(i), summaries[i]);
+  return true;
+} catch (const JobFailed&) {
+  if (lease_.refresh(host_.now()) == Answer::no) throw;
+  return false;
 }
 
 // A writer that followed the log has little left to do, whereas its successor begins with nothing.
@@ -143,10 +166,20 @@ Publisher::Status Publisher::go_to(Stage stage) {
   return Status::working;
 }
 
-bool Publisher::refresh() {
-  Answer answer = lease_.refresh(host_.now());
-  while (answer == Answer::yes && lease_.is_done()) answer = lease_.refresh(host_.now());
+bool Publisher::read_to_the_end(RoleLease& lease, const std::function<Time()>& now) {
+  Answer answer = lease.refresh(now());
+  while (answer == Answer::yes && lease.is_done()) answer = lease.refresh(now());
   return answer != Answer::unanswered;
+}
+
+std::optional<std::vector<Bytes>> Publisher::published_summaries(Registers& registers) {
+  RoleLease lease(registers, {role_name}, "", 0);
+  if (!read_to_the_end(lease, [] { return Time(); })) return std::nullopt;
+  std::vector<Bytes> summaries;
+  for (const RoleLease::Entry& entry : lease.entries()) {
+    if (entry.is_done) summaries = note_of(entry).summaries;
+  }
+  return summaries;
 }
 
 const RoleLease::Entry* Publisher::publication() const {

@@ -34,6 +34,10 @@ class PublisherHost {
   virtual bool may_have_gone_on() = 0;
 };
 
+// The one check of a job that has been published, before the program goes past it again. Throws
+// JobFailed if the output's name has another file than the one that the ledger's summary describes.
+void refuse_if_superseded(const Output& output, const Bytes& summary);
+
 class Publisher {
  public:
   struct Job {
@@ -43,6 +47,8 @@ class Publisher {
     // The launcher was started after the job had ended. If that has been published too, the user
     // wants the result again here, with any output that is missing.
     bool is_late = false;
+    // A later job of the same program may have used an output's path, and then its file must stay.
+    bool may_be_superseded = false;
   };
   enum class Status : std::uint8_t {
     working,
@@ -64,6 +70,9 @@ class Publisher {
   // The machine that has published the job, or else the last to try. Empty if none has.
   std::string machine() const;
 
+  // The outputs' summaries in the ledger's latest publication. Nothing if it does not answer.
+  static std::optional<std::vector<Bytes>> published_summaries(Registers& registers);
+
  private:
   enum class Stage : std::uint8_t {
     looking,
@@ -83,9 +92,13 @@ class Publisher {
 
   static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
   const RoleLease::Entry* publication() const;  // the latest of this run, if any
-  bool refresh();
+  bool refresh() {
+    return read_to_the_end(lease_, [&] { return host_.now(); });
+  }
+  static bool read_to_the_end(RoleLease& lease, const std::function<Time()>& now);
 
   Status look();
+  bool finds_no_later_file();
   bool takes_role_back();
   Status claim();
   Status work();

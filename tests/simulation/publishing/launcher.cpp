@@ -61,8 +61,9 @@ void Launcher::take_turn() {
 }
 
 void Launcher::step() {
-  if (!publisher_) return watch();
   try {
+    if (world.is_passing_again && world.machines > 1) return pass_settled_job();
+    if (!publisher_) return watch();
     const Status status = publisher_->step();
     if (status == Status::working && world.is_faulty(8)) {
       event("frozen-between-steps");
@@ -70,12 +71,26 @@ void Launcher::step() {
     }
     if (status >= Status::published) finish(status);
   } catch (const JobFailed& error) {
+    was_refused_ = std::string_view(error.what()).find("is no longer") != std::string_view::npos;
+    if (was_refused_ && world.is_passing_again) {
+      event(publisher_ ? "superseded-on-one-machine" : "superseded-on-several");
+      return exit();
+    }
     event("cannot-publish", error.what());
     const bool is_dropped = state().record.run != record_->run;
     world.expect(!is_alive_ || is_disk_full_ || world.is_damaged || is_dropped, "liveness",
                  fmt::format("a sound job fails: {}", error.what()));
     exit();
   }
+}
+
+// As JobSequence::check_published does, for a job that the script does not run again.
+void Launcher::pass_settled_job() {
+  const std::optional<std::vector<Bytes>> summaries = Publisher::published_summaries(*this);
+  if (!summaries) return;
+  for (std::size_t i = 0; i < outputs_.size(); ++i)
+    refuse_if_superseded(*outputs_[i], summaries->at(i));
+  has_succeeded_ = std::exchange(is_alive_, false);
 }
 
 void Launcher::watch() {
@@ -90,7 +105,7 @@ void Launcher::watch() {
   if (!is_late_ && std::exchange(record_, state().record)->run != record_->run) written_ = 0;
   const auto rank = std::ranges::find(record_->holders, machine) - record_->holders.begin();
   if (record_->state == State::done && rank < std::ssize(record_->holders)) {
-    publisher_.emplace(Publisher::Job{name_, record_->epoch, rank == 0, is_late_},
+    publisher_.emplace(Publisher::Job{name_, record_->epoch, rank == 0, is_late_, world.is_script},
                        world.random.next(), attempts_, static_cast<Registers&>(*this),
                        static_cast<PublisherHost&>(*this));
   } else if (record_->state == State::done) {
@@ -162,6 +177,7 @@ void Launcher::deliver() {
 }
 
 bool Launcher::may_have_gone_on() {
+  if (world.is_passing_again) return false;  // a script on one machine keeps no drafts
   const bool has_draft = reaches_call() && state().has_draft;
   if (has_draft) event("repeat-refused");
   return has_draft;

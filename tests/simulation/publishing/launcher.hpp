@@ -16,6 +16,7 @@ class Launcher final : private PublisherHost, private Registers {
   void kill() { is_alive_ = false; }
   bool is_alive() const { return is_alive_; }
   bool has_succeeded() const { return has_succeeded_; }
+  bool was_refused() const { return was_refused_; }  // because an output is another job's
 
   // Comes before each system call. Returns false if that is never made.
   bool reaches_call();
@@ -30,6 +31,7 @@ class Launcher final : private PublisherHost, private Registers {
   Duration draw_stall();
   void step();
   void watch();
+  void pass_settled_job();
   void finish(Publisher::Status status);
   void exit();
   void write_chunks(const std::string& attempt, int count);
@@ -64,6 +66,7 @@ class Launcher final : private PublisherHost, private Registers {
   bool is_alive_ = true;
   bool is_busy_ = false;
   bool has_succeeded_ = false;
+  bool was_refused_ = false;
   Time frozen_until_{};  // all of its threads are
   std::optional<LeaseRenewal> renewal_;
   Time renewed_at_{};

@@ -40,6 +40,7 @@ void ModelOutput::check_publication(const Store& store) const {
   World& world = launcher_.world;
   const Job& job = world.jobs[launcher_.job];
   world.expect(store.chunks.size() == chunks, "whole", "a store that lacks chunks is published");
+  world.expect(!world.is_passing_again, "superseded", "a resumed script writes over an output");
   if (!world.is_shared) return;  // each machine then has one launcher at a time, and its own files
   world.expect(!job.has_gone_on, "order", "a job is published again after its script has gone on");
   world.expect(!job.entries.empty() && !job.entries.back().is_done && job.published <= store.epoch,
@@ -50,6 +51,10 @@ bool ModelOutput::is_published(const Bytes& summary) const {
   const std::map<int, Store>& outputs = file_system().outputs;
   return launcher_.reaches_call() && outputs.contains(path_) &&
          outputs.at(path_).stamp == from_bytes<std::uint64_t>(summary);
+}
+
+bool ModelOutput::is_occupied() const {
+  return launcher_.reaches_call() && file_system().outputs.contains(path_);
 }
 
 void ModelOutput::remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) {

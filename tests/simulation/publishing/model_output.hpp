@@ -22,10 +22,11 @@ class ModelOutput final : public Output {
   Bytes summary() const override { return to_bytes(stamp_); }
   void set_summary(const Bytes& summary) override { stamp_ = from_bytes<std::uint64_t>(summary); }
   bool is_published(const Bytes& summary) const override;
+  bool is_occupied() const override;
+  const std::string& path() const override { return name_; }
 
  private:
   // The launcher does without these.
-  const std::string& path() const override { std::abort(); }
   void prepare(const OutputContext& /*context*/) override { std::abort(); }
   std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { std::abort(); }
 
@@ -36,6 +37,7 @@ class ModelOutput final : public Output {
 
   Launcher& launcher_;
   const int path_;
+  const std::string name_ = fmt::format("output {}", path_);
   std::uint64_t stamp_ = 0;
 };
 

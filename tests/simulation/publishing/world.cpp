@@ -6,6 +6,7 @@
 //   pieces     no piece is removed while a run needs it
 //   liveness   a sound job is published, if need be by a resume, and no launcher waits for ever
 //   leftovers  nothing stays in a staging area
+//   superseded a resumed script goes past a job just if no later job's file has taken its place
 
 #include "publishing/launcher.hpp"
 
@@ -42,6 +43,7 @@ RunResult World::run() {
   }
   expect(is_finished(), "liveness", "no resume publishes the job");
   if (!is_script) check_leftovers();
+  if (is_script && (is_shared || machines == 1) && !result_.violation) resume_finished_script();
   result_.took = now;
   return result_;
 }
@@ -68,11 +70,40 @@ void World::settle() {
   expect(is_idle(), "liveness", "a launcher has not ended long after the last fault");
 }
 
+// All of its jobs wrote the same paths, so only the last may be passed. One file of that job is
+// enough to stop the others.
+void World::resume_finished_script() {
+  is_passing_again = true;
+  const int last = static_cast<int>(jobs.size()) - 1;
+  pass_again(last);
+  if (paths > 1 && random.one_in(2)) file_systems_[0].outputs.erase(random.pick({0, 1}));
+  pass_again(static_cast<int>(random.below(last)));
+}
+
+// The first two launchers meet faults, and may be killed.
+void World::pass_again(int job) {
+  const Time deadline = now + 1h;
+  for (int launches = 0; launches < 3 && !result_.violation; ++launches) {
+    has_faults_ = launches < 2;
+    Launcher& launcher = *(latest_[0] = &launchers_.emplace_back(*this, 0, job));
+    while (launcher.is_alive() && now < deadline && !result_.violation) tick();
+    const bool is_last = job + 1 == std::ssize(jobs);
+    expect(is_last || !launcher.has_succeeded(), "superseded", "a later job's file is taken");
+    if (has_faults_) continue;
+    expect(is_last ? launcher.has_succeeded() : launcher.was_refused(), "superseded",
+           is_last ? "a job's own file is refused" : "a later job's file is not refused");
+  }
+}
+
 void World::tick() {
   now += random.between(1ms, 100ms);
   for (const LateWrite& write : std::exchange(late_writes_, {})) {
     write.at <= now ? write_register(write.job, write.name, write.value)
                     : late_writes_.push_back(write);
+  }
+  if (is_passing_again) {
+    if (is_faulty(50)) latest_[0]->kill();
+    return latest_[0]->take_turn();
   }
   if (is_faulty(150)) inject_fault();
   if (random.one_in(8)) advance_job();

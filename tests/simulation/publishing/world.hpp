@@ -87,6 +87,7 @@ class World {
   const bool is_script;     // whose jobs all write the same paths
   std::vector<Job> jobs;
   bool is_damaged = false;  // a piece or an output has been deleted, so a job may rightly fail
+  bool is_passing_again = false;  // the finished script is resumed, and meets its jobs once more
 
  private:
   struct LateWrite {
@@ -107,6 +108,8 @@ class World {
   void launch(int machine);
   void delete_outputs();
   void settle();
+  void resume_finished_script();
+  void pass_again(int job);
   void check_published(int job, const RoleLease::Entry& done);
   void check_leftovers();
 
