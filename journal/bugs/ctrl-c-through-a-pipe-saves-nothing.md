@@ -6,8 +6,8 @@ Group: scripts. Kind: crash. Rank: 1. State: fixed.
 
 **Cause.** Ctrl-C ends `tee` too, and the launcher's next line raised SIGPIPE.
 
-**Fix.** SIGPIPE is ignored while the stop signals are caught, and from a request to stop on. `bw.census` likewise passes over a line that it cannot print. A callback that prints to the broken pipe still raises in Python.
+**Fix.** SIGPIPE is ignored while the stop signals are caught, and from a request to stop on. `bw.census`, and a Python worker's standard streams, likewise pass over what they cannot print.
 
-**Test.** `test_launcher.py::test_ctrl_c_saves_although_it_has_ended_the_reader_of_the_messages`
+**Test.** `test_launcher.py::test_ctrl_c_saves_although_it_has_ended_the_reader_of_the_messages`, and `test_resuming_scripts.py::test_callbacks_that_print_to_a_reader_that_has_gone_do_not_cost_the_commit`
 
 **Cost.** None.

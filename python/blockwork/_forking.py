@@ -8,6 +8,7 @@ import contextlib
 import gc
 import io
 import os
+import stat
 import sys
 from collections.abc import Iterable
 from pathlib import Path
@@ -89,6 +90,22 @@ def flush_streams() -> None:
             stream.flush()
 
 
+class _Pipe(io.FileIO):
+    """Ctrl-C ends a `tee` at once, and a callback's `print` must not then fail the job before it has saved."""
+
+    def write(self, data: Any) -> int:
+        try:
+            return super().write(data)
+        except BrokenPipeError:
+            return len(data)
+
+
+def _is_pipe(stream: Any) -> bool:
+    with contextlib.suppress(AttributeError, OSError, ValueError):  # absent or closed
+        return stat.S_ISFIFO(os.fstat(stream.fileno()).st_mode)
+    return False
+
+
 def start_worker(threads: int, live: Iterable[Any]) -> None:
     """Runs in each worker before any callback. `threads` is its share of the machine's cores."""
     gc.freeze()  # a collection would write to, and so copy, every inherited page
@@ -98,6 +115,11 @@ def start_worker(threads: int, live: Iterable[Any]) -> None:
         _disable(value)
     if "dask" in sys.modules:  # its pools and clients did not survive the fork
         sys.modules["dask"].config.set(scheduler="synchronous")
+    for name in "stdout", "stderr":
+        stream = getattr(sys, name)
+        if stream is getattr(sys, f"__{name}__") and _is_pipe(stream):
+            setattr(sys, name, io.TextIOWrapper(io.BufferedWriter(_Pipe(stream.fileno(), "w", closefd=False)),
+                                                stream.encoding, stream.errors, line_buffering=True))
     if isinstance(sys.stdout, io.TextIOWrapper):  # a worker is ended without warning
         sys.stdout.reconfigure(line_buffering=True, write_through=False)
 

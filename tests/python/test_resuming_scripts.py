@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -208,3 +209,17 @@ def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
     write(jobs, 'ones("a.nc")\nones("b.nc")')
     assert start(jobs).wait() == 0
     assert len(list(jobs.folder.rglob("job.json"))) == 2 and not list(jobs.folder.rglob("m0"))
+
+
+def test_callbacks_that_print_to_a_reader_that_has_gone_do_not_cost_the_commit(jobs):
+    """As after Ctrl-C on `python script.py | tee log`."""
+    (jobs.folder / "script.py").write_text(PARTS.replace("time.sleep(0.02)", "print(time.sleep(0.02))") + 'held("hold")')
+    (jobs.folder / "hold").touch()
+    command = [sys.executable, *words("script.py", LOCAL, "--commit 100000 --dir job")]
+    with subprocess.Popen(command, cwd=jobs.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as job:
+        wait_until((jobs.folder / "hold-reached").exists, "the job")
+        job.stdout.close()
+        (jobs.folder / "hold-reached").unlink()
+        wait_until(lambda: (jobs.folder / "hold-reached").exists() or job.poll(), "the next callback")
+        job.terminate()
+        assert "after saving" in job.stderr.read()
