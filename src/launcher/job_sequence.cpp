@@ -8,6 +8,7 @@
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/program_dir.hpp"
+#include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/publishing/publisher.hpp"
 #include "protocol/timeouts.hpp"
@@ -60,6 +61,13 @@ JobSequence::JobSequence(Handover handover)
   catch_up_with_start();
 }
 
+// Whether a coordinator is at work on the latest job.
+bool JobSequence::is_running() const {
+  LedgerClient ledger(dir_.ledger_of(dir_.latest_job(), first_.node->ledger));
+  return ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
+         is_status_changing(ledger, Clock::now() + Timeouts::default_failure);
+}
+
 // Every machine may be given --from-start, some of them late. So it begins a new start only on a
 // machine that has taken part in the present one. Whatever a store has of an earlier start is void.
 void JobSequence::catch_up_with_start() {
@@ -72,7 +80,14 @@ void JobSequence::catch_up_with_start() {
     }
   }
   const auto is_present = [&](const auto& job) { return job.second == dir_.start(); };
-  if (first_.from_start && std::ranges::any_of(starts, is_present)) dir_.start_again();
+  if (first_.from_start && std::ranges::any_of(starts, is_present)) {
+    if (is_running()) {
+      say("--from-start is ignored here: other machines are running the program");
+      dir_ = SequenceDir(dir_.path());  // they may just have begun the next start
+    } else {
+      dir_.start_again();
+    }
+  }
   first_.start = dir_.start();
   first_.from_start = false;
   for (const auto& [dir, start] : starts) {

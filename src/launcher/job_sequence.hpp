@@ -43,6 +43,7 @@ class JobSequence {
   };
 
   void run_job(Hash identity, const detail::RunTurn& run);
+  bool is_running() const;
   void catch_up_with_start();
   Handover handover_for(int job) const;
   void stop_if_asked();

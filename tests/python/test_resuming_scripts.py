@@ -223,3 +223,17 @@ def test_callbacks_that_print_to_a_reader_that_has_gone_do_not_cost_the_commit(j
         wait_until(lambda: (jobs.folder / "hold-reached").exists() or job.poll(), "the next callback")
         job.terminate()
         assert "after saving" in job.stderr.read()
+
+
+def test_a_machine_that_is_given_from_start_while_the_others_run_joins_them(jobs):
+    write(jobs, CHAIN)
+    nodes = start_nodes(jobs)
+    nodes[0].dir = jobs.folder / "a/job-2"
+    nodes[0].wait_for_commit(6)
+    nodes.pop().kill()
+    nodes[0].wait_for(lambda status: status["recoveries"] > 0 and status["state"] == "running")
+    late = jobs.spawn([BLOCKWORK, "resume", "--from-start", "b"], jobs.folder / "b")
+    nodes[0].wait_for(lambda status: all(machine["alive"] for machine in status["machines"]))
+    (jobs.folder / "hold").unlink()
+    assert [nodes[0].wait(), late.wait()] == [0, 0] and "--from-start is ignored" in late.stderr
+    assert nodes[0].stdout + late.stdout == "was held\n"
