@@ -1,10 +1,12 @@
 """Scripts are stopped, the command that they print is run, and they must go on as if undisturbed."""
 
+import contextlib
 import json
 import os
 import re
 import shlex
 import signal
+import socket
 import subprocess
 import sys
 
@@ -237,3 +239,18 @@ def test_a_machine_that_is_given_from_start_while_the_others_run_joins_them(jobs
     (jobs.folder / "hold").unlink()
     assert [nodes[0].wait(), late.wait()] == [0, 0] and "--from-start is ignored" in late.stderr
     assert nodes[0].stdout + late.stdout == "was held\n"
+
+
+@pytest.mark.known_issue("interrupt-is-ignored-while-an-object-store-is-silent")
+def test_ctrl_c_ends_a_wait_for_an_object_store(jobs, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        for name, value in dict(AWS_ENDPOINT_URL=f"http://127.0.0.1:{silent.getsockname()[1]}", AWS_REGION="us-east-1",
+                                AWS_ACCESS_KEY_ID="id", AWS_SECRET_ACCESS_KEY="key", no_proxy="127.0.0.1").items():
+            monkeypatch.setenv(name, value)
+        write(jobs, 'import signal\nsignal.signal(signal.SIGINT, signal.default_int_handler)\nheld("hold")')
+        launcher = start(jobs, "--ledger s3://bucket/ledgers")
+        silent.settimeout(60)
+        with silent.accept()[0], contextlib.suppress(subprocess.TimeoutExpired):
+            launcher.process.send_signal(signal.SIGINT)
+            launcher.process.wait(5)
+        assert launcher.process.poll() is not None
