@@ -50,6 +50,16 @@ def outcome(batch):
     return json.loads(batch.output("out"))
 
 
+def iterations_after_a_requeue(slurm, batch):
+    """The gate is opened meanwhile, so from the start the job would take one."""
+    slurm.run("scontrol requeue", batch.id)
+    wait_until(lambda: batch.state() == "PENDING", "the job to be queued again")
+    (slurm.dir / "gate").touch()
+    slurm.run("scontrol update", f"jobid={batch.id}", "starttime=now")
+    wait_until(lambda: '"iterations"' in batch.output("out"), lambda: batch.output("err"))
+    return json.loads(batch.output("out").splitlines()[-1])["iterations"]
+
+
 def test_a_job_survives_the_death_of_a_node(slurm):
     batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
     status = wait_for(batch, lambda status: status["committed_round"])
@@ -105,12 +115,7 @@ def test_a_requeued_job_continues_from_its_commit(slurm):
     """As when the node that runs the script dies."""
     batch = slurm.submit(SCRIPT, *gated_job(slurm), "--commit 50")
     wait_for(batch, lambda status: status["committed_round"])
-    slurm.run("scontrol requeue", batch.id)
-    wait_until(lambda: batch.state() == "PENDING", "the job to be queued again")
-    (slurm.dir / "gate").touch()
-    slurm.run("scontrol update", f"jobid={batch.id}", "starttime=now")
-    wait_until(lambda: '"iterations"' in batch.output("out"), lambda: batch.output("err"))
-    assert json.loads(batch.output("out").splitlines()[-1])["iterations"] > 1
+    assert iterations_after_a_requeue(slurm, batch) > 1
 
 
 def test_an_interrupt_with_stores_on_the_nodes(slurm):
@@ -194,12 +199,7 @@ def test_a_requeue_does_not_repeat_from_start(slurm):
     second.dir = first.dir
     wait_for(second, lambda status: status["recoveries"] > 0 and status["state"] == "running"
              and status["committed_round"])
-    slurm.run("scontrol requeue", second.id)
-    wait_until(lambda: second.state() == "PENDING", "the job to be queued again")
-    (slurm.dir / "gate").touch()
-    slurm.run("scontrol update", f"jobid={second.id}", "starttime=now")
-    wait_until(lambda: '"iterations"' in second.output("out"), lambda: second.output("err"))
-    assert json.loads(second.output("out").splitlines()[-1])["iterations"] > 1
+    assert iterations_after_a_requeue(slurm, second) > 1
 
 
 def test_nodes_whose_disks_were_wiped_start_again_or_say_that_the_result_is_gone(slurm):

@@ -215,7 +215,8 @@ def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
 
 def test_callbacks_that_print_to_a_reader_that_has_gone_do_not_cost_the_commit(jobs):
     """As after Ctrl-C on `python script.py | tee log`."""
-    (jobs.folder / "script.py").write_text(PARTS.replace("time.sleep(0.02)", "print(time.sleep(0.02))") + 'held("hold")')
+    printing = PARTS.replace("time.sleep(0.02)", "print(time.sleep(0.02))")
+    (jobs.folder / "script.py").write_text(printing + 'held("hold")')
     (jobs.folder / "hold").touch()
     command = [sys.executable, *words("script.py", LOCAL, "--commit 100000 --dir job")]
     with subprocess.Popen(command, cwd=jobs.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as job:
