@@ -11,6 +11,7 @@ launcher unpickled that result, and printed 666 for 4 with status 0. A script's 
 `--ledger`, `--logs`, `--jobs-dir`, the trials of `--check`, and etcd's members, which run inside their directory.
 
 **Test.** `test_security.py::test_a_job_keeps_to_its_directory_when_another_takes_the_name`,
-`test_a_node_keeps_to_its_directories_when_others_take_their_names`
+`test_working_directory.py::test_a_job_removes_its_own_stores_and_not_those_behind_a_link_that_took_its_name`,
+`test_security.py::test_a_node_keeps_to_its_directories_when_others_take_their_names`
 
 **Cost.** A few descriptors, and one `fstat` for each call by path. `/proc` must be mounted. A running job follows a directory that is renamed.

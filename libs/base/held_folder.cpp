@@ -182,6 +182,11 @@ HeldFolder HeldFolder::anyones(const Path& name) {
 
 bool HeldFolder::is_own() const { return hold_ && renew(*hold_) && judge(*hold_).empty(); }
 
+bool HeldFolder::has_its_name() const {
+  std::error_code absent;
+  return hold_ && equivalent(hold_->name, through_held(hold_->name), absent);
+}
+
 std::string HeldFolder::objection() const {
   if (!hold_) return "";
   return is_there(*hold_) ? judge(*hold_) : judge(open_folder(*hold_));

@@ -46,6 +46,7 @@ class HeldFolder {
 
   // Whether it is there, and no other account owns it, can write to it, or made the link to it.
   bool is_own() const;
+  bool has_its_name() const;  // whether that still leads to it
   // What is wrong with the folder, and the remedy. Empty if it is our own, or absent.
   std::string objection() const;
 

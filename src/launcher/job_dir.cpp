@@ -287,6 +287,7 @@ void JobDir::write(JobFile job) const {
 }
 
 void JobDir::remove_stores() const {
+  const HeldFolder held = HeldFolder::own(path_);
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(through_held(path_), ignored)) {
     const std::string name = entry.path().filename();

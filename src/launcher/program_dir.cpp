@@ -137,8 +137,14 @@ class ProgramDir {
   }
 
   void choose_dir(const RunOptions& options, JobPlace& place) {
-    // The first job may have been refused, or its directory may have been a temporary one.
-    if (dir_ && running_ == 0 && !dir_->holds_job()) dir_.reset();
+    // The first job may have been refused, its directory may have been a temporary one, or the
+    // program may have moved that aside to use its name again.
+    const bool is_name_reused =
+        dir_ && dir_->path() == place.position.named_dir && !held_.has_its_name();
+    if (dir_ && running_ == 0 && (!dir_->holds_job() || is_name_reused)) {
+      dir_.reset();
+      held_ = {};
+    }
     if (!place.position.named_dir.empty()) {
       place.dir = place.position.named_dir;
       place.resumed = can_resume(place.dir);
@@ -252,15 +258,18 @@ std::string resume_command(const JobDir& dir, const JobFile& file, bool from_sta
 
 JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
   stands_alone_ = options.command.empty();
-  if (!stands_alone_)
-    return place_.emplace(ProgramDir::of_this_process().begin(options, identity, serial));
-  return place_.emplace(JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()});
+  place_ = stands_alone_ ? JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()}
+                         : ProgramDir::of_this_process().begin(options, identity, serial);
+  if (place_->is_new) held_ = HeldFolder::own(place_->dir);
+  return *place_;
 }
 
 Turn::~Turn() {
   if (!place_) return;
   const JobDir dir(place_->dir);
-  if (place_->is_new) rmdir(through_held(dir.path()).c_str());  // if it is empty
+  if (place_->is_new) {  // it goes if it is empty
+    rmdir((through_held(dir.path().parent_path()).path() / dir.path().filename()).c_str());
+  }
   if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_);
   if (stands_alone_ && is_done_ && place_->is_new) dir.remove_stores();
 }

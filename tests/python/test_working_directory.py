@@ -1,5 +1,6 @@
-"""Whoever can put a file in the working directory must not have it run."""
+"""Whoever can put a file in the working directory must not have it run, nor steer a job by it."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -18,3 +19,34 @@ def test_the_reader_starts_without_it_on_its_path(monkeypatch, tmp_path):
     reader = _reader_process.ReaderProcess()
     reader._start()
     assert reader._process.wait() == 0
+
+
+def test_a_job_removes_its_own_stores_and_not_those_behind_a_link_that_took_its_name(tmp_path):
+    (replica := tmp_path / "other/m0/pack").parent.mkdir(parents=True)
+    replica.touch()
+    subprocess.run([sys.executable], text=True, input="""if True:
+        import glob, os, blockwork as bw
+
+        def swap():
+            (dir,) = glob.glob("blockwork-*")
+            os.rename(dir, "moved")
+            os.symlink("other", dir)
+
+        job = bw.Job(blocks=1)
+        job.load(swap)
+        job.run(processes=1)
+        """, cwd=tmp_path, check=True)
+    assert replica.exists() and not (tmp_path / "moved/m0").exists()
+
+
+def test_a_script_may_move_a_finished_job_aside_and_use_its_name_again(tmp_path, script):
+    subprocess.run([sys.executable, script("""
+        import os, blockwork as bw
+
+        for number in range(2):
+            job = bw.Job(blocks=1)
+            job.load(lambda: 1)
+            job.run(processes=1, dir="job")
+            os.rename("job", f"done-{number}")
+        """)], cwd=tmp_path, check=True)
+    assert (tmp_path / "done-1/job.json").exists()
