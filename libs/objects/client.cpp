@@ -18,14 +18,20 @@ std::string quoted(const std::string& etag) {
   return etag.empty() || etag[0] == '"' ? etag : '"' + etag + '"';
 }
 
-void add_page(Listing& listing, const std::string& xml, const std::string& bucket) {
+void add_page(Listing& listing, const std::string& xml, const S3Name& prefix) {
+  const auto url_of = [&](const std::string& key) {
+    if (key.starts_with(prefix.key)) return S3Name{prefix.bucket, key}.url();
+    throw Refused(
+        prefix.url() + ": the server lists objects that were not asked for; check the endpoint",
+        200, "");
+  };
   for (const std::string_view one : xml_elements(xml, "Contents")) {
-    listing.objects.push_back({S3Name{bucket, xml_text(one, "Key")}.url(),
-                               parse_integer(xml_text(one, "Size")), quoted(xml_text(one, "ETag")),
+    listing.objects.push_back({url_of(xml_text(one, "Key")), parse_integer(xml_text(one, "Size")),
+                               quoted(xml_text(one, "ETag")),
                                parse_time(xml_text(one, "LastModified"))});
   }
   for (const std::string_view one : xml_elements(xml, "CommonPrefixes")) {
-    listing.folders.push_back(S3Name{bucket, xml_text(one, "Prefix")}.url());
+    listing.folders.push_back(url_of(xml_text(one, "Prefix")));
   }
 }
 
@@ -148,7 +154,7 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
       throw Refused(prefix + ": the server does not list objects as S3 does; check the endpoint",
                     reply.status, "");
     }
-    add_page(listing, reply.body, name.bucket);
+    add_page(listing, reply.body, name);
     if (std::erase_if(listing.objects, is_beyond) > 0 || !has_more) break;
     listing.is_complete = pages < options.max_pages;
     if (!listing.is_complete) break;

@@ -285,6 +285,22 @@ def test_a_reply_that_never_ends_is_broken_off(jobs, web, status, name):
     assert "more than was asked for" in refusal(jobs, f"{web.url}/{name}") and len(sent_mb) < 300
 
 
+def test_a_listing_of_keys_that_were_not_asked_for_is_refused(jobs, web, monkeypatch):
+    page = ("<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>1</Size></Contents>"
+            "</ListBucketResult>")
+
+    class AnyPath(dict):
+        def __contains__(self, path):
+            return True
+
+        def __missing__(self, path):
+            return lambda _: (200, {}, page)
+
+    web.answers = AnyPath()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    assert "not asked for" in refusal(jobs, "s3://bucket/long/folder/*.nc")
+
+
 def test_expired_keys_are_called_so(jobs, s3, web, monkeypatch):
     web.answers["/bucket/a.nc"] = lambda request: (400, {}, (
         f"<Error><Code>ExpiredToken</Code><Token-0>{request.headers['x-amz-security-token']}</Token-0></Error>"))
