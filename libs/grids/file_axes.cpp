@@ -31,6 +31,7 @@ std::vector<double> read_values(const Variable& variable) {
 }
 
 Coordinate1D read_coordinate(const FileVariable& variable) {
+  variable.check_lengths();
   Coordinate1D coordinate{.units = variable.written_units()};
   if (is_number(variable.info->type)) coordinate.values = read_values(variable.values());
   return coordinate;

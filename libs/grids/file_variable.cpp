@@ -144,6 +144,15 @@ std::string FileVariable::describe() const {
   return fmt::format("'{}'({})", name(), fmt::join(axes, ", "));
 }
 
+// A store of a few bytes can claim any shape, since the chunks that it lacks count as filled.
+void FileVariable::check_lengths() const {
+  constexpr std::int64_t max_length = 1 << 26;
+  if (std::ranges::all_of(info->shape, [](std::int64_t length) { return length <= max_length; }))
+    return;
+  refuse(
+      fmt::format("{} is longer than {} along an axis; correct its shape", describe(), max_length));
+}
+
 void FileVariable::refuse(const std::string& why) const {
   throw BadInput(fmt::format("{}: {}", file->path(), why));
 }

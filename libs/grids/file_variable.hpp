@@ -34,6 +34,8 @@ struct FileVariable {
 
   // As in 'uo'(time: 12, y: 300, x: 400).
   std::string describe() const;
+  // For before anything is kept for each index of an axis. Throws BadInput if one is absurdly long.
+  void check_lengths() const;
   // Throws BadInput, naming the file.
   [[noreturn]] void refuse(const std::string& why) const;
 };

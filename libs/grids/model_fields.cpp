@@ -142,6 +142,7 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
                 std::span<const FileVariable> vs, const CoordinatePair& cells,
                 const ModelOptions& options, ModelGrid& model) {
   const JoinOptions how{options.ignore_dates, {cells.x.name(), cells.y.name()}};
+  for (const auto fields : {us, vs}) std::ranges::for_each(fields, &FileVariable::check_lengths);
   Series u = join(us, how);
   add_field(us[0], u, model);
   if (!options.ssh) {

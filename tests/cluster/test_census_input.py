@@ -203,3 +203,17 @@ def test_a_fill_beyond_the_range_of_integers_means_zero(jobs, dtype, attribute, 
             variable.scale_factor, variable.add_offset = -2e-5, 0.34
             setattr(variable, attribute, fill)
     assert check(census(jobs, path), path)
+
+
+@pytest.mark.parametrize("axis", ["time", "depth", "x"])
+def test_an_axis_that_only_claims_to_be_huge_is_refused_before_it_takes_memory(jobs, axis):
+    path, sizes = jobs.folder / "huge.nc", dict(time=2, depth=2, y=8, x=8) | {axis: 2**26 + 1}
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in sizes.items():
+            file.createDimension(name, size)
+            file.createVariable(name, "f8", name, chunksizes=[2])[:min(size, 8)] = range(min(size, 8))
+            file[name].units = "days since 2000-01-01" if name == "time" else "m"
+        for name in "uv":
+            file.createVariable(name, "f4", tuple(sizes), chunksizes=[1, 1, 8, 8]).units = "m/s"
+    done = blockwork("census", path, "-o", jobs.folder / "c.csv", "--dir", jobs.folder / "job")
+    assert done.returncode == 2 and "along an axis" in done.stderr, done.stderr
