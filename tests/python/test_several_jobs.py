@@ -384,6 +384,19 @@ def test_a_resume_that_dies_as_it_writes_a_deleted_output_again_can_be_resumed(j
     assert resumed.returncode == 0, resumed.stderr
 
 
+def test_a_resume_that_died_before_does_not_let_the_next_write_over_a_later_job(jobs):
+    folder = jobs.folder
+    (folder / "here").symlink_to(".")
+    (folder / "analysis.py").write_text(ONE_PATH.replace("k == 2 and ", ""))
+    job = jobs.spawn([sys.executable, "analysis.py", "--processes", "1", "--dir", "job"], folder / "job", cwd=folder)
+    assert job.wait() == 0, job.stderr
+    (folder / "scratch.nc").rename(folder / "die")
+    assert blockwork("resume", folder / "job").returncode == -9
+    (folder / "die").rename(folder / "scratch.nc")
+    assert "is no longer what this call wrote" in blockwork("resume", folder / "job").stderr
+    assert xr.load_dataset(folder / "scratch.nc").k.mean() == 2
+
+
 def test_a_stop_between_two_jobs_under_slurm_names_the_resume(slurm):  # noqa: F811
     prepare(slurm.dir)
     (slurm.dir / "hold").touch()

@@ -11,9 +11,10 @@ constexpr const char* role_name = "publisher";
 
 void refuse_if_superseded(const Output& output, const Bytes& summary) {
   if (output.is_published(summary) || !output.is_occupied()) return;
-  throw JobFailed(output.path() +
-                  " is no longer what this call wrote; give each job a path of its own, or compute "
-                  "them all again with: blockwork resume --from-start");
+  throw JobFailed(
+      output.path() +
+      " is no longer what this call wrote; move it away and resume, or compute all jobs again "
+      "with: blockwork resume --from-start. Give each job a path of its own");
 }
 
 Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
@@ -58,17 +59,16 @@ Publisher::Status Publisher::look() {
   if (is_published && lease_.is_done() && host_.may_have_gone_on()) {
     return lease_.refresh(host_.now()) == Answer::no ? Status::not_needed : Status::waiting;
   }
-  if (is_published && lease_.is_done() && job_.may_be_superseded && !finds_no_later_file())
-    return Status::waiting;
-
   const bool is_free = latest < job_.epoch ? job_.is_first_holder : lease_.is_done();
   if (!is_free && !lease_.has_lapsed(host_.now()) && !takes_role_back()) return Status::waiting;
+  if (is_published && job_.may_be_superseded && !finds_no_later_file()) return Status::waiting;
   attempts_.begin(job_.epoch);
   return go_to(Stage::claiming);
 }
 
-// This comes before the claim, so a file that appears after one is a claimant's own, which it may
-// not have lived to record. For the same reason, a refusal counts only if nobody has claimed.
+// A claimant that died may have written a missing file again, and not recorded it. That cannot be
+// told from a later job's file, so it is refused too. But a refusal counts only if nobody has
+// claimed the role meanwhile.
 bool Publisher::finds_no_later_file() try {
   const std::vector<Bytes> summaries = note_of(*publication()).summaries;
   for (std::size_t i = 0; i < summaries.size(); ++i)
