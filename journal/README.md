@@ -117,6 +117,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [staged-pieces](staged-pieces.md) | Where storage is shared, blocks store their pieces beside the output, and the log holds only their hashes. One mechanism serves every format. |
 | [output-in-buckets](output-in-buckets.md) | In an object store a single file is a multipart upload, and a Zarr store gets its metadata last. The store itself copies the staged pieces. |
 | [replacing](replacing.md) | One rule says what an output may replace. A job knows its own outputs by a mark that depends on their name, or by a CSV's header. |
+| [seals](seals.md) | That mark gave way to a hash of the contents. Publishing has two phases, and in a bucket nothing is deleted outright. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |

@@ -232,8 +232,7 @@ int synth_main(const std::vector<std::string>& words) {
       snapshots ? parse_numbers(*snapshots, ':') : std::vector<std::int64_t>{0, count};
   require(range.size() == 2 && 0 <= range[0] && range[0] < range[1] && range[1] <= count,
           fmt::format("--snapshots takes A:B with 0 <= A < B <= {}", count));
-  bw::check_writable(output);
-  bw::write_by_rename(output, [&](const std::string& path) {
+  bw::WholeFile(output, {}, "synth").write([&](const std::string& path) {
     write_field(*make_synthetic(shape, seed),
                 grid == "curvilinear" ? SynthGrid::curvilinear : SynthGrid::rectilinear, range[0],
                 range[1], path);

@@ -20,7 +20,8 @@ void check_writable(const std::string& path);
 // Calls `write` with the name of an empty temporary file beside `path`, which it fills and closes.
 // That file then replaces `path`, and is on disk under that name when this returns. Throws
 // JobFailed, or whatever `write` throws, and then removes the temporary file. It replaces any plain
-// file, whereas a WholeFile (io/whole_file.hpp) replaces only what a job wrote.
+// file, whereas a WholeFile (io/whole_file.hpp) replaces only what a job wrote. Inside `finish`, it
+// throws instead if another machine has taken over.
 void write_by_rename(const std::string& path, const std::function<void(const std::string&)>& write);
 
 // How an output was made. It is the same on every machine of a job.
@@ -48,7 +49,12 @@ class OutputWriter {
   // could take for others.
   virtual void catch_up() {}
 
-  // The job is done and every piece has been written: syncs the file and gives it its name.
+  // The job is done and every piece has been written: completes, syncs and checks the file, and
+  // does all else that may fail, but leaves an earlier output as it is. All of a job's outputs are
+  // sealed before any is published. It may be called again, and then only checks.
+  virtual void seal() {}
+
+  // Gives the file its name. It seals it first, if need be.
   virtual void publish() = 0;
 };
 

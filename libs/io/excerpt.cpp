@@ -15,11 +15,12 @@ std::optional<Excerpt> read_object(const std::string& url, std::uint64_t offset,
   const std::string range = fmt::format("bytes={}-{}", offset, offset + max_bytes - 1);
   const objects::Reply reply = objects::send_one({"GET", url, {}, {{"range", range}}}, {});
   if (reply.status == 206) {
-    return Excerpt{Bytes::copy_of(reply.body), objects::object_in(reply, url).bytes};
+    const objects::Object object = objects::object_in(reply, url);
+    return Excerpt{Bytes::copy_of(reply.body), object.bytes, object.etag};
   }
   if (reply.status != 404 && reply.status != 416) objects::refuse(url, reply);
   const std::optional<objects::Object> object = objects::Client().head(url);
-  return object ? std::optional(Excerpt{{}, object->bytes}) : std::nullopt;
+  return object ? std::optional(Excerpt{{}, object->bytes, object->etag}) : std::nullopt;
 }
 
 }  // namespace

@@ -68,13 +68,18 @@ class LibraryCall:
 
     def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *arguments: Any) -> "xarray.DataArray":
         """Runs the job, and returns the variable that it has written to the engine's field `file`."""
-        delivered: list[Result] = []
-        self.run(*arguments, finish=delivered.append)
+        self.run(*arguments)
+        self._refuse_if_replaced(file, path)
+        array = _open_output(path, name)
+        self._refuse_if_replaced(file, path)  # from here on, the array sees to that itself
+        return array
+
+    @staticmethod
+    def _refuse_if_replaced(file: Any, path: str | os.PathLike) -> None:
         # A script that is resumed does not run its finished jobs again, and a later one may have used the path.
-        if not delivered and not file.is_published():
+        if not file.is_published():
             raise JobFailed(f"{os.fspath(path)} is no longer what this call wrote, or this machine does not see it: "
                             "give each call an output of its own in a shared folder, and start the script again")
-        return _open_output(path, name)
 
 
 def load_xarray() -> None:

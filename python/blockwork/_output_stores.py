@@ -5,50 +5,41 @@ replaced its store, or NaN if that is gone. These stores raise an error instead.
 """
 
 import asyncio
-import collections
 import os
+import re
 from typing import Any
 
 from zarr.abc.store import Store
 from zarr.storage import LocalStore
 
 from . import _engine
-from ._errors import BadInput
-
-_times_written: collections.Counter[str] = collections.Counter()  # by URL, in this program
+from ._read_back import replaced, version_of
 
 
 def open_store(path: str) -> Store:
     """The store that a job has just written."""
-    if "://" not in path:
-        return FolderStore(path, read_only=True)
-    _times_written[path] += 1
-    return BucketStore(path)
+    return BucketStore(path) if "://" in path else FolderStore(path, read_only=True)
 
 
-def _checked(path: Any, key: str, contents: Any, is_replaced: bool) -> Any:
-    """Every chunk of an output is written."""
-    if is_replaced or (contents is None and os.path.basename(key).startswith("c.")):
-        raise BadInput(f"{path} has been replaced or removed since this result was written there: give each call "
-                       "an output of its own, or .load() a result before its path is used again")
+def _checked(store: Any, key: str, contents: Any) -> Any:
+    """Every chunk of an output is written. The root is looked at after the chunk, since it changes first."""
+    if contents is None and re.fullmatch(r"c?[.\d]+", os.path.basename(key)):
+        raise replaced(getattr(store, "root", store))
+    store.refuse_if_replaced()
     return contents
 
 
 class FolderStore(LocalStore):
     def __init__(self, root: Any, *, read_only: bool = False) -> None:
         super().__init__(root, read_only=read_only)
-        self._stamp = self._stamp_now()
+        self._version = version_of(self.root / "zarr.json")
 
-    def _stamp_now(self) -> tuple[int, int] | None:
-        try:
-            about = os.stat(self.root / "zarr.json")
-        except FileNotFoundError:
-            return None
-        return about.st_ino, about.st_mtime_ns
+    def refuse_if_replaced(self) -> None:
+        if version_of(self.root / "zarr.json") != self._version:
+            raise replaced(self.root)
 
     async def get(self, key: str, prototype: Any = None, byte_range: Any = None) -> Any:
-        contents = await super().get(key, prototype, byte_range)
-        return _checked(self.root, key, contents, self._stamp_now() != self._stamp)
+        return _checked(self, key, await super().get(key, prototype, byte_range))
 
 
 class BucketStore(Store):
@@ -59,7 +50,12 @@ class BucketStore(Store):
 
     def __init__(self, url: str) -> None:
         super().__init__(read_only=True)
-        self.path, self._number = url, _times_written[url]
+        self.path, self._version = url, version_of(f"{url}/zarr.json")
+
+    def refuse_if_replaced(self) -> None:
+        """The root has a hash of all the rest, so any other store has another."""
+        if version_of(f"{self.path}/zarr.json") != self._version:
+            raise replaced(self.path)
 
     def __eq__(self, other: object) -> bool:
         return type(other) is type(self) and getattr(other, "path") == self.path
@@ -72,7 +68,7 @@ class BucketStore(Store):
             self._refuse()
         excerpt = await asyncio.to_thread(_engine.read_excerpt, f"{self.path}/{key}", 0, 2**62)
         contents = excerpt and prototype.buffer.from_bytes(excerpt[0])
-        return _checked(self.path, key, contents, _times_written[self.path] > self._number)
+        return await asyncio.to_thread(_checked, self, key, contents)
 
     async def exists(self, key: str) -> bool:
         return await asyncio.to_thread(_engine.read_excerpt, f"{self.path}/{key}", 0, 1) is not None

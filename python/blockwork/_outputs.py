@@ -59,7 +59,7 @@ class _Column:
             self.dtype = np.min_scalar_type(-len(self.categories))
             self.labels = [str(category) for category in self.categories]
             self.attrs |= {"flag_values": np.arange(len(self.labels), dtype=self.dtype),
-                           "flag_meanings": " ".join("_".join(label.split()) for label in self.labels)}
+                           "flag_meanings": " ".join("_".join(label.split()) or "_" for label in self.labels)}
             return
         try:
             self.dtype = np.dtype(kind).newbyteorder("=")

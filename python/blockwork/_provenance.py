@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _identity, _input, _options
+from . import _identity, _input, _options, _places
 from ._datasets import Dataset, Variable
 
 
@@ -42,10 +42,11 @@ def _is_array(value: Any) -> bool:
 def input_paths(declared: Iterable[Any], others: Iterable[Any]) -> list[str]:
     """The files behind the declared inputs, and behind whichever of the others are arrays."""
     paths: list[str] = []
-    for source in {id(one): one for one in [*declared, *filter(_is_array, _input._flattened(others))]}.values():
+    declared, others = list(declared), list(_input._flattened(others))
+    for source in {id(one): one for one in [*declared, *filter(_is_array, others)]}.values():
         is_ours = isinstance(source, (Variable, Dataset))
         paths += source._raw.rereadable().paths() if is_ours else sorted(_identity.paths_of(source))
-        encoding = source.encoding if hasattr(source, "variable") else {}
-        places = [encoding.get("source"), getattr(getattr(source, "store", None), "path", None)]
-        paths += [place for place in places if isinstance(place, str) and "://" in place]
+        if isinstance(url := source.encoding.get("source") if hasattr(source, "variable") else None, str):
+            paths += [url] if "://" in url else []
+    paths += sorted({place for source in [*declared, *others] for place in _places.places_of(source)})
     return [path if "://" in path else os.path.abspath(path) for path in paths]

@@ -4,10 +4,11 @@ import atexit
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from . import _engine
-from ._errors import JobFailed
+from ._errors import BadInput, JobFailed
 
 if TYPE_CHECKING:
     import xarray
@@ -15,15 +16,60 @@ if TYPE_CHECKING:
 _STEP_BYTES = 64 << 20
 
 
+def version_of(file: str | os.PathLike) -> Any:
+    """It differs from that of any other output that has had the name. None if there is no such file."""
+    if "://" in os.fspath(file):
+        excerpt = _engine.read_excerpt(file, 0, 1)
+        return excerpt and excerpt[2]
+    try:
+        about = os.stat(file)
+    except FileNotFoundError:
+        return None
+    return about.st_ino, about.st_size, about.st_mtime_ns
+
+
+def replaced(path: Any) -> BadInput:
+    return BadInput(f"{path} has been replaced or removed since this result was written there: give each call "
+                    "an output of its own, or .load() a result before its path is used again")
+
+
+class _Reopener:
+    """xarray closes a file when it has too many open, and later opens whatever then has that name."""
+
+    def __init__(self, opener: Callable, path: str, version: Any) -> None:
+        self._opener, self._path, self._version = opener, path, version
+
+    def refuse_if_replaced(self) -> None:
+        if version_of(self._path) != self._version:
+            raise replaced(self._path)
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        self.refuse_if_replaced()
+        file = self._opener(*arguments, **keywords)
+        self.refuse_if_replaced()
+        return file
+
+
+def _open_file(path: str, **options: Any) -> "xarray.Dataset":
+    import xarray
+
+    version = version_of(path)
+    dataset = xarray.open_dataset(path, **options)
+    manager = dataset._close.__self__._manager
+    manager._opener = _Reopener(manager._opener, path, version)
+    manager._opener.refuse_if_replaced()
+    return dataset
+
+
 def local_copy(path: str, folder: str) -> str:
     """Downloads a single object into `folder`. A file stays where it is."""
     if "://" not in path:
         return path
     with open(os.path.join(folder, os.path.basename(path)), "wb") as file:
-        size = 1
+        size, version = 1, version_of(path)
         while file.tell() < size:
-            if (excerpt := _engine.read_excerpt(path, file.tell(), _STEP_BYTES)) is None:
-                raise JobFailed(f"{path} has been removed")
+            if (excerpt := _engine.read_excerpt(path, file.tell(), _STEP_BYTES)) is None or excerpt[2] != version:
+                raise JobFailed(f"{path} has been replaced or removed")
             file.write(excerpt[0])
             size = excerpt[1]
     return file.name
@@ -39,7 +85,7 @@ def open_dataset(path: str, **options: Any) -> "xarray.Dataset":
 
         dataset = xarray.open_dataset(open_store(path), engine="zarr", **options)
     elif "://" not in path:
-        dataset = xarray.open_dataset(path, **options)
+        dataset = _open_file(path, **options)
     else:
         atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix="blockwork-output-"), ignore_errors=True)
         dataset = xarray.open_dataset(local_copy(path, folder), **options)

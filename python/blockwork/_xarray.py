@@ -46,7 +46,14 @@ def _close_files() -> None:
         manager.close()
 
 
+def _refuse_replaced_result(reader: Any) -> None:
+    """The engine reads by name, and so bypasses the checks with which _read_back.py opens a call's result."""
+    if type(reader).__module__.startswith("blockwork."):
+        reader.refuse_if_replaced()
+
+
 def _path_of_zarr(array: Any) -> str:
+    _refuse_replaced_result(array.store)
     if type(array.store).__name__ not in ("LocalStore", "FolderStore"):
         return _urls.url_of_zarr(array)
     return os.path.abspath(os.path.join(array.store.root, array.path))
@@ -66,6 +73,7 @@ def _array_in_file(leaf: Any) -> tuple[str, str | None]:
     require(type(leaf).__name__ in _NETCDF)
     manager = leaf.datastore._manager
     require(manager._mode == "r" and getattr(leaf.datastore, "_group", None) in (None, "", "/"))
+    _refuse_replaced_result(manager._opener)
     if hasattr(file := manager._args[0], "fs"):
         close_at_exit(leaf)
         engine = "scipy" if type(leaf).__name__ == "ScipyArrayWrapper" else "h5netcdf"

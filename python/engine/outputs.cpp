@@ -140,7 +140,7 @@ nb::object read_excerpt(const std::string& path, std::uint64_t offset, std::uint
   }
   if (!excerpt) return nb::none();
   return nb::make_tuple(nb::bytes(excerpt->bytes.data(), excerpt->bytes.size()),
-                        excerpt->file_bytes);
+                        excerpt->file_bytes, excerpt->etag);
 }
 
 void bind_whole_file(nb::module_& module) {

@@ -86,6 +86,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   std::optional<Result> result;
   try {
     if (options.check) {
+      check_outputs(plan, options);
       result = check_job(plan, options);
       write_output(*result, finish, options);
     } else {

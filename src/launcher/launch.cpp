@@ -57,6 +57,7 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
 
+  bool has_printed = false;  // a launcher that loses its role and regains it runs `finish` again
   Delivery delivery = deliver(job, record, outputs, before.ended(), [&](Result& ours) {
     if (!job.setup.plan.outputs.empty()) log.write(Event::published, "");
     ours.input_counts = total_input_counts(machines.input_counters());
@@ -66,10 +67,15 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
                       format_size(ours.spilled_bytes), format_size(job.setup.memory_bytes)));
     }
     say_what_auto_chose(ours);
-    write_output(ours, finish, options);
+    if (!has_printed) {
+      write_output(ours, finish, options);
+    } else if (finish) {
+      finish(ours);
+    }
+    has_printed = true;
     log.write(Event::delivered, "");
   });
-  if (!delivery.result) point_elsewhere(record, delivery.machine, options);
+  if (!has_printed) point_elsewhere(record, delivery.machine, options);
   return std::move(delivery.result);
 }
 

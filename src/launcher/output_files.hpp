@@ -32,7 +32,8 @@ class OutputFiles {
   // Completes every temporary file in that attempt, but for the outputs that are to be kept as they
   // are. False if the stores lack some of the log. Throws JobFailed.
   bool complete(Hash head, const std::string& attempt, std::vector<bool> is_kept = {});
-  // Gives the completed files their names. Throws JobFailed.
+  // The two phases: see OutputWriter. These throw JobFailed.
+  void seal();
   void publish();
   void drop_writers();
 

@@ -23,6 +23,9 @@ class LeaseRenewal {
   LeaseRenewal(std::string claim, Duration stall_timeout)
       : claim_(std::move(claim)), stall_timeout_(stall_timeout) {}
 
+  // For work that shows no progress: the signs cease only if the process does.
+  LeaseRenewal while_alive() const { return {claim_, Duration::max()}; }
+
   // Call it once in each interval, with a count that rises while the work advances.
   void tick(Registers& registers, Time now, std::uint64_t progress);
 

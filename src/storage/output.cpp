@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
 #include <cstring>
@@ -32,7 +33,8 @@ class TemporaryFile {
     if (exists(status) && !is_regular_file(status)) fail(path, "it is not a plain file");
     const std::optional<Ownership> ownership = Ownership::in(folder_.parent_path());
     if (!ownership || ::mkdir(folder_.c_str(), 0700) != 0) fail(path, std::strerror(errno));
-    held_ = HeldFolder::temporary(folder_, *ownership);
+    ownership_ = *ownership;
+    held_ = HeldFolder::temporary(folder_, ownership_);
     if (!File(name_, O_WRONLY | O_CREAT | O_EXCL, storage::Readers::by_umask)) {
       const std::string reason = std::strerror(errno);
       ::rmdir(folder_.c_str());
@@ -49,24 +51,56 @@ class TemporaryFile {
 
   void publish() const {
     const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
+    if (!file || !file.sync()) fail(path_, std::strerror(errno));
+    fence_predecessors();
     // A folder that may be written but not read cannot be synced.
-    if (!file || !file.sync() || ::rename(through_held(name_).c_str(), target_.c_str()) != 0 ||
+    if (::rename(through_held(name_).c_str(), target_.c_str()) != 0 ||
         (!storage::sync_directory(absolute(target_).parent_path()) && errno != EACCES)) {
       fail(path_, std::strerror(errno));
     }
   }
 
  private:
+  // See publisher_role.hpp. It comes after the writing, which would make a withdrawn file anew.
+  void fence_predecessors() const {
+    if (!detail::publisher_role()) return;
+    const auto names = storage::names_in(absolute(folder_).parent_path());
+    detail::publisher_role()->confirm();
+    for (const std::string& name : names.value_or(std::vector<std::string>())) {
+      if (!name.starts_with(prefix_) || name == folder_.filename()) continue;
+      const Path other = folder_.parent_path() / name;
+      const HeldFolder held = HeldFolder::temporary(other, ownership_);
+      if (!held.is_own()) continue;
+      if (::unlink(through_held(other / name).c_str()) != 0 && errno != ENOENT) {
+        fail(path_, std::strerror(errno));
+      }
+      ::rmdir(other.c_str());
+    }
+  }
+
+  // It does not contain the name of `path`, which may already be as long as a name can be.
+  static std::string prefix_for(const Path& target) {
+    const std::string job = detail::publisher_role() ? detail::publisher_role()->context.job : "";
+    return fmt::format(".blockwork-{:016x}-",
+                       hash_of(to_bytes(job, target.filename().native())).low);
+  }
+
   std::string path_;
   Path target_;
-  // It does not contain the name of `path`, which may already be as long as a name can be.
+  std::string prefix_ = prefix_for(target_);
   Path folder_ =
-      target_.parent_path() / fmt::format(".blockwork-{:08x}.part", std::random_device()());
+      target_.parent_path() / fmt::format("{}{:08x}.part", prefix_, std::random_device()());
+  Ownership ownership_;
   Path name_ = folder_ / folder_.filename();
   HeldFolder held_;
 };
 
 }  // namespace
+
+std::optional<detail::PublisherRole>& detail::publisher_role() {
+  static std::optional<PublisherRole> role;
+  return role;
+}
 
 std::string behind_links(const std::string& path) {
   constexpr int max_links = 40;  // as in Linux

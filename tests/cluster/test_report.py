@@ -52,8 +52,9 @@ def look(tmp_path):
         done = blockwork("report", *dirs, "-o", page, "--trace", tmp_path / "trace.json")
         assert done.returncode == 0, done.stderr
         assert not re.search(r"\b(src|href)=|@import|url\(", page.read_text())
-        page.write_text(page.read_text().replace("</body>", PROBE))
-        command = [*CHROMIUM, f"--user-data-dir={tmp_path}/browser", "--dump-dom", page.as_uri()]
+        probed = tmp_path / "probed.html"  # the next report would not replace an edited page
+        probed.write_text(page.read_text().replace("</body>", PROBE))
+        command = [*CHROMIUM, f"--user-data-dir={tmp_path}/browser", "--dump-dom", probed.as_uri()]
         dom = subprocess.run(command + ["--no-sandbox"] * (os.geteuid() == 0), capture_output=True, text=True,
                              timeout=TIMEOUT_SECONDS, check=True).stdout
         seen = json.loads(html.unescape(re.search("<output>(.*)</output>", dom)[1]))

@@ -14,9 +14,10 @@ def read_zarr_array(folder):
     whole = np.empty([count * step for count, step in zip(counts, chunk)], about["data_type"])
     values = np.empty(chunk, whole.dtype)
     separator = about["chunk_key_encoding"]["configuration"]["separator"]
+    prefix = {"default": ["c"], "v2": []}[about["chunk_key_encoding"]["name"]]
     decompress = ctypes.CDLL("libblosc.so.1").blosc_decompress_ctx
     for position in np.ndindex(*counts):
-        stored = (folder / separator.join(["c", *map(str, position)])).read_bytes()
+        stored = (folder / separator.join([*prefix, *map(str, position)])).read_bytes()
         size = decompress(stored, ctypes.c_void_p(values.ctypes.data), ctypes.c_size_t(values.nbytes), 1)
         assert size == values.nbytes
         whole[tuple(slice(i * step, (i + 1) * step) for i, step in zip(position, chunk))] = values

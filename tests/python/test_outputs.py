@@ -1,6 +1,5 @@
 """Tables and fields from Python, as pandas and xarray read them with no special argument."""
 
-import contextlib
 import warnings
 
 import numpy as np
@@ -185,3 +184,29 @@ def test_a_field_whose_length_is_unknown_is_refused(tmp_path):
         job.write_field(tmp_path / "out.nc", heat="heat")
     with job.repeat_while(lambda now: False), pytest.raises(bw.BadInput, match="inside repeat_while"):
         job.write_field(tmp_path / "out.nc", along="step", heat="heat")
+
+
+def test_an_empty_word_keeps_its_rows_and_the_meanings_of_the_others(run, tmp_path):
+    kinds, job = np.array(["warm", "", "cold", ""]), bw.Job(blocks=1)
+    job.load(lambda: None)
+    for name in "kinds.csv", "kinds.nc":
+        job.write_table(bw.Table(tmp_path / name, {"kind": ["", "warm", "cold"]}), lambda _: {"kind": kinds})
+    run(job)
+    assert pd.read_csv(tmp_path / "kinds.csv").kind.fillna("").tolist() == kinds.tolist()
+    assert xr.load_dataset(tmp_path / "kinds.nc").kind.flag_meanings.split() == ["_", "warm", "cold"]
+
+
+def test_blocks_of_a_prime_length_do_not_give_chunks_of_one_cell(tmp_path):
+    job = bw.Job({"x": (cells := 2 * 600_011)}, blocks=2)
+    job.load(lambda block: np.arange(cells)[block.bounds])
+    job.write_field(tmp_path / "out.nc", cell=np.asarray)
+    job.run(processes=1)
+    written = xr.load_dataset(tmp_path / "out.nc").cell
+    assert written.encoding["chunksizes"][0] > 1000 and (written == np.arange(cells)).all()
+
+
+def test_uneven_windows_that_would_give_them_are_refused(tmp_path):
+    job = bw.Job({"x": 1_300_001}, blocks=12, windows=bw.Windows("x", 4))
+    job.load(lambda: None)
+    with pytest.raises(bw.BadInput, match="no common length"), job.each_window():
+        job.write_field(tmp_path / "out.nc", cell=lambda _, block: np.ones(block.shape))

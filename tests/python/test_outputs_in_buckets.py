@@ -1,5 +1,6 @@
 """Outputs in an object store, and the results that read them back."""
 
+import botocore.session
 import numpy as np
 import pandas as pd
 import pytest
@@ -52,7 +53,9 @@ def test_a_store_that_has_changed_is_neither_vouched_for_nor_replaced(s3, tmp_pa
     blockwork(census, "--dir", tmp_path / "job").check_returncode()
     blockwork("resume", tmp_path / "job").check_returncode()
     s3.request("DELETE", s3.list("s3://bucket/labels.zarr/eddy/c.")[0])
-    assert blockwork("resume", tmp_path / "job").returncode == 1
+    assert blockwork("resume", tmp_path / "job").returncode == blockwork(census).returncode == 2
+    for url in s3.list("s3://bucket/labels.zarr/"):
+        s3.request("DELETE", url)
     blockwork(census).check_returncode()
     s3.put("s3://bucket/labels.zarr/mine/zarr.json", b"{}")
     assert "has been edited" in blockwork(census).stderr and s3.get("s3://bucket/labels.zarr/mine/zarr.json")
@@ -77,10 +80,34 @@ def test_a_lazy_result_does_not_show_the_next_calls_cells(s3):
         low.compute()
 
 
+def test_nor_those_of_any_other_job_and_nor_does_a_call_read_them(s3, run):
+    result = bw.reduce(SST, "min", "time", output="s3://bucket/out.zarr", processes=1)
+    for day in range(2):  # the second has the first's keys again
+        job = bw.Job.like(SST[0])
+        job.load(SST[day])
+        job.write_field("s3://bucket/out.zarr", like=SST[0], sst=np.asarray)
+        run(job)
+        for use in result.compute, lambda: bw.quantile(result, 0.5, processes=1):
+            with pytest.raises(bw.BadInput, match="replaced"):
+                use()
+
+
+@pytest.mark.parametrize("option", ["endpoint_url", "config_kwargs"])
+def test_an_input_is_known_whatever_its_storage_options(s3, option):
+    bw.map_overlap(np.negative, SST, depth=0, output=(url := "s3://bucket/sst.zarr"), processes=1)
+    value = {"endpoint_url": s3.server, "config_kwargs": {"retries": {"max_attempts": 3}}}[option]
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        bw.reduce(xr.open_zarr(url, storage_options={option: value}).result, "max", "time", output=url, processes=1)
+
+
 @pytest.mark.parametrize("ending", [".csv", ".nc"])
 def test_a_file_that_was_edited_and_sent_again_stays(s3, ending):
     url = f"s3://bucket/catalog{ending}"
     for _ in range(2):
         blockwork(f"{CENSUS} -o {url}").check_returncode()
-    s3.put(url, edited := s3.get(url) + b"# a note\n")
+    client = botocore.session.get_session().create_client("s3", endpoint_url=s3.server)
+    key, edited = dict(Bucket="bucket", Key=f"catalog{ending}"), s3.get(url) + b"# a note\n"
+    client.put_object(**key, Body=edited, Metadata=client.head_object(**key)["Metadata"])
+    assert "has been edited" in blockwork(f"{CENSUS} -o {url}").stderr and s3.get(url) == edited
+    s3.put(url, edited)
     assert "has been edited" in blockwork(f"{CENSUS} -o {url}").stderr and s3.get(url) == edited

@@ -3,13 +3,19 @@
 import importlib.metadata
 import json
 import os
+import shutil
 import subprocess
 
+import fsspec
+import h5py
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from harness import BLOCKWORK
+from obstore.store import LocalStore
 
 import blockwork as bw
 
@@ -156,28 +162,131 @@ def refusal(folder, words):
     return done.stderr if done.returncode else ""
 
 
-def test_a_store_to_which_the_user_has_added_stays(tmp_path):
+def add_a_variable(path):
+    mine = xr.Dataset({"mine": 7})
+    mine.to_zarr(path, mode="a") if path.suffix == ".zarr" else mine.to_netcdf(path, mode="a")
+
+
+def change_a_cell(path):
+    if path.suffix == ".zarr":
+        zarr.open_array(path / "sst", mode="r+")[...] = 7
+    else:
+        with netCDF4.Dataset(path, "r+") as file:
+            file["sst"][...] = 7
+
+
+def derive_under_the_same_name(path):
+    (elsewhere := path.parent / "derived").mkdir()
+    save(xr.load_dataset(path).drop_encoding().clip(max=7, keep_attrs=True), elsewhere / path.name)
+    path.rename(elsewhere / f"original{path.suffix}")
+    (elsewhere / path.name).rename(path)
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("edit", [add_a_variable, change_a_cell, derive_under_the_same_name])
+@pytest.mark.parametrize("write", [WRITERS[0], WRITERS[3]], ids=["field", "number"])
+def test_an_output_that_the_user_has_changed_stays(tmp_path, write, edit, ending):
+    write(ocean().sst, path := tmp_path / f"out{ending}")
+    edit(path)
+    edited = xr.load_dataset(path)
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write(ocean().sst, path)
+    xr.testing.assert_identical(xr.load_dataset(path), edited)
+
+
+def append_days(path):
+    xr.load_dataset(path).drop_encoding().to_zarr(path, append_dim="time")
+
+
+@pytest.mark.parametrize("edit", [append_days, lambda path: (path / "sst/notes.txt").write_text("checked"),
+                                  lambda path: (path / ".notes").write_text("checked")], ids=["days", "file", "hidden"])
+def test_a_store_to_which_the_user_has_added_stays(tmp_path, edit):
+    write_field(ocean().sst, path := tmp_path / "out.zarr")
+    edit(path)
+    files = sorted(path.rglob("*"))
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write_field(ocean().sst, path)
+    assert sorted(path.rglob("*")) == files
+
+
+def test_a_store_is_still_a_jobs_once_it_has_been_browsed_or_copied(tmp_path):
     write_field(ocean().sst, path := tmp_path / "out.zarr")
     (path / ".DS_Store").touch()
     write_field(ocean().sst, path)
-    xr.load_dataset(path).drop_encoding().assign(mine=7).to_zarr(path, mode="a")
+    write_field(ocean().sst, shutil.copytree(path, tmp_path / "copy/out.zarr", copy_function=shutil.copyfile))
+
+
+@pytest.mark.parametrize("edit", [lambda text: text + "# a note\n", lambda text: text.splitlines(True)[0],
+                                  lambda text: text.replace("1", "2")], ids=["longer", "shorter", "same size"])
+def test_a_catalog_that_the_user_has_edited_stays_whatever_its_time(tmp_path, edit):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.csv")
+    os.utime(path := tmp_path / "out.csv")
+    assert not refusal(tmp_path, f"{CENSUS} -o out.csv")
+    before = path.stat()
+    path.write_text(edit(path.read_text()))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o out.csv")
+
+
+def test_a_large_output_is_read_by_its_writer_even_if_its_time_shows_no_change(tmp_path):
+    noise = xr.DataArray(np.random.default_rng(0).integers(0, 2**63, (9, 1 << 20)), dims=("time", "x"))
+    write_field(noise, path := tmp_path / "out.nc")
+    before = path.stat()
+    with open(path, "r+b") as file:
+        file.seek(before.st_size // 2)
+        file.write(b"mine")
     with pytest.raises(bw.BadInput, match="has been edited"):
         write_field(ocean().sst, path)
-    assert xr.load_dataset(path).mine == 7
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with pytest.raises(bw.JobFailed, match="has been edited"):
+        write_field(ocean().sst, path)
 
 
-@pytest.mark.parametrize("name", ["out.csv", "out.nc"])
-def test_so_does_a_file_where_there_are_extended_attributes(tmp_path, name):
-    try:
-        os.setxattr(tmp_path, "user.trial", b"")
-    except OSError:
-        pytest.skip("this file system has no extended attributes")
-    assert not refusal(tmp_path, f"{CENSUS} -o {name}")
-    if name.endswith(".nc"):
-        xr.Dataset({"mine": ("k", np.arange(1000))}).to_netcdf(tmp_path / name, mode="a")
-    else:
-        (tmp_path / name).write_text((tmp_path / name).read_text() + "# a note\n")
-    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o {name}")
+def test_a_selection_with_the_catalogs_header_stays(tmp_path):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.csv")
+    pd.read_csv(tmp_path / "out.csv").head(1).to_csv(tmp_path / "chosen.csv", index=False)
+    assert "not an earlier job's output" in refusal(tmp_path, f"{CENSUS} -o chosen.csv")
+
+
+def test_synth_and_report_replace_only_their_own_files(tmp_path):
+    save(ocean(), tmp_path / "ocean.nc")
+    assert not refusal(tmp_path, f"{CENSUS} -o out.nc --dir job")
+    for command in "synth 2,1,64,64 -o", "report job -o", "report job --trace":
+        for name in "ocean.nc", "out.nc", "job/job.json":
+            assert "remove it, or choose another path" in refusal(tmp_path, f"{command} {name}")
+        for _ in range(2):
+            assert not refusal(tmp_path, f"{command} own")
+        (tmp_path / "own").unlink()
+
+
+def test_a_checked_run_spares_its_input_and_records_how_it_was_made(tmp_path):
+    write_field(ocean().sst, path := tmp_path / "ocean.nc", check=True)
+    assert "blocks" in xr.load_dataset(path).blockwork_settings
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        write_field(xr.open_dataset(path).sst, path, check=True)
+
+
+ROUTES = {
+    "url.zarr": lambda path: xr.open_zarr(f"file://{path}").sst,
+    "mapper.zarr": lambda path: xr.open_zarr(fsspec.get_mapper(str(path))).sst,
+    "cached.zarr": lambda path: xr.open_zarr(f"simplecache::file://{path}").sst,
+    "obstore.zarr": lambda path: xr.open_zarr(zarr.storage.ObjectStore(LocalStore(path), read_only=True)).sst,
+    "fsspec.nc": lambda path: xr.open_dataset(fsspec.open(path).open(), engine="h5netcdf", chunks={}).sst,
+    "open.nc": lambda path: xr.open_dataset(open(path, "rb"), engine="h5netcdf").sst,
+    "h5py.nc": lambda path: h5py.File(path)["sst"],
+    "h5py-file.nc": lambda path: h5py.File(open(path, "rb")),
+    "netcdf4.nc": netCDF4.Dataset,
+}
+
+
+@pytest.mark.parametrize("name", ROUTES)
+def test_an_input_stays_however_it_was_opened(tmp_path, name):
+    write_field(ocean().sst, path := tmp_path / name)
+    source, job = ROUTES[name](path), bw.Job(cells=4, blocks=1)
+    job.load(lambda: np.asarray((source if hasattr(source, "dtype") else source["sst"])[0, 0, :4]))
+    job.write_field(path, cells=np.asarray)
+    with pytest.raises(bw.BadInput, match="would replace the input"):
+        job.run(processes=1)
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
@@ -236,12 +345,24 @@ def test_a_lazy_result_does_not_outlive_its_store(tmp_path):
         high.compute()
 
 
-def test_a_resume_does_not_vouch_for_a_store_that_has_lost_a_chunk(tmp_path):
+def test_a_lazy_result_does_not_open_another_file_under_its_name(tmp_path):
+    low, high = (bw.reduce(ocean().sst, how, "time", output=tmp_path / "out.nc", processes=1) for how in ("min", "max"))
+    with xr.set_options(file_cache_maxsize=1):  # it closes both
+        save(ocean(), tmp_path / "other.nc")
+        assert (high == ocean().sst.max("time")).all()
+        for use in low.compute, lambda: bw.reduce(low, "sum", "x", processes=1):
+            with pytest.raises(bw.BadInput, match="replaced"):
+                use()
+
+
+@pytest.mark.parametrize("harm", [os.unlink, lambda chunk: chunk.write_bytes(b"")], ids=["lost", "emptied"])
+def test_a_resume_does_not_vouch_for_a_store_with_a_damaged_chunk(tmp_path, harm):
+    """Nor does it repair one unasked, since Zarr also removes a chunk that the user fills with NaN."""
     assert not refusal(tmp_path, f"{CENSUS} -o out.csv --labels labels.zarr --dir job")
     labels = xr.load_dataset(tmp_path / "labels.zarr")
-    next((tmp_path / "labels.zarr/eddy").glob("c.*")).unlink()
-    resumed = subprocess.run([BLOCKWORK, "resume", tmp_path / "job"], capture_output=True, text=True)
-    assert resumed.returncode == 1 and "--from-start" in resumed.stderr
+    harm(next((tmp_path / "labels.zarr/eddy").glob("c.*")))
+    assert "has been edited" in refusal(tmp_path, "resume job")
+    shutil.rmtree(tmp_path / "labels.zarr")
     assert not refusal(tmp_path, "resume --from-start job")
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "labels.zarr"), labels)
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
 #include <fstream>
@@ -83,6 +84,25 @@ TEST_F(Output, RefusesWhatCannotBecomeAFile) {
   EXPECT_THROW(check_writable(file.parent_path()), BadInput);
   EXPECT_THROW(check_writable(dir / "absent/answer"), BadInput);
   EXPECT_THROW(write_by_rename(dir / "absent/answer", [](const std::string&) {}), JobFailed);
+}
+
+// The launcher stalls, and is replaced, just before or just after it has asked the ledger.
+TEST_F(Output, AFinishThatHasBeenReplacedRenamesNothing) {
+  const auto write = [&](const char* text) {
+    write_by_rename(file, [&](const std::string& temporary) { std::ofstream(temporary) << text; });
+  };
+  for (const bool is_told : {true, false}) {
+    bool is_successor = false;
+    detail::publisher_role() = {{"job", "m0"}, [&] {
+                                  if (std::exchange(is_successor, true)) return;
+                                  write("new");
+                                  if (is_told) throw JobFailed("replaced");
+                                }};
+    EXPECT_THROW(write("stale"), JobFailed);
+    detail::publisher_role().reset();
+    EXPECT_EQ(read_file(file), "new");
+    EXPECT_THAT(names(), testing::ElementsAre("answer"));
+  }
 }
 
 }  // namespace

@@ -232,6 +232,24 @@ TEST(StagingOfAFile, ADraftThatAnotherHasOverwrittenOrReplacedIsNotPublished) {
   }
 }
 
+TEST(StagingOfAFile, NorIsOneThatWasCutShortOrWrittenThroughAnOpenDescriptor) {
+  for (const char* name : {"out.csv", "out.nc"}) {
+    for (const bool is_cut : {false, true}) {
+      const storage_rig::Scratch dir;
+      const Launcher launcher(dir / name);
+      const auto writer = launcher.write(launcher.emit());
+      writer->catch_up();
+      const fs::path draft = fs::directory_iterator(dir / "")->path() / "attempt-1/output.part";
+      constexpr int harm_at = 500'000;
+      while (fs::file_size(draft) < 2 * harm_at) std::this_thread::yield();
+      std::fstream held(draft);
+      is_cut ? fs::resize_file(draft, harm_at) : void(held.seekp(harm_at) << "harm" << std::flush);
+      EXPECT_THROW(writer->publish(), JobFailed) << name;
+      EXPECT_FALSE(fs::exists(dir / name));
+    }
+  }
+}
+
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {
   const Launcher launcher(path);
   EXPECT_FALSE(launcher.output().is_published(launcher.output().summary()));
@@ -305,16 +323,13 @@ TEST_P(Staging, AFencedWriterChangesNothingInABucket) {
   EXPECT_THAT(client.list_uploads(url), testing::IsEmpty());
 }
 
-TEST(CsvOutput, ReplacesOneWithItsHeaderOrItsLabelOrAnEmptyFile) {
+TEST(CsvOutput, ReplacesAnEmptyFileOrAnyJobsTableButNotOneThatOnlyHasItsHeader) {
   const storage_rig::Scratch dir;
   const fs::path path = dir / "out.csv";
-  for (const char* earlier : {"", "noise\n1\n"}) {
-    std::ofstream(path) << earlier;
-    Launcher(path).run();
-    fs::remove(path);
-  }
+  std::ofstream(path) << "noise\n1\n";
+  EXPECT_THROW(Launcher{path}, BadInput);
+  fs::resize_file(path, 0);
   Launcher(path).run();
-  if (::listxattr(path.c_str(), nullptr, 0) <= 0) GTEST_SKIP() << "no extended attributes here";
   Launcher(path, "other").run();
   std::ofstream(path) << "my,own\n";  // the same file, so the label is still on it
   EXPECT_THROW(Launcher{path}, BadInput);

@@ -1,4 +1,4 @@
-#include <blockwork/output.hpp>
+#include <blockwork/io/whole_file.hpp>
 
 #include "blockwork/commands.hpp"
 #include "history.hpp"
@@ -25,9 +25,13 @@ std::string page_of(const report::Json& history) {
   return html.append(page.substr(page.find(place) + place.size()));
 }
 
-void write(const std::string& path, std::string_view text) {
-  bw::check_writable(path);
-  bw::write_by_rename(path, [&](const std::string& temporary) {
+// It is asked for first, so that a refusal comes before anything is written.
+std::optional<bw::WholeFile> file_at(const std::string& path) {
+  return path.empty() ? std::nullopt : std::optional(bw::WholeFile(path, {}, "report"));
+}
+
+void write(const bw::WholeFile& file, std::string_view text) {
+  file.write([&](const std::string& temporary) {
     bw::replace_file(temporary, text, bw::Durable::no, bw::Readers::by_umask);
   });
 }
@@ -47,9 +51,11 @@ int report(const Words& words) {
   parse(app, words);
   if (page_file.empty() && trace_file.empty()) throw bw::BadInput("name a page with -o FILE.html");
 
+  const std::optional<bw::WholeFile> html = file_at(page_file);
+  const std::optional<bw::WholeFile> trace = file_at(trace_file);
   const report::Json history = report::history_of(dirs);
-  if (!page_file.empty()) write(page_file, page_of(history));
-  if (!trace_file.empty()) write(trace_file, text_of(report::trace_of(history)));
+  if (html) write(*html, page_of(history));
+  if (trace) write(*trace, text_of(report::trace_of(history)));
   return 0;
 }
 

@@ -11,6 +11,7 @@ namespace bw {
 struct Excerpt {
   Bytes bytes;
   std::int64_t file_bytes = 0;  // the size of the whole
+  std::string etag{};           // of an object
 };
 
 // From 1 to `max_bytes` of a file or of an s3:// object, or none if it ends before `offset`.

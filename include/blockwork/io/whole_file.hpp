@@ -1,7 +1,8 @@
 #pragma once
 
 // An output that `finish` writes in one go, such as a picture. Like a table or a field, it appears
-// whole or not at all, and replaces only what a job wrote. Link with Blockwork::io.
+// whole or not at all, and replaces only what is unchanged since a job wrote it. Link with
+// Blockwork::io.
 
 #include <blockwork/io/attributes.hpp>
 #include <blockwork/output.hpp>
@@ -14,10 +15,12 @@ class Destination;
 class WholeFile {
  public:
   // Make it before the job runs. Throws BadInput if the job cannot, or may not, write `path`.
-  WholeFile(const std::string& path, const Provenance& provenance);
+  // A program whose files are not a job's results names itself as their `author`, so that neither
+  // replaces the other's.
+  WholeFile(const std::string& path, const Provenance& provenance,
+            const std::string& author = "job");
 
-  // Texts that say how the file was made. Put them near its start, as they are and not compressed,
-  // since by them a later job knows that it may replace the file.
+  // Texts that say how the file was made. They are meant for its attributes.
   Attributes attributes() const;
 
   // Calls `fill` with a temporary name, at which it makes the file, or the store if the path ends

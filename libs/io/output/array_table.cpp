@@ -54,9 +54,9 @@ class ColumnSink final : public ChunkSink {
     }
   }
 
-  void publish(std::int64_t rows) override {
-    arrays_->publish(rows);
-    table_.on_published(rows);
+  Draft& complete(std::int64_t rows) override {
+    table_.on_complete(rows);
+    return arrays_->complete(rows);
   }
 
  private:

@@ -36,8 +36,8 @@ class ArrayWriter {
   // `position` counts chunks along each axis. Threads may call it at once.
   virtual void write_chunk(std::size_t array, const Shape& position, const Part& encoded) = 0;
 
-  // `rows` is the length of a table, and means nothing otherwise.
-  virtual void publish(std::int64_t rows) = 0;
+  // As that of DraftWriter. `rows` is the length of a table, and means nothing otherwise.
+  virtual Draft& complete(std::int64_t rows) = 0;
 };
 
 // The destination must outlive the writer.

@@ -1,7 +1,5 @@
 #include "io/output/bucket.hpp"
 
-#include <fmt/format.h>
-
 #include "objects/signing.hpp"
 
 namespace bw::io {
@@ -12,8 +10,11 @@ void send(const std::vector<objects::Request>& requests) {
   objects::send_all(requests, {}, [&](std::size_t i, const objects::Reply& reply, auto& error) {
     try {
       if (error) std::rethrow_exception(error);
-      const bool is_absent = reply.status == 404 && requests[i].method == "DELETE";
-      if (!reply.is_ok() && !is_absent) objects::refuse(requests[i].url, reply);
+      // A server may also not know the condition of a delete, and then the object stays.
+      const bool is_spared =
+          !requests[i].headers.empty() && (reply.status == 412 || reply.status == 501);
+      const bool is_settled = requests[i].method == "DELETE" && (reply.status == 404 || is_spared);
+      if (!reply.is_ok() && !is_settled) objects::refuse(requests[i].url, reply);
     } catch (const std::exception&) {
       failure = std::current_exception();
     }
@@ -23,23 +24,15 @@ void send(const std::vector<objects::Request>& requests) {
 
 }  // namespace
 
-std::string claim_url(const Destination& destination) {
-  return destination.path() + "/.blockwork-claim";
-}
+Hash md5_of(const Bytes& bytes) { return md5_in_etag(objects::md5_in_hex(bytes.text())); }
 
-std::string claim_text(const Destination& destination) {
-  return fmt::format("{} is being published by the job {}\n", destination.mark(),
-                     destination.context().job);
-}
-
-Hash md5_of(const Bytes& bytes) {
-  const std::string digits = objects::md5_in_hex(bytes.text());
+Hash md5_in_etag(const std::string& etag) {
+  const std::string digits = etag.substr(etag.starts_with('"') ? 1 : 0, 32);
+  if (digits.size() < 32 || digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return {};
+  }
   return {std::stoull(digits.substr(0, 16), nullptr, 16),
           std::stoull(digits.substr(16), nullptr, 16)};
-}
-
-bool is_etag_of(const std::string& etag, Hash md5) {
-  return etag.find(fmt::format("{:016x}{:016x}", md5.high, md5.low)) != std::string::npos;
 }
 
 void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents) {
@@ -56,36 +49,20 @@ void remove_all(std::span<const std::string> urls) {
   send(requests);
 }
 
+void remove_if_unchanged(std::span<const objects::Object> versions) {
+  std::vector<objects::Request> requests;
+  for (const objects::Object& one : versions) {
+    requests.push_back({"DELETE", one.url, {}, {{"if-match", one.etag}}});
+  }
+  send(requests);
+}
+
 std::vector<std::string> urls_under(const std::string& prefix) {
   std::vector<std::string> urls;
   for (objects::Object& object : objects::Client().list(prefix).objects) {
     urls.push_back(std::move(object.url));
   }
   return urls;
-}
-
-std::vector<std::string> names_under(const std::string& prefix) {
-  const objects::Client client;
-  const objects::Listing listing = client.list(prefix, {.is_shallow = true});
-  std::vector<std::string> names;
-  for (const objects::Object& object : listing.objects) {
-    if (object.url != prefix) names.push_back(object.url.substr(prefix.size()));
-  }
-  for (const std::string& folder : listing.folders) {
-    // Some servers list a folder that has been emptied.
-    if (client.list(folder, {.max_pages = 1}).objects.empty()) continue;
-    names.push_back(folder.substr(prefix.size(), folder.size() - prefix.size() - 1));
-  }
-  return names;
-}
-
-std::string stamp_of_store(const Destination& destination) {
-  const std::string prefix = destination.path() + "/";
-  std::string all;
-  for (const objects::Object& object : objects::Client().list(prefix).objects) {
-    if (object.url != claim_url(destination)) all += object.url + object.etag;
-  }
-  return objects::md5_in_hex(all);
 }
 
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
@@ -96,7 +73,11 @@ void empty_attempt(const Destination& destination, const std::string& attempt_pr
     if (!url.substr(attempt_prefix.size()).starts_with(upload_prefix)) continue;
     if (const auto id = client.get(url)) client.abort_upload({destination.path(), id->bytes});
   }
-  remove_all(urls);
+  constexpr std::size_t batch = 16 * requests_at_once;
+  for (std::size_t first = 0; first < urls.size(); first += batch) {
+    remove_all(std::span(urls).subspan(first, std::min(batch, urls.size() - first)));
+    destination.count_progress();
+  }
 }
 
 }  // namespace bw::io

@@ -15,26 +15,16 @@ inline constexpr std::size_t requests_at_once = 32;
 inline constexpr const char* alive_name = "alive";
 inline constexpr std::string_view upload_prefix = "upload-";
 
-// The header that labels a CSV as a job's. See Occupant.
-inline constexpr const char* label_header = "x-amz-meta-blockwork";
-
-// While a Zarr store is being published, it has this object, which names the job.
-std::string claim_url(const Destination& destination);
-std::string claim_text(const Destination& destination);
-
 // A store's ETag is mostly the MD5 of the object, so that is the checksum of a staged part.
 Hash md5_of(const Bytes& bytes);
-bool is_etag_of(const std::string& etag, Hash md5);
+Hash md5_in_etag(const std::string& etag);  // zero if it does not look like one
 
 // Sends many requests at once. A DELETE of what is absent succeeds.
 void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);
 void remove_all(std::span<const std::string> urls);
+void remove_if_unchanged(std::span<const objects::Object> versions);  // by their ETags
 
 std::vector<std::string> urls_under(const std::string& prefix);
-std::vector<std::string> names_under(const std::string& prefix);  // as in a folder
-
-// Of all of a Zarr store's objects, since the metadata of two runs may be the same.
-std::string stamp_of_store(const Destination& destination);
 
 // Deletes the objects of an attempt, apart from `alive`, and aborts its uploads.
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix);

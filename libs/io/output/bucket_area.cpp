@@ -6,6 +6,7 @@
 
 #include "io/output/bucket.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_store.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -47,19 +48,22 @@ class BucketArea final : public StagingArea {
     client_.remove(marker);
     is_shared_ = true;
     if (destination_.format() != Format::zarr) return;
-    const std::optional<objects::Contents> claim = client_.get(claim_url(destination_));
-    if (!claim || claim->bytes == claim_text(destination_)) return;
-    throw BadInput(fmt::format("cannot write {}: {}", url(), claimed_by_another));
+    const std::string objection = objection_to_claim(client_.get(claim_url()), root());
+    if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }
 
   void leave(bool is_over) noexcept override try {
     if (!is_over) return;
     remove_all(urls_under(root() + "markers/"));
     if (destination_.format() != Format::zarr) return;
-    // A writer that had stalled may have made it after another had published.
-    const std::optional<objects::Contents> claim = client_.get(claim_url(destination_));
-    if (claim && claim->bytes == claim_text(destination_) && attempts().empty()) {
-      client_.remove(claim->object.url);
+    // A writer that had stalled may have made it after another had published. But if anything has
+    // been left in the store, the claim must stay to explain that.
+    const std::optional<objects::Contents> claim = client_.get(claim_url());
+    if (!claim || !claim->bytes.starts_with(root()) || !attempts().empty()) return;
+    StoreListing store(destination_);
+    store.claim.reset();
+    if (store.objects.empty() || store.is_intact(Scrutiny::in_full)) {
+      remove_if_unchanged({&claim->object, 1});
     }
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they only take up space
   }
@@ -69,7 +73,8 @@ class BucketArea final : public StagingArea {
   }
 
   std::unique_ptr<Draft> open(const std::string& attempt) override {
-    return make_bucket_draft(destination_, root(), root() + attempt + "/");
+    const auto make = destination_.format() == Format::zarr ? make_store_draft : make_file_draft;
+    return make(destination_, root(), root() + attempt + "/");
   }
 
   // A writer that has been fenced may still add objects to its attempt, but never `alive`.
@@ -131,6 +136,7 @@ class BucketArea final : public StagingArea {
   std::string root() const {
     return url().substr(0, url().rfind('/') + 1) + destination_.name_of_area() + "/";
   }
+  std::string claim_url() const { return url() + "/" + Claim::key; }
   std::string alive(const std::string& attempt) const {
     return root() + attempt + "/" + alive_name;
   }
@@ -144,9 +150,13 @@ class BucketArea final : public StagingArea {
 
   // Over HTTP, the bucket's name is the first of the host's, or the first of the path's.
   bool holds(const std::string& input) const {
-    if (!objects::is_url(input) || objects::is_s3(input))
-      return (input + "/").starts_with(url() + "/");
+    if (!objects::is_url(input)) return false;
     const objects::S3Name own = objects::S3Name::of(url());
+    if (objects::is_s3(input)) {
+      const objects::S3Name other = objects::S3Name::of(input);
+      return other.real_bucket() == own.real_bucket() &&
+             (other.key + "/").starts_with(own.key + "/");
+    }
     const std::string address = input.substr(0, input.find_first_of("?#")) + "/";
     const std::size_t host = address.find("://") + 3;
     const std::string path = address.substr(address.find('/', host));
@@ -155,35 +165,22 @@ class BucketArea final : public StagingArea {
             path.starts_with("/" + own.key + "/"));
   }
 
-  static Occupant known_by(const objects::Object& object) {
-    const auto head = [url = object.url](std::size_t max_bytes) {
-      return read_excerpt(url, 0, max_bytes).value_or(Excerpt()).bytes;
-    };
-    return {.head = head, .stamp = [etag = object.etag] { return etag; }};
-  }
-
   std::optional<Occupant> occupying_file() const {
-    const std::optional<objects::Object> object = client_.head(url());
-    if (!object) return std::nullopt;
-    Occupant found = known_by(*object);
-    found.is_empty = object->bytes == 0;
-    // An object can be edited only by sending it again, and then it has lost its label.
-    found.is_edited = objects::send_one({"HEAD", url()}, {}).header(label_header).empty();
-    found.is_labelled = destination_.format() == Format::csv && !found.is_edited;
-    return found;
+    const std::optional<objects::Object> file = client_.head(url());
+    if (!file) return std::nullopt;
+    return Occupant{
+        .is_empty = file->bytes == 0,
+        .is_intact = [this, file](Scrutiny how) { return is_intact(destination_, *file, how); },
+        .stamp = file->etag,
+        .version = file->etag};
   }
 
-  // A store that is being published has its claim from before its first object until after its
-  // last, so the questions are asked in this order.
   std::optional<Occupant> occupying_store() const {
-    if (client_.list(url() + "/", {.max_pages = 1}).objects.empty()) return std::nullopt;
-    const bool is_claimed = client_.head(claim_url(destination_)).has_value();
-    const std::string root_metadata = url() + "/zarr.json";
-    Occupant found = known_by(client_.head(root_metadata).value_or(objects::Object{root_metadata}));
-    found.is_labelled = is_claimed;
-    found.entries = [this] { return names_under(url() + "/"); };
-    found.stamp = [this] { return stamp_of_store(destination_); };
-    return found;
+    const auto store = std::make_shared<StoreListing>(destination_);
+    if (store->objects.empty()) return std::nullopt;
+    return Occupant{.is_intact = std::bind_front(&StoreListing::is_intact, store),
+                    .stamp = store->stamp(),
+                    .version = store->version()};
   }
 
   const Destination& destination_;

@@ -6,7 +6,7 @@
 //     pieces-RANDOM/EPOCH-BLOCK-HASH.N    as in a folder
 //     attempt-RANDOM/alive                the attempt is fenced by deleting this, and then the rest
 //     attempt-RANDOM/upload-RANDOM        holds the id of a multipart upload, which fencing aborts
-//     attempt-RANDOM/RANDOM               a file of a Zarr store that the writer has made itself
+//     attempt-RANDOM/RANDOM               a part of the output, from which the writer has it copied
 
 #include "io/output/destination.hpp"
 

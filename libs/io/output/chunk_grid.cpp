@@ -1,6 +1,9 @@
 #include "io/output/chunk_grid.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <blockwork/errors.hpp>
 #include <cstring>
 #include <numeric>
 #include <set>
@@ -23,6 +26,18 @@ std::int64_t common_length(const Decomposition& first_window, int axis) {
       if (bounds.cells() > 0) length = std::gcd(length, bounds.lower[axis]);
     }
   }
+  return length;
+}
+
+// A chunk of fewer cells costs far more than the cells in it.
+constexpr std::int64_t min_chunk_cells = 1024;
+
+// The divisor of `whole` that is next below `wanted`; or next above, if that would be too short.
+std::int64_t divisor_near(std::int64_t whole, std::int64_t wanted, std::int64_t least) {
+  std::int64_t length = wanted;
+  while (whole % length != 0) --length;
+  if (length >= least) return length;
+  for (length = wanted; whole % length != 0;) ++length;
   return length;
 }
 
@@ -64,6 +79,7 @@ ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells,
     chunk_[axis] = must_divide[axis] ? common : typical;
     has_shared_chunks_ = has_shared_chunks_ || !must_divide[axis];
   }
+  const std::int64_t least_cells = std::min(min_chunk_cells, max_chunk_cells / 256);
   // Large chunks are divided along the slowest axes, so that whole rows stay together.
   std::vector<int> axes(chunk_.size());
   std::iota(axes.begin(), axes.end(), 0);
@@ -72,12 +88,22 @@ ChunkGrid::ChunkGrid(Decomposition decomposition, std::int64_t max_chunk_cells,
   }
   for (const int axis : axes) {
     const std::int64_t whole = chunk_[axis];
-    std::int64_t length =
-        std::clamp<std::int64_t>(max_chunk_cells / (chunk_.product() / whole), 1, whole);
-    while (must_divide[axis] && whole % length != 0) --length;
+    const std::int64_t across = chunk_.product() / whole;
+    std::int64_t length = std::clamp<std::int64_t>(max_chunk_cells / across, 1, whole);
+    if (must_divide[axis]) length = divisor_near(whole, length, divide_up(least_cells, across));
     chunk_[axis] = divide_up(whole, divide_up(whole, length));
     counts_[axis] = divide_up(grid.cells[axis], chunk_[axis]);
   }
+  // No chunk can reach into two windows, so uneven ones leave no choice.
+  constexpr std::int64_t max_tiny_chunks = 500'000;
+  if (!grid.windows || chunk_.product() >= 16 || chunk_count() <= max_tiny_chunks) return;
+  const int axis = grid.windows->axis;
+  if (counts_[axis] < 16 * grid.blocks[axis]) return;
+  throw BadInput(
+      fmt::format("the output would have {} chunks of {} cells, since the blocks along the axis of "
+                  "windows have "
+                  "no common length; give `boundaries` at the multiples of one length",
+                  chunk_count(), chunk_.product()));
 }
 
 void ChunkGrid::join_chunks(std::int64_t max_chunk_cells) {

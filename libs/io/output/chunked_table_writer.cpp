@@ -1,11 +1,12 @@
 #include "io/output/chunked_table_writer.hpp"
 
 #include "base/threads.hpp"
+#include "io/output/draft_writer.hpp"
 
 namespace bw::io {
 namespace {
 
-class ChunkedTableWriter final : public OutputWriter {
+class ChunkedTableWriter final : public DraftWriter {
  public:
   ChunkedTableWriter(const Destination& destination, std::int64_t chunk_rows,
                      std::unique_ptr<ChunkSink> sink)
@@ -28,7 +29,7 @@ class ChunkedTableWriter final : public OutputWriter {
   void catch_up() override { read_rows(); }
 
   // Only the last chunk may be left unfinished, and it must reach to the last row.
-  void publish() override {
+  Draft& complete() override {
     read_rows();
     const bool is_whole = end_ == rows_ &&
                           unfinished_.size() == (rows_ % chunk_rows_ > 0 ? 1 : 0) &&
@@ -37,7 +38,7 @@ class ChunkedTableWriter final : public OutputWriter {
     begun(std::max<std::int64_t>(rows_, 1));
     if (!unfinished_.empty()) finish(unfinished_.begin()->first);
     pool_.wait_for_all();
-    sink_->publish(rows_);
+    return sink_->complete(rows_);
   }
 
  private:

@@ -19,7 +19,7 @@ class ChunkSink {
   virtual void begin(std::int64_t chunk_rows) = 0;
   virtual void take(const FinishedChunk& chunk, const std::vector<Part>& parts, TaskPool& pool) = 0;
   virtual void finish(const Slices& slices, TaskPool& pool) = 0;
-  virtual void publish(std::int64_t rows) = 0;
+  virtual Draft& complete(std::int64_t rows) = 0;
 };
 
 // The destination must outlive it.

@@ -31,9 +31,9 @@ class TextSink final : public ChunkSink {
     pool.add([this, slices] { draft_->put_range(slices->front().chunk, {text_of(*slices)}); });
   }
 
-  void publish(std::int64_t /*rows*/) override {
-    draft_->publish();
-    table_.on_published(lines_);
+  Draft& complete(std::int64_t /*rows*/) override {
+    table_.on_complete(lines_);
+    return *draft_;
   }
 
  private:

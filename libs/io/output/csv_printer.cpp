@@ -9,9 +9,10 @@
 namespace bw::io {
 namespace {
 
-// Quotes a field as RFC 4180 requires.
+// Quotes a field as RFC 4180 requires, and a blank one too, since readers skip a blank line.
 std::string quoted_if_needed(const std::string& text) {
-  if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
+  const bool is_blank = text.find_first_not_of(" \t") == std::string::npos;
+  if (!is_blank && text.find_first_of(",\"\r\n") == std::string::npos) return text;
   std::string quoted = "\"";
   for (const char letter : text) quoted.append(letter == '"' ? 2 : 1, letter);
   return quoted + '"';

@@ -9,6 +9,7 @@
 #include "io/output/csv_chunks.hpp"
 #include "io/output/csv_printer.hpp"
 #include "io/output/direct_file.hpp"
+#include "io/output/draft_writer.hpp"
 #include "io/output/table_base.hpp"
 
 namespace bw::io {
@@ -30,7 +31,7 @@ std::span<char> text_buffer(std::size_t bytes) {
   return {room.data(), bytes};
 }
 
-class CsvWriter final : public OutputWriter {
+class CsvWriter final : public DraftWriter {
  public:
   CsvWriter(TableBase& table, const std::string& attempt, const std::string& header)
       : table_(table),
@@ -39,6 +40,7 @@ class CsvWriter final : public OutputWriter {
         watch_(table.destination(), draft_->path()),
         size_(header.size()) {
     file_.write(0, header);
+    watch_.expect(0, header);
     // The page cache would take a third of a single core. With more cores, it lets the threads
     // write side by side.
     if (usable_cores() == 1) direct_.emplace(file_, draft_->path());
@@ -58,15 +60,16 @@ class CsvWriter final : public OutputWriter {
     pool_.wait_for_all();
   }
 
-  void publish() override {
+ private:
+  Draft& complete() override {
     catch_up();
     file_.sync();
     watch_.check(file_);
-    draft_->publish();
-    table_.on_published(rows_);
+    if (file_.size() != size_) watch_.fail();
+    table_.on_complete(rows_);
+    return *draft_;
   }
 
- private:
   void write_batch() {
     pool_.add([this, pieces = std::exchange(batch_, {}), offset = size_, bytes = batch_bytes_] {
       const std::span<char> text = align_for_direct(text_buffer(bytes + page_bytes), offset, bytes);
@@ -80,7 +83,8 @@ class CsvWriter final : public OutputWriter {
     size_ += std::exchange(batch_bytes_, 0);
   }
 
-  void write_text(std::uint64_t offset, std::string_view text) const {
+  void write_text(std::uint64_t offset, std::string_view text) {
+    watch_.expect(offset, text);
     if (direct_) return direct_->write(offset, text);
     file_.write(offset, text);
     file_.keep_disk_near(offset, pool_.threads() * 2 * max_text_bytes);
@@ -89,7 +93,7 @@ class CsvWriter final : public OutputWriter {
   TableBase& table_;
   const std::unique_ptr<Draft> draft_;
   const OpenFile file_;
-  const DraftWatch watch_;
+  DraftWatch watch_;
   std::optional<DirectFile> direct_;
   std::uint64_t size_;                                 // without the batch
   std::vector<std::pair<std::uint64_t, Part>> batch_;  // each with the size of its text
@@ -105,7 +109,6 @@ class CsvTable final : public TableBase {
   void add_column(Column column) override {
     TableBase::add_column(std::move(column));
     printer_.add_column(columns().back());
-    destination_.set_mark(printer_.header());
     router_ = make_text_router(printer_.header());
   }
 

@@ -20,16 +20,14 @@ Format format_of(std::string_view path) {
   return path.ends_with(".zarr") || path.ends_with(".zarr/") ? Format::zarr : Format::other;
 }
 
-// The mark depends on the output's name. xarray copies attributes from one file to another, and so
-// a file that an analyst has derived from an output would otherwise pass for one.
-Destination::Destination(std::string path) : path_(std::move(path)), format_(format_of(path_)) {
+Destination::Destination(std::string path, std::string author)
+    : path_(std::move(path)), author_(std::move(author)), format_(format_of(path_)) {
   if (format_ == Format::zarr && path_.ends_with('/')) path_.pop_back();
   if (format_ == Format::netcdf) require_netcdf(path_);
   if (objects::is_url(path_) && !objects::is_s3(path_)) {
     throw BadInput(fmt::format("cannot write {}: give a path, or an s3:// URL", path_));
   }
   area_ = is_in_bucket() ? make_bucket_area(*this) : make_folder_area(*this);
-  mark_ = "Blockwork output " + short_hash(area_->output_name());
 }
 
 bool Destination::is_in_bucket() const { return objects::is_s3(path_); }
@@ -47,13 +45,12 @@ void Destination::refuse_if_in_store(const std::string& folder) const {
 
 void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
-  if (const std::string objection = objection_to_replacing(*this); !objection.empty()) {
-    throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
-  }
+  const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start);
+  if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
 }
 
 Attributes Destination::with_provenance(Attributes attributes) const {
-  attributes["blockwork"] = text_attribute(mark_);
+  attributes["blockwork"] = text_attribute("Blockwork output " + short_hash(area_->output_name()));
   for (auto& [name, text] : texts_of(provenance_)) attributes[name] = text_attribute(text);
   return attributes;
 }

@@ -15,10 +15,12 @@ Format format_of(std::string_view path);
 
 class Destination {
  public:
-  explicit Destination(std::string path);  // throws BadInput if nothing can be written there
+  // Throws BadInput if nothing can be written there. It replaces only outputs of the same author.
+  explicit Destination(std::string path, std::string author = "job");
   Destination(const Destination&) = delete;
 
   const std::string& path() const { return path_; }  // as the user gave it
+  const std::string& author() const { return author_; }
   Format format() const { return format_; }
   bool is_in_bucket() const;
   StagingArea& area() const { return *area_; }
@@ -33,16 +35,11 @@ class Destination {
   const Provenance& provenance() const { return provenance_; }
   const OutputContext& context() const { return context_; }
 
-  // A text near the start of the output, by which a later job knows that a job wrote it. A CSV has
-  // no place for one, so its header serves.
-  const std::string& mark() const { return mark_; }
-  void set_mark(std::string mark) { mark_ = std::move(mark); }
-
   // That of the Occupant which this job has published, once it has.
   const std::string& stamp() const { return stamp_; }
   void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
 
-  // Adds the mark and the provenance to the attributes of a whole file.
+  // Adds the provenance to the attributes of a whole file.
   Attributes with_provenance(Attributes attributes) const;
 
   // For Output::progress. Any thread may call these.
@@ -55,11 +52,11 @@ class Destination {
 
  private:
   std::string path_;
+  std::string author_;
   Format format_;
   Provenance provenance_;
   OutputContext context_;
   std::unique_ptr<StagingArea> area_;
-  std::string mark_;
   mutable std::string stamp_;
   mutable std::atomic<std::uint64_t> progress_ = 0;
 };

@@ -4,12 +4,13 @@
 #include <fmt/format.h>
 
 #include "base/task_pool.hpp"
+#include "io/output/draft_writer.hpp"
 #include "io/output/field_file.hpp"
 
 namespace bw::io {
 namespace {
 
-class FieldWriter final : public OutputWriter {
+class FieldWriter final : public DraftWriter {
  public:
   FieldWriter(FieldFile& file, std::string attempt)
       : file_(file),
@@ -35,7 +36,7 @@ class FieldWriter final : public OutputWriter {
     pool_.wait_for_all();
   }
 
-  void publish() override {
+  Draft& complete() override {
     for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
       const auto missing = std::ranges::find(is_written_[variable], false);
       if (missing == is_written_[variable].end()) continue;
@@ -43,7 +44,7 @@ class FieldWriter final : public OutputWriter {
            "were never written: write_field must be reached once in every window or iteration");
     }
     pool_.wait_for_all();
-    arrays_->publish(0);
+    return arrays_->complete(0);
   }
 
  private:

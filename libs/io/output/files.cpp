@@ -9,6 +9,8 @@
 
 #include <random>
 
+#include "base/threads.hpp"
+
 namespace bw::io {
 
 OpenFile::OpenFile(const Destination& destination, const fs::path& path, int flags)
@@ -58,7 +60,12 @@ DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
   if (events_) ::inotify_add_watch(events_.get(), draft_.c_str(), IN_CLOSE_WRITE);
 }
 
-// A draft that is gone has been fenced, which publishing finds out by itself.
+void DraftWatch::expect(std::uint64_t offset, std::string_view data) {
+  const Extent extent{offset, data.size(), XXH3_64bits(data.data(), data.size())};
+  const std::lock_guard lock(mutex_);
+  extents_.push_back(extent);
+}
+
 void DraftWatch::check(const OpenFile& file) const {
   inotify_event event{};
   const bool is_written = events_ && ::read(events_.get(), &event, sizeof event) > 0 &&
@@ -67,7 +74,15 @@ void DraftWatch::check(const OpenFile& file) const {
   struct stat named {};
   const bool is_replaced = ::fstat(file.fd(), &ours) == 0 && ::lstat(draft_.c_str(), &named) == 0 &&
                            ours.st_ino != named.st_ino;
-  if (!is_written && !is_replaced) return;
+  if (is_written || is_replaced) fail();
+  in_parallel(extents_.size(), destination_.area().threads(), [&](std::size_t i) {
+    const Bytes found = read_range(destination_, draft_, extents_[i].offset, extents_[i].size);
+    if (XXH3_64bits(found.data(), found.size()) != extents_[i].checksum) fail();
+    destination_.count_progress();
+  });
+}
+
+void DraftWatch::fail() const {
   destination_.fail("another process has changed " + draft_.native() +
                     "; to write it again: blockwork resume");
 }

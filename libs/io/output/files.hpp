@@ -2,6 +2,8 @@
 
 // The file calls that writers need. Each throws JobFailed with the name of the output.
 
+#include <mutex>
+
 #include "base/fd.hpp"
 #include "io/output/destination.hpp"
 
@@ -29,21 +31,31 @@ class OpenFile {
   Fd fd_;
 };
 
-// Notices that another process of this machine has written to a draft, or put another file in its
-// place. Times could not tell that from the writer's own writes. But the writer keeps the file
-// open, so whoever closes it after writing is somebody else. Without inotify it sees only a
-// replacement.
+// Notices that a draft is not what its writer wrote. It reads back what it has been told to expect.
+// For the rest, it sees a file that is put in the draft's place, and a process of this machine that
+// closes the draft after writing: the writer keeps it open, so that is somebody else.
 class DraftWatch {
  public:
   DraftWatch(const Destination& destination, fs::path draft);
 
+  void expect(std::uint64_t offset, std::string_view data);  // threads may call it at once
+
   // Call it before the writer closes any descriptor of its own. `file` is one of them.
   void check(const OpenFile& file) const;
+  [[noreturn]] void fail() const;
 
  private:
+  struct Extent {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    std::uint64_t checksum = 0;
+  };
+
   const Destination& destination_;
   const fs::path draft_;
   const Fd events_;
+  std::mutex mutex_;
+  std::vector<Extent> extents_;  // guarded by `mutex_`
 };
 
 void sync_directory(const Destination& destination, const fs::path& dir);

@@ -72,7 +72,7 @@ class FolderArea final : public StagingArea {
   Hash checksum(const Bytes& bytes) const override { return hash_of(bytes); }
 
   std::optional<Occupant> occupant() const override {
-    return occupant_of(target_, destination_.format(), ownership_.owner);
+    return occupant_of(destination_, target_, ownership_.owner);
   }
 
   // If the marker cannot be made, nothing is staged.

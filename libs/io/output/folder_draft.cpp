@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -11,6 +10,7 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/files.hpp"
+#include "io/output/folder_seal.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/replacing.hpp"
 
@@ -18,16 +18,6 @@ namespace bw::io {
 namespace {
 
 constexpr const char* name_in_attempt = "output.part";
-
-// Where the file system has extended attributes, a file is labelled with its size, which outlasts a
-// rewriting in place. So a table with other columns may replace a CSV, and an edited file is kept.
-constexpr const char* label_name = "user.blockwork";
-
-std::optional<off_t> size_on_label(const fs::path& file) {
-  std::array<char, 32> label{};
-  if (::lgetxattr(file.c_str(), label_name, label.data(), label.size() - 1) <= 0) return {};
-  return std::strtoll(label.data(), nullptr, 10);
-}
 
 // Whether `input` is the file or folder `found`, or lies in it, under whatever name.
 bool lies_in(const std::string& input, const struct stat& found) {
@@ -45,31 +35,10 @@ bool lies_in(const std::string& input, const struct stat& found) {
   return false;
 }
 
-// Of a store, this is the file that is written last.
-fs::path main_file(const fs::path& output, Format format) {
-  return format == Format::zarr ? output / "zarr.json" : output;
-}
-
 std::string size_and_time(const fs::path& file) {
   struct stat about {};
   if (::lstat(file.c_str(), &about) != 0) return "";
   return fmt::format("{} {}.{}", about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
-}
-
-// The time of an array's folder shows that it has lost a chunk, without a look at each one.
-std::string stamp_of(const fs::path& output, Format format) {
-  if (format != Format::zarr) return size_and_time(output);
-  std::vector<std::string> entries = names_in(output);
-  std::erase_if(entries, [](const std::string& name) { return name.starts_with('.'); });
-  std::ranges::sort(entries);
-  for (std::string& name : entries) name = fmt::format("{} {}", name, size_and_time(output / name));
-  return fmt::format("{} {}", size_and_time(main_file(output, format)),
-                     short_hash(fmt::format("{}", fmt::join(entries, "/"))));
-}
-
-Bytes head_of(const fs::path& file, std::size_t max_bytes) {
-  const Fd fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  return read_from(fd, 0, max_bytes).value_or(Bytes());
 }
 
 class FolderDraft final : public Draft {
@@ -105,28 +74,46 @@ class FolderDraft final : public Draft {
     copied_.push_back(std::move(copied));
   }
 
+  void seal() override {
+    if (stamp_.empty()) stamp_ = complete();
+    replacement_.check();
+    if (OutputListing(destination_, output_).stamp() == stamp_) return;
+    destination_.fail(output_.native() +
+                      " has vanished or changed; to write it again: blockwork resume");
+  }
+
+  // A label that is a file gets there first, and the earlier ones go last. They all move by way of
+  // the attempt's folder, so a fenced writer moves none.
   void publish() override {
+    seal();
+    const fs::path around = target_.parent_path();
+    const std::vector<std::string> labels = label_files_in(destination_, folder_);
+    for (const std::string& label : labels) {
+      destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
+      sync_directory(destination_, around);
+    }
+    take_name();
+    destination_.set_stamp(stamp_);
+    sync_directory(destination_, around);
+    if (labels.empty()) return;
+    for (const std::string& label : label_files_in(destination_, around)) {
+      if (label != labels.front()) ::rename((around / label).c_str(), (folder_ / label).c_str());
+    }
+  }
+
+ private:
+  // Returns the stamp.
+  std::string complete() {
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
     for (const Copied& copied : copied_) pool.add([&] { verify(copied); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
-    const OpenFile output(destination_, output_, O_RDONLY);
-    if (destination_.format() != Format::zarr) {
-      const std::string label = std::to_string(output.size());
-      ::fsetxattr(output.fd(), label_name, label.data(), label.size(), 0);
-    }
-    output.sync();
-    if (const std::string objection = objection_to_replacing(destination_); !objection.empty()) {
-      destination_.fail(objection);
-    }
-    std::string stamp = stamp_of(output_, destination_.format());
-    take_name();
-    destination_.set_stamp(std::move(stamp));
-    sync_directory(destination_, target_.parent_path());
+    if (destination_.format() == Format::zarr) sync_directory(destination_, output_);
+    OutputListing(destination_, output_).seal();
+    return OutputListing(destination_, output_).stamp();
   }
 
- private:
   // A file of the store that is also a staged file.
   struct Linked {
     fs::path place;
@@ -197,6 +184,8 @@ class FolderDraft final : public Draft {
   const fs::path folder_;
   const fs::path target_;
   const fs::path output_ = folder_ / name_in_attempt;
+  Replacement replacement_{destination_};
+  std::string stamp_;  // once it is sealed
 
   std::mutex mutex_;  // guards the rest
   bool has_root_ = false;
@@ -217,13 +206,14 @@ bool withdraw_draft(const fs::path& folder) {
   return ::rename((folder / name_in_attempt).c_str(), withdrawn.c_str()) == 0 || errno == ENOENT;
 }
 
-std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t owner) {
+std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,
+                                    uid_t owner) {
   struct stat found {};
   if (::lstat(target.c_str(), &found) != 0) {
     if (errno == ENOENT) return std::nullopt;
     return Occupant{std::generic_category().message(errno)};
   }
-  const bool is_store = format == Format::zarr;
+  const bool is_store = destination.format() == Format::zarr;
   if (S_ISLNK(found.st_mode)) return Occupant{"it has become a symbolic link"};
   if (found.st_uid != owner) {
     return Occupant{fmt::format("it belongs to another account (uid {})", found.st_uid)};
@@ -231,18 +221,13 @@ std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t
   if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
   if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
   if ((found.st_mode & S_IWUSR) == 0) return Occupant{"it is write-protected"};
-  // A CSV that has only been cut short holds nothing of the user's.
-  const off_t written = size_on_label(target).value_or(-1);
-  const bool is_csv = format == Format::csv;
-  const bool is_edited = is_csv ? found.st_size > written : found.st_size != written;
+  const auto listing = std::make_shared<OutputListing>(destination, target);
   std::error_code unreadable;
   return Occupant{.is_empty = fs::is_empty(target, unreadable),
-                  .is_edited = written >= 0 && is_edited,
-                  .is_labelled = is_csv && found.st_size == written,
                   .holds = [found](const std::string& input) { return lies_in(input, found); },
-                  .head = std::bind_front(head_of, main_file(target, format)),
-                  .entries = [target] { return names_in(target); },
-                  .stamp = std::bind_front(stamp_of, target, format)};
+                  .is_intact = std::bind_front(&OutputListing::is_intact, listing),
+                  .stamp = listing->stamp(),
+                  .version = listing->version()};
 }
 
 }  // namespace bw::io

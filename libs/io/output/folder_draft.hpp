@@ -17,6 +17,7 @@ std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::pat
 bool withdraw_draft(const fs::path& folder);
 
 // What has the name `target`, without following a link. `owner` is that of the files that we make.
-std::optional<Occupant> occupant_of(const fs::path& target, Format format, uid_t owner);
+std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,
+                                    uid_t owner);
 
 }  // namespace bw::io

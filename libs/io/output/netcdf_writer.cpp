@@ -21,6 +21,15 @@ using Kind = ElementType::Kind;
 // Neither library may be entered by two threads at once, even for different files.
 std::mutex libraries_mutex;
 
+// HDF5 closes all files when the program ends, and crashes on one that it has failed to close
+// before. So we do that in its place, and only if all has gone well.
+std::atomic<bool> has_failed = false;
+void close_library(int status, void* /*unused*/) {
+  if (status == 0 && !has_failed) H5close();
+}
+[[maybe_unused]] const bool closes_library =
+    H5dont_atexit() >= 0 && ::on_exit(close_library, nullptr) == 0;
+
 nc_type netcdf_type(ElementType type) {
   constexpr std::array integers{NC_BYTE, NC_SHORT, NC_INT, NC_INT64};
   constexpr std::array naturals{NC_UBYTE, NC_USHORT, NC_UINT, NC_UINT64};
@@ -131,7 +140,9 @@ class Layout {
   }
 
   void check(int status) const {
-    if (status != NC_NOERR) destination_.fail(nc_strerror(status));
+    if (status == NC_NOERR) return;
+    has_failed = true;
+    destination_.fail(nc_strerror(status));
   }
 
   const Destination& destination_;
@@ -161,12 +172,15 @@ class NetcdfWriter final : public ArrayWriter {
     reserve(bytes);
     Layout(destination_, draft_->path()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
-    file_ = checked(H5Fopen(draft_->path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
-    for (const ArrayDescription& array : description_.arrays) {
-      arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
-    }
+    open();
     lengths_.resize(arrays_.size());
     watch_.emplace(destination_, draft_->path());
+    for (std::size_t i = 0; i < arrays_.size(); ++i) {
+      const ArrayDescription& array = description_.arrays[i];
+      if (!array.chunk.empty() || array.type.kind == Kind::text) continue;
+      const haddr_t offset = H5Dget_offset(arrays_[i]);
+      if (offset != HADDR_UNDEF) watch_->expect(offset, array.values.text());
+    }
   }
 
   void write_chunk(std::size_t array, const Shape& position, const Part& part) override {
@@ -186,27 +200,63 @@ class NetcdfWriter final : public ArrayWriter {
       }
       checked(H5Dwrite_chunk(arrays_[array], H5P_DEFAULT, 0, first.data(), encoded.size(),
                              encoded.data()));
+      chunks_.push_back({array, first, encoded.size(), hash_of(encoded)});
     }
     ::sync_file_range(handle_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
     handle_.keep_disk_near(handle_.size());
   }
 
-  void publish(std::int64_t rows) override {
+  Draft& complete(std::int64_t rows) override {
     const std::lock_guard lock(libraries_mutex);
+    H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+    if (!watch_) destination_.fail("it was never begun");
+    watch_->check(handle_);
+    if (!close()) destination_.fail("HDF5 could not close it; is the disk full?");
+    open();  // anew, so that the index of the chunks is read from the file too
+    for (const Chunk& chunk : chunks_) {
+      if (!is_in_file(chunk)) watch_->fail();
+    }
     const hsize_t length = rows;
     for (std::size_t i = 0; description_.is_table && i < arrays_.size(); ++i) {
       checked(H5Dset_extent(arrays_[i], &length));
     }
-    if (watch_) watch_->check(handle_);
-    if (!close()) destination_.fail("HDF5 could not close it");
+    if (!close()) destination_.fail("HDF5 could not close it; is the disk full?");
     destination_.check(::ftruncate(handle_.fd(), static_cast<off_t>(handle_.size())) ==
                        0);  // frees what was reserved
     handle_.sync();
-    draft_->publish();
+    return *draft_;
   }
 
  private:
-  // After a failed write HDF5 cannot close the file, and crashes when the program ends. So room is
+  struct Chunk {
+    std::size_t array = 0;
+    std::vector<hsize_t> first;
+    hsize_t bytes = 0;
+    Hash hash;
+  };
+
+  void open() {
+    file_ = checked(H5Fopen(draft_->path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    for (const ArrayDescription& array : description_.arrays) {
+      arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
+    }
+  }
+
+  bool is_in_file(const Chunk& chunk) const {
+    const hid_t array = arrays_[chunk.array];
+    hsize_t bytes = 0;
+    if (H5Dget_chunk_storage_size(array, chunk.first.data(), &bytes) < 0 || bytes != chunk.bytes) {
+      return false;
+    }
+    const Bytes found(bytes);
+    std::uint32_t skipped_filters = 0;
+    destination_.count_progress();
+    return H5Dread_chunk(array, H5P_DEFAULT, chunk.first.data(), &skipped_filters, found.data()) >=
+               0 &&
+           skipped_filters == 0 && hash_of(found) == chunk.hash;
+  }
+
+  // After a failed write HDF5 cannot close the file, and keeps it open for good. So room is
   // claimed ahead of it, also for the index that it writes last.
   void reserve(std::uint64_t bytes) {
     constexpr std::uint64_t header_bytes = 256 << 10;
@@ -227,12 +277,14 @@ class NetcdfWriter final : public ArrayWriter {
     bool is_sound = true;
     for (const hid_t array : std::exchange(arrays_, {})) is_sound &= H5Dclose(array) >= 0;
     if (file_ >= 0) is_sound &= H5Fclose(std::exchange(file_, -1)) >= 0;
+    if (!is_sound) has_failed = true;
     return is_sound;
   }
 
   hid_t checked(hid_t result) const {
-    if (result < 0) destination_.fail("HDF5 reports an error; is the disk full?");
-    return result;
+    if (result >= 0) return result;
+    has_failed = true;
+    destination_.fail("HDF5 reports an error; is the disk full?");
   }
 
   const Destination& destination_;
@@ -243,6 +295,7 @@ class NetcdfWriter final : public ArrayWriter {
   hid_t file_ = -1;
   std::vector<hid_t> arrays_;
   std::vector<hsize_t> lengths_;  // of a table's columns
+  std::vector<Chunk> chunks_;     // that have been written
   std::uint64_t slack_bytes_ = 0;
 };
 

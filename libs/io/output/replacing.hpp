@@ -4,12 +4,23 @@
 
 namespace bw::io {
 
-// The one rule for every output: a job replaces only what a job wrote, and never its own input.
-// Returns why what now has the output's name must stay, and the remedy; or nothing. It is asked
-// before the job starts, and again just before the output takes its name.
-std::string objection_to_replacing(const Destination& destination);
+// The one rule for every output: a job replaces only what is unchanged since a job wrote it under
+// that name, and never its own input. Returns why what now has the output's name must stay, and the
+// remedy; or nothing.
+std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny);
 
-// A Zarr store's mark ends in this, so that a store to which the user has added is kept.
-std::string mark_of_variables(std::vector<std::string> names);
+// A writer asks the same when it seals its draft, and again just before that takes its name.
+class Replacement {
+ public:
+  explicit Replacement(const Destination& destination) : destination_(destination) {}
+
+  // Throws JobFailed if there is an objection. It reads the earlier output only if that has been
+  // touched since the last call.
+  void check();
+
+ private:
+  const Destination& destination_;
+  std::optional<std::string> passed_;  // the version that was found intact
+};
 
 }  // namespace bw::io

@@ -60,7 +60,7 @@ class StagedOutput : public Interface {
 
   bool is_published(const Bytes& summary) const final {
     const std::optional<Occupant> occupant = destination_.area().occupant();
-    const std::string stamp = occupant && occupant->stamp ? occupant->stamp() : "";
+    const std::string stamp = occupant ? occupant->stamp : "";
     return !stamp.empty() && stamp == from_bytes<Summary>(summary).stamp;
   }
 
@@ -71,7 +71,7 @@ class StagedOutput : public Interface {
 
  protected:
   Destination destination_;
-  std::int64_t row_count_ = 0;  // of a table, once it is published
+  std::int64_t row_count_ = 0;  // of a table, once it is complete
 
  private:
   struct Summary {

@@ -24,17 +24,18 @@ struct Part {
   Hash hash{};
 };
 
+// How closely an earlier output is looked at. See may_go_by_times() in seal.hpp.
+enum class Scrutiny : std::uint8_t { at_the_start, in_full };
+
 // Whatever has an output's name now. See replacing.hpp.
 struct Occupant {
   std::string obstacle{};  // why no output can take its place, whoever wrote it; or empty
   bool is_empty = false;
-  bool is_edited = false;    // the storage itself shows that it has changed since a job wrote it
-  bool is_labelled = false;  // the storage itself has a note that a job wrote it as it is now
   std::function<bool(const std::string& input)> holds{};  // it is that input, or contains it
-  std::function<Bytes(std::size_t max_bytes)> head{};     // of the file, or of a store's metadata
-  std::function<std::vector<std::string>()> entries{};    // at the top of a store
-  // It differs from that of any other output that has had the name, or that has lost a chunk.
-  std::function<std::string()> stamp{};
+  std::function<bool(Scrutiny)> is_intact{};              // its contents match its seal
+  // It differs from that of any other output that has had the name, or that has been changed.
+  std::string stamp{};
+  std::string version{};  // is_intact() gives the same answer for as long as this is the same
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
@@ -43,7 +44,8 @@ class Draft {
  public:
   virtual ~Draft() = default;
 
-  // Where the writer may make the output itself. There is nothing under this name at first.
+  // Where the writer may make the output itself. There is nothing under this name at first. The
+  // writer syncs what it makes, which on NFS also settles its time.
   virtual const fs::path& path() = 0;
 
   // Or else it hands over the output's parts, which are checked if they were staged. Threads may
@@ -53,7 +55,8 @@ class Draft {
   virtual void put(const std::string& /*key*/, const Part& /*part*/) { BW_REQUIRE(false); }
   virtual void put_range(std::int64_t /*index*/, const Part& /*part*/) { BW_REQUIRE(false); }
 
-  // Makes the output durable and gives it its name, if replacing.hpp allows that.
+  // As those of OutputWriter. Both ask whether replacing.hpp allows it.
+  virtual void seal() = 0;
   virtual void publish() = 0;
 };
 

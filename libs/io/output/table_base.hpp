@@ -18,7 +18,7 @@ class TableBase : public StagedOutput<TableFile> {
   const std::vector<Column>& columns() const final { return columns_; }
   std::int64_t row_count() const final { return row_count_; }
 
-  void on_published(std::int64_t rows) { row_count_ = rows; }
+  void on_complete(std::int64_t rows) { row_count_ = rows; }
 
  protected:
   // In a worker. Rows that go to a RowChunker become messages, which must not depend on the

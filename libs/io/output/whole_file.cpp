@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/io/whole_file.hpp>
 
 #include "base/held_folder.hpp"
@@ -7,15 +9,19 @@
 
 namespace bw {
 
-WholeFile::WholeFile(const std::string& path, const Provenance& provenance)
-    : destination_(std::make_shared<io::Destination>(path)) {
-  destination_->prepare({.job = io::random_word(), .machine = ""});
+WholeFile::WholeFile(const std::string& path, const Provenance& provenance,
+                     const std::string& author)
+    : destination_(std::make_shared<io::Destination>(path, author)) {
   destination_->check_for(provenance);
 }
 
 Attributes WholeFile::attributes() const { return destination_->with_provenance({}); }
 
 void WholeFile::write(const std::function<void(const std::string&)>& fill) const {
+  // Outside a job, all of a user's writers share one area, so each clears what a death has left.
+  const detail::PublisherRole role = detail::publisher_role().value_or(
+      detail::PublisherRole{{.job = "user" + std::to_string(::geteuid()), .machine = ""}});
+  destination_->prepare(role.context);
   io::StagingArea& area = destination_->area();
   const std::string attempt = "attempt-" + io::random_word();
   const auto clean_up = [&] {
@@ -24,6 +30,11 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
   };
   try {
     area.begin_attempt(attempt);
+    const std::vector<std::string> attempts = area.attempts();
+    role.confirm();
+    for (const std::string& other : attempts) {
+      if (other != attempt) area.erase(area.fence(other));
+    }
     const std::unique_ptr<io::Draft> draft = area.open(attempt);
     fill(for_children(draft->path()));
     if (is_directory(draft->path())) {
@@ -31,6 +42,7 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
         io::OpenFile(*destination_, entry, O_RDONLY).sync();
       }
     }
+    io::OpenFile(*destination_, draft->path(), O_RDONLY).sync();
     draft->publish();
   } catch (...) {
     clean_up();

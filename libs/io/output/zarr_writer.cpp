@@ -7,7 +7,6 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/compression.hpp"
-#include "io/output/replacing.hpp"
 #include "io/output/zarr_metadata.hpp"
 
 namespace bw::io {
@@ -31,7 +30,7 @@ class ZarrWriter final : public ArrayWriter {
     draft_->put(key, encoded);
   }
 
-  void publish(std::int64_t rows) override {
+  Draft& complete(std::int64_t rows) override {
     json arrays = json::object();
     TaskPool pool(threads_);
     for (std::size_t index = 0; index < description_.arrays.size(); ++index) {
@@ -45,12 +44,8 @@ class ZarrWriter final : public ArrayWriter {
       pool.add([this, text, name = array.name] { draft_->put(name + "/zarr.json", text); });
     }
     pool.wait_for_all();
-    std::vector<std::string> names;
-    for (const ArrayDescription& array : description_.arrays) names.push_back(array.name);
-    Attributes attributes = description_.attributes;
-    attributes.at("blockwork").text += mark_of_variables(std::move(names));
-    draft_->put("zarr.json", as_text(group_metadata(attributes, arrays)));
-    draft_->publish();
+    draft_->put("zarr.json", as_text(group_metadata(description_.attributes, arrays)));
+    return *draft_;
   }
 
  private:

@@ -38,9 +38,7 @@ Publisher::Status Publisher::step() {
     case Stage::failing:
       return fail();
     case Stage::delivering:
-      // The program is not given its result twice, even if the files had to be published again.
-      if (!std::exchange(has_delivered_, true)) host_.deliver();
-      return go_to(Stage::recording);
+      return deliver();
     default:
       return work();
   }
@@ -105,12 +103,13 @@ Publisher::Status Publisher::work() {
     }
     if (stage_ == Stage::writing) {
       host_.write(attempts_.own(), keep_what_is_published());
+      host_.seal();
       return go_to(Stage::confirming);
     }
     host_.publish();
     return go_to(Stage::delivering);
-  } catch (const JobFailed& error) {
-    failure_ = error.what();
+  } catch (const JobFailed&) {
+    failure_ = std::current_exception();
     return go_to(Stage::failing);
   }
 }
@@ -138,6 +137,24 @@ Publisher::Status Publisher::confirm() {
   return has_head_start_ ? go_to(Stage::looking) : give_way();
 }
 
+// The program's own work shows no progress, and however long it takes, that is not a fault. It may
+// add to the outputs, so it follows every publication, also a second one by the same launcher.
+Publisher::Status Publisher::deliver() {
+  host_.renew(lease_.renewal().while_alive());
+  try {
+    host_.deliver();
+    return go_to(Stage::recording);
+  } catch (const std::exception&) {
+    failure_ = std::current_exception();
+    return go_to(Stage::failing);
+  }
+}
+
+Answer Publisher::confirm_role() {
+  if (!refresh()) return Answer::unanswered;
+  return lease_.is_held() ? Answer::yes : Answer::no;
+}
+
 Publisher::Status Publisher::record() {
   Note note{job_.epoch};
   for (const auto& output : attempts_.outputs()) note.summaries.push_back(output->summary());
@@ -149,7 +166,7 @@ Publisher::Status Publisher::record() {
 // A launcher that has been replaced, or whose attempt a stalled one has fenced, is not to blame.
 Publisher::Status Publisher::fail() {
   if (!refresh()) return Status::unanswered;
-  if (lease_.is_held() && !attempts_.is_own_fenced()) throw JobFailed(failure_);
+  if (lease_.is_held() && !attempts_.is_own_fenced()) std::rethrow_exception(failure_);
   return give_way();
 }
 

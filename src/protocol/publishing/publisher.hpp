@@ -3,10 +3,12 @@
 // Decides which holder of a finished job's log publishes its outputs and delivers its result.
 //
 // A holder begins an attempt, claims the role of publisher in the ledger, fences all other
-// attempts, publishes, and then records in the ledger that it is done. An attempt exists before its
-// claim, so whoever claims later finds it and fences it. Only the latest claim can be recorded as
-// done. So once the ledger says that the job is published, no earlier attempt can take effect any
-// more.
+// attempts, seals every output, publishes them, gives the program its result, and then records in
+// the ledger that it is done. An attempt exists before its claim, so whoever claims later finds it
+// and fences it. Only the latest claim can be recorded as done. So once the ledger says that the
+// job is published, no earlier attempt can take effect any more.
+
+#include <exception>
 
 #include "protocol/publishing/attempts.hpp"
 #include "protocol/role_lease.hpp"
@@ -23,8 +25,10 @@ class PublisherHost {
   virtual void renew(std::optional<LeaseRenewal> renewal) = 0;
 
   // The first writes what is left of the log into the attempt, but for the outputs that are to be
-  // kept as they are. The second gives the others their names. Both throw JobFailed.
+  // kept as they are. The second seals all others, and the third gives them their names. They throw
+  // JobFailed.
   virtual void write(const std::string& attempt, const std::vector<bool>& is_kept) = 0;
+  virtual void seal() = 0;
   virtual void publish() = 0;
   virtual void drop_writers() = 0;
   virtual void deliver() = 0;  // gives the program its result
@@ -67,6 +71,10 @@ class Publisher {
   // JobFailed if the output cannot be written here, and the other holder then tries.
   Status step();
 
+  // For the files that the program writes while it is given its result: whether this launcher still
+  // has the role.
+  RoleLease::Answer confirm_role();
+
   // The machine that has published the job, or else the last to try. Empty if none has.
   std::string machine() const;
 
@@ -103,6 +111,7 @@ class Publisher {
   Status claim();
   Status work();
   Status confirm();
+  Status deliver();
   Status record();
   Status fail();
   Status give_way();
@@ -116,8 +125,7 @@ class Publisher {
   bool has_head_start_;
   Stage stage_ = Stage::looking;
   std::optional<bool> repeats_;  // known once the ledger has answered
-  bool has_delivered_ = false;
-  std::string failure_;
+  std::exception_ptr failure_;
 };
 
 }  // namespace bw

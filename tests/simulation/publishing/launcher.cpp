@@ -165,7 +165,18 @@ void Launcher::write(const std::string& attempt, const std::vector<bool>& is_kep
   write_chunks(attempt, chunks);
 }
 
+// The disk may be found full only when one of the outputs is synced.
+void Launcher::seal() {
+  for (std::size_t path = 0; path < outputs_.size(); ++path, ++progress_) {
+    if (is_kept_[path]) continue;
+    is_disk_full_ = is_disk_full_ || world.is_faulty(40);
+    if (is_disk_full_) throw JobFailed("the disk is full");
+    outputs_[path]->seal(attempt_);
+  }
+}
+
 void Launcher::publish() {
+  may_deliver_ = true;
   for (std::size_t path = 0; path < outputs_.size(); ++path, ++progress_) {
     if (!is_kept_[path]) outputs_[path]->publish(attempt_, record_->epoch);
   }
@@ -173,7 +184,14 @@ void Launcher::publish() {
 
 void Launcher::deliver() {
   if (!reaches_call()) return;
-  world.expect(!std::exchange(has_delivered_, true), "truth", "a program gets its result twice");
+  world.expect(std::exchange(may_deliver_, false), "truth",
+               "a program gets its result twice for one publication");
+  if (world.is_faulty(10)) {
+    event("slow-finish");
+    world.pass(draw_stall());
+  }
+  for (const auto& output : outputs_) output->annotate();
+  if (!reaches_call()) return;
   if (world.is_script) state().has_draft = true;
 }
 

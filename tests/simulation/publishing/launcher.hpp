@@ -39,6 +39,7 @@ class Launcher final : private PublisherHost, private Registers {
   Time now() override { return world.now; }
   void renew(std::optional<LeaseRenewal> renewal) override { renewal_ = std::move(renewal); }
   void write(const std::string& attempt, const std::vector<bool>& is_kept) override;
+  void seal() override;
   void publish() override;
   void drop_writers() override { written_ = 0; }
   void deliver() override;
@@ -61,7 +62,7 @@ class Launcher final : private PublisherHost, private Registers {
   std::vector<bool> is_kept_;
   bool is_following_ = true;
   bool is_disk_full_ = false;
-  bool has_delivered_ = false;
+  bool may_deliver_ = false;
 
   bool is_alive_ = true;
   bool is_busy_ = false;

@@ -25,7 +25,24 @@ void ModelOutput::write_chunk(const std::string& attempt, int chunk, const JobRe
   draft->chunks.insert(chunk);
 }
 
+void ModelOutput::seal(const std::string& attempt) {
+  std::optional<Store>& draft = draft_in(attempt);
+  if (!draft) throw JobFailed("the draft is gone");
+  draft->is_sealed = true;
+}
+
+void ModelOutput::annotate() {
+  if (!launcher_.reaches_call() || !file_system().outputs.contains(path_)) return;
+  file_system().outputs.at(path_).is_annotated = true;
+}
+
 void ModelOutput::publish(const std::string& attempt, Epoch epoch) {
+  for (int path = 0; path < launcher_.world.paths; ++path) {
+    const auto& others = file_system().areas[{launcher_.job, path}].attempts;
+    const auto other = others.find(attempt);
+    launcher_.world.expect(other == others.end() || !other->second || other->second->is_sealed,
+                           "phases", "an output takes its name while another may still fail");
+  }
   if (!launcher_.world.can_exchange && draft_in(attempt)) file_system().outputs.erase(path_);
   std::optional<Store> store = std::exchange(draft_in(attempt), std::nullopt);
   if (!store) throw JobFailed("the draft is gone");

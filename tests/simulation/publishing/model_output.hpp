@@ -11,6 +11,8 @@ class ModelOutput final : public Output {
 
   void enter();
   void write_chunk(const std::string& attempt, int chunk, const JobRecord& record);
+  void seal(const std::string& attempt);
+  void annotate();  // as the program's `finish` may
   void publish(const std::string& attempt, Epoch epoch);
 
   void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) override;

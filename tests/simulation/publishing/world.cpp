@@ -1,8 +1,10 @@
 // The checkers here and in model_output.cpp:
 //
 //   whole      a store that is given its name has every chunk
+//   phases     no output is given its name before all are sealed
 //   order      no attempt takes effect once a later one is done, or the script has gone on
-//   truth      when the ledger says "published", the files are those of that very run
+//   truth      when the ledger says "published", the files are those of that very run, with what
+//              its `finish` has added
 //   pieces     no piece is removed while a run needs it
 //   liveness   a sound job is published, if need be by a resume, and no launcher waits for ever
 //   leftovers  nothing stays in a staging area
@@ -242,10 +244,11 @@ void World::check_published(int job, const RoleLease::Entry& done) {
   jobs[job].published = epoch;
   const std::map<int, Store>& outputs = file_system_of(std::stoi(done.machine.substr(1))).outputs;
   const auto is_of_this_run = [&](const auto& entry) {
-    return entry.second.job == job && entry.second.epoch == epoch;
+    return entry.second.job == job && entry.second.epoch == epoch && entry.second.is_annotated;
   };
   expect(std::ranges::count_if(outputs, is_of_this_run) == paths, "truth",
-         "the job is recorded as published, but an output is absent or another run's");
+         "the job is recorded as published, but an output is absent, another run's or as it was "
+         "before `finish`");
 }
 
 void World::check_leftovers() {

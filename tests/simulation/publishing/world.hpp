@@ -20,6 +20,8 @@ struct Store {
   Epoch epoch{};  // of the outcome for which it was completed
   std::set<int> chunks{};
   std::uint64_t stamp = 0;
+  bool is_sealed = false;
+  bool is_annotated = false;  // by the program, once it was published
 };
 
 struct Area {

@@ -26,12 +26,16 @@ struct Holder final : PublisherHost {
         publisher({name, Epoch(2), true, is_late}, digest_of(to_bytes(name, is_late)), attempts,
                   registers, *this) {}
 
-  Time now() override { return {}; }
-  void renew(std::optional<LeaseRenewal> /*renewal*/) override {}
+  Time now() override { return time; }
+  void renew(std::optional<LeaseRenewal> next) override { renewal = std::move(next); }
   void write(const std::string& /*attempt*/, const std::vector<bool>& /*is_kept*/) override {}
+  void seal() override {}
   void publish() override {}
   void drop_writers() override {}
-  void deliver() override { is_saved = true; }
+  void deliver() override {
+    finish();
+    is_saved = true;
+  }
   bool may_have_gone_on() override {
     std::exchange(stall, [] {})();
     return is_saved;
@@ -45,6 +49,9 @@ struct Holder final : PublisherHost {
 
   bool& is_saved;  // the result, for the script's other machines
   std::function<void()> stall = [] {};
+  std::function<void()> finish = [] {};
+  Time time{};
+  std::optional<LeaseRenewal> renewal;
   Attempts attempts;
   Publisher publisher;
 };
@@ -75,6 +82,21 @@ TEST(Publishing, ASlowWriterThatCannotBeFencedKeepsWhatItHasWritten) {
   while (birch.publisher.machine() != "birch") birch.publisher.step();
   EXPECT_EQ(ash.run(), Status::published);
   EXPECT_EQ(ash.attempts.own(), attempt);
+  EXPECT_EQ(birch.run(), Status::not_needed);
+}
+
+TEST(Publishing, ASlowFinishKeepsItsRole) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash("ash", false, registers, is_saved);
+  Holder birch("birch", false, registers, is_saved);
+  ash.finish = [&] {
+    for (; birch.time < Time(10min); birch.time += LeaseRenewal::interval) {
+      ash.renewal.value().tick(registers, birch.time, /*progress=*/0);
+      ASSERT_EQ(birch.run(), Status::waiting);
+    }
+  };
+  EXPECT_EQ(ash.run(), Status::published);
   EXPECT_EQ(birch.run(), Status::not_needed);
 }
 

@@ -1,0 +1,23 @@
+#pragma once
+
+// What lets the files that `finish` writes be fenced, as a job's other outputs are.
+//
+// A launcher may stall inside `finish`, and be replaced by another that runs it too. So a writer
+// makes its draft, lists the job's other drafts for that path, confirms that it still has the role,
+// withdraws those, and only then publishes. If it is replaced after it has confirmed, its successor
+// finds its draft. And all that it has listed are those of its predecessors.
+
+#include <blockwork/output.hpp>
+
+namespace bw::detail {
+
+struct PublisherRole {
+  OutputContext context;
+  // Throws JobFailed if another launcher has taken the role.
+  std::function<void()> confirm = [] {};
+};
+
+// It has a value while this process runs a job's `finish`.
+std::optional<PublisherRole>& publisher_role();
+
+}  // namespace bw::detail

@@ -1,0 +1,13 @@
+# A damaged draft was published
+
+Group: output. Kind: wrong answer. Rank: 2. State: fixed.
+
+**How it showed.** A draft that was cut short by name, or written through an open descriptor, took the output's name.
+
+**Cause.** The writer only watched for a process that closed the draft.
+
+**Fix.** It reads back every range of a CSV, and every chunk and numeric coordinate of a NetCDF file.
+
+**Test.** `StagingOfAFile.NorIsOneThatWasCutShortOrWrittenThroughAnOpenDescriptor`
+
+**Cost.** One more read of the file.

@@ -1,0 +1,13 @@
+# `write_by_rename` in a stalled `finish` replaced a newer file
+
+Group: output. Kind: lost data. Rank: 2. State: fixed.
+
+**How it showed.** The holder woke long after another had delivered the result, and renamed its old file.
+
+**Cause.** Its temporary file was not fenced.
+
+**Fix.** Inside `finish` it confirms its role, and removes the job's other temporary files for that path.
+
+**Test.** `Output.AFinishThatHasBeenReplacedRenamesNothing`
+
+**Cost.** One read of the ledger, and a listing of the folder, for each file.

@@ -1,0 +1,13 @@
+# A job that failed left neither the old store nor the new in a bucket
+
+Group: output. Kind: lost data. Rank: 1. State: fixed.
+
+**How it showed.** The bucket refused writes midway. Neither store could be opened, and a new run was refused.
+
+**Cause.** The writer destroyed the earlier store first, and its claim outlived it.
+
+**Fix.** The new chunks have [other keys](../seals.md#buckets), and the root is switched last. A claim holds only while its attempt is there.
+
+**Test.** `test_publishing.py::test_the_earlier_store_outlasts_a_job_that_the_bucket_refuses`
+
+**Cost.** Every second store has Zarr's `v2` keys, and the bucket holds both stores for a while.

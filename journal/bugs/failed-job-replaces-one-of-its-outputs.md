@@ -1,0 +1,13 @@
+# A job that failed left new labels beside the old catalog
+
+Group: output. Kind: lost data. Rank: 1. State: fixed.
+
+**How it showed.** The disk was full for the catalog, but the labels had been replaced.
+
+**Cause.** Each output was finished and renamed before the next.
+
+**Fix.** All are sealed before any is published.
+
+**Test.** `test_publishing.py::test_a_job_that_cannot_write_one_output_replaces_none`, `Planted.publishing-one-output-before-the-next-is-sealed`
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A late copy made a new store in a bucket unreadable
+
+Group: output. Kind: wrong answer. Rank: 2. State: fixed.
+
+**How it showed.** A request that had timed out put the closing note over the new root.
+
+**Cause.** The note's source stayed until the very end.
+
+**Fix.** The root is never closed, and a tombstone's source is deleted before any new metadata is copied.
+
+**Test.** `test_publishing.py::test_no_request_that_arrives_late_harms_its_own_store`
+
+**Cost.** None.

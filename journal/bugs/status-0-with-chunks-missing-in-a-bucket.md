@@ -1,0 +1,13 @@
+# A store in a bucket lacked chunks after status 0
+
+Group: output. Kind: wrong answer. Rank: 2. State: fixed.
+
+**How it showed.** The user removed the store while it was being copied, and half of its cells read as NaN.
+
+**Cause.** The writer never looked at its copies or its claim again.
+
+**Fix.** It checks both against a listing, before and after the root is written.
+
+**Test.** `test_publishing.py::test_a_store_that_is_removed_while_it_is_copied_fails_the_job`
+
+**Cost.** A few more listings.

@@ -1,0 +1,34 @@
+# Seals, and publishing in two phases
+
+2027-01-05
+
+## The problem
+We knew an output by a mark, a header, a size and the names of its variables. All of these say that a job once wrote it, and none that it is still what the job wrote, so a second run destroyed corrections.
+And each output was finished and renamed before the next was looked at. [The bugs](bugs/README.md) of the group `output` have the cases. We chose by reasoning, and measured nothing.
+
+## Where a hash of the contents is kept
+| option | verdict |
+| --- | --- |
+| In the modification time | It says nothing of the contents, and `touch` breaks it. |
+| In an attribute | Attributes would then depend on the storage, and a CSV has none. |
+| Always in a file beside the output | It survives `cp -r`, but every good run would leave a hidden file. |
+| **With the output, wherever there is room** | Chosen. A Zarr store has it as white space after its root's JSON, an object in its metadata, and a file in an extended attribute. Only without those is there a file beside it. |
+
+The hash covers the name, so that a copy which the user has put aside stays. Every machine checks an output at the start, so a large one passes there if its times show no change. The writer always reads it.
+
+A store that has lost a chunk is now refused, where it used to be replaced. Zarr removes a chunk that the user fills with NaN, so the loss cannot be told from an edit.
+
+## Drafts
+A draft without a name (`O_TMPFILE`) cannot be damaged by name, but NFS has none, and that is where other machines can reach a draft. So the writer reads back what it wrote.
+
+## Buckets
+- **Two kinds of key.** A store cannot be switched at once if old and new chunks have the same keys. Zarr 3 has two encodings without slashes, and writers use them in turn.
+- **Every write is a copy out of the attempt.** Staged pieces outlive a fence, so they are first copied into the attempt. Fencing empties that, and a late request finds no source.
+- **Tombstones.** `If-Match` on a delete does not help if a later store has the same bytes under that key. So a key is first overwritten with a text that no other object has, and deleted if it is still that.
+- **Claims** name the attempt, so the claim of a job that has failed holds nobody up.
+
+A server that has read a copy's source, and stores it only after a later job has published, is beyond this. That needs conditions on a copy's target, which few servers have.
+
+## `finish`
+The lease is renewed for as long as the process runs `finish`. We did not record the files as published before it, because a successor would then run `finish` on files that another had half changed.
+What `finish` writes is not known beforehand, so it cannot be part of the job's attempts. Its writers fence each other instead: see `publisher_role.hpp`.

@@ -1,0 +1,152 @@
+// A single file in an object store. Its seal is in its metadata, which is given when the upload
+// begins. So that happens only once all parts are known.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/arithmetic.hpp"
+#include "base/threads.hpp"
+#include "io/output/bucket_draft.hpp"
+#include "io/output/files.hpp"
+#include "io/output/piece.hpp"
+#include "io/output/seal.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr std::int64_t max_upload_parts = 10'000;
+constexpr std::int64_t max_buffered_bytes = 128 << 20;
+constexpr const char* label_header = "x-amz-meta-blockwork";
+
+std::int64_t part_bytes_for(std::int64_t size) {
+  return std::max(Draft::range_bytes, divide_up(size, max_upload_parts));
+}
+
+// Calls `visit` with the index and the offset of each part of a file of this size.
+void for_each_part(std::int64_t size, const std::function<void(std::size_t, std::int64_t)>& visit) {
+  const std::int64_t step = part_bytes_for(size);
+  in_parallel(std::max<std::int64_t>(1, divide_up(size, step)),
+              std::max<std::int64_t>(2, max_buffered_bytes / step),
+              [&](std::size_t index) { visit(index, static_cast<std::int64_t>(index) * step); });
+}
+
+// S3's ETag for an upload is the MD5 of its parts' MD5s. So the listed ETag mostly confirms a seal.
+std::string label_for(const Destination& destination, Hash md5_of_parts) {
+  return in_hex(seal_of(destination, {{"", md5_of_parts}}));
+}
+
+Hash md5_of_parts(const std::map<std::size_t, Hash>& parts) {
+  std::string digests;
+  for (const auto& [index, md5] : parts) {
+    for (const std::uint64_t half : {md5.high, md5.low}) {
+      for (int shift = 56; shift >= 0; shift -= 8) digests += static_cast<char>(half >> shift);
+    }
+  }
+  return md5_of(Bytes::copy_of(digests));
+}
+
+class FileDraft final : public BucketDraft {
+ public:
+  using BucketDraft::BucketDraft;
+
+  void put_range(std::int64_t index, const Part& part) override {
+    if (index >= max_upload_parts) {
+      destination_.fail(fmt::format("a CSV in an object store can have {} GB at most; write Zarr",
+                                    max_upload_parts * range_bytes / 1'000'000'000));
+    }
+    Part gathered = gather(part);
+    const std::lock_guard lock(mutex_);
+    ranges_[index] = std::move(gathered);
+  }
+
+ private:
+  void send(const fs::path& local) override {
+    const auto size = static_cast<std::int64_t>(OpenFile(destination_, local, O_RDONLY).size());
+    for_each_part(size, [&](std::size_t index, std::int64_t offset) {
+      put_range(static_cast<std::int64_t>(index),
+                {read_range(destination_, local, offset, part_bytes_for(size))});
+    });
+  }
+
+  void prepare() override {
+    std::map<std::size_t, Hash> hashes;
+    for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
+    if (ranges_.empty() || ranges_.rbegin()->first != ranges_.size() - 1) {
+      destination_.fail("some of its rows are missing");
+    }
+    // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
+    // were lost. They are listed before the attempt is found alive, to spare those of a later job.
+    upload_ = client_.begin_upload(destination_.path(),
+                                   {{label_header, label_for(destination_, md5_of_parts(hashes))}});
+    client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), upload_.id);
+    earlier_ = client_.list_uploads(destination_.path());
+    check_alive();
+    parts_.resize(ranges_.size());
+    in_parallel(parts_.size(), requests_at_once, [&](std::size_t i) { add_to_upload(i); });
+    check_alive();
+  }
+
+  void add_to_upload(std::size_t index) {
+    const Part& range = ranges_.at(index);
+    const int number = static_cast<int>(index + 1);
+    const auto bytes = static_cast<std::int64_t>(range.size);
+    const auto copy = [&](const std::string& from) {
+      return (parts_[index] = client_.copy_part(upload_, number, {from, bytes}, 0, bytes)).etag;
+    };
+    if (bytes == 0 || md5_in_etag(copy_of(range, copy)) != range.hash) {
+      const Bytes checked = read_part(destination_, range);
+      parts_[index] = client_.put_part(upload_, number, checked.text());
+    }
+    destination_.count_progress();
+  }
+
+  std::string take_name() override {
+    std::string etag = join_parts();
+    for (const objects::Upload& one : earlier_) {
+      if (one.url == upload_.url && one.id != upload_.id) client_.abort_upload(one);
+    }
+    return etag;
+  }
+
+  // A store may copy all the bytes again before it replies. A successor would wait as long, so for
+  // a second with each part the wait counts as progress, and the writer keeps its role.
+  std::string join_parts() const {
+    using Clock = std::chrono::steady_clock;
+    const auto wait = [this, until = Clock::now() + std::chrono::seconds(parts_.size())] {
+      if (Clock::now() < until) destination_.count_progress();
+    };
+    return objects::Client({.while_waiting = wait}).complete_upload(upload_, parts_).value_or("");
+  }
+
+  std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
+  objects::Upload upload_;
+  std::vector<objects::Part> parts_;
+  std::vector<objects::Upload> earlier_;
+};
+
+}  // namespace
+
+std::unique_ptr<Draft> make_file_draft(const Destination& destination, std::string area,
+                                       std::string attempt) {
+  return std::make_unique<FileDraft>(destination, std::move(area), std::move(attempt));
+}
+
+bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny) {
+  const std::string label = objects::send_one({"HEAD", file.url}, {}).header(label_header);
+  if (label.empty()) return false;
+  if (label == label_for(destination, md5_in_etag(file.etag))) return true;
+  // It has been sent again with its metadata, or else the server's ETags are no hashes.
+  if (may_go_by_times(scrutiny, file.bytes, 1)) return true;
+  std::mutex mutex;
+  std::map<std::size_t, Hash> hashes;
+  for_each_part(file.bytes, [&](std::size_t index, std::int64_t offset) {
+    const auto part = read_excerpt(file.url, offset, part_bytes_for(file.bytes));
+    const Hash hash = md5_of(part.value_or(Excerpt()).bytes);
+    destination.count_progress();
+    const std::lock_guard lock(mutex);
+    hashes[index] = hash;
+  });
+  return label == label_for(destination, md5_of_parts(hashes));
+}
+
+}  // namespace bw::io

@@ -1,0 +1,172 @@
+#include "io/output/folder_seal.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/xattr.h>
+
+#include "base/threads.hpp"
+#include "io/output/files.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr const char* label_attribute = "user.blockwork";
+constexpr std::uint64_t range_bytes = 4 << 20;  // that one thread hashes at a time
+
+std::int64_t nanoseconds(const timespec& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+std::string prefix_of_label_files(const Destination& destination) {
+  return fmt::format(".seal-{}-", short_hash(destination.area().output_name()));
+}
+
+std::vector<std::string> labels_of(const Destination& destination, const fs::path& file) {
+  std::array<char, 64> label{};
+  if (::lgetxattr(file.c_str(), label_attribute, label.data(), label.size() - 1) > 0) {
+    return {label.data()};
+  }
+  std::vector<std::string> labels = label_files_in(destination, file.parent_path());
+  for (std::string& name : labels) name.erase(0, prefix_of_label_files(destination).size());
+  return labels;
+}
+
+std::optional<Bytes> read_plainly(const fs::path& file, std::uint64_t offset, std::uint64_t size) {
+  return read_from(Fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)), offset,
+                   size);
+}
+
+}  // namespace
+
+OutputListing::OutputListing(const Destination& destination, fs::path output)
+    : destination_(destination), output_(std::move(output)) {
+  for (std::vector<std::string> unseen{""}; !unseen.empty();) {
+    const std::string name = std::move(unseen.back());
+    unseen.pop_back();
+    destination.count_progress();
+    struct stat about {};
+    if (::lstat(path_of(name).c_str(), &about) != 0) {
+      is_complete_ = false;
+      continue;
+    }
+    if (!name.empty()) newest_ns_ = std::max(newest_ns_, nanoseconds(about.st_mtim));
+    if (S_ISDIR(about.st_mode)) {
+      std::error_code error;
+      for (const std::string& entry : names_in(path_of(name), error)) {
+        if (!is_litter(entry)) unseen.push_back(fs::path(name) / entry);
+      }
+      is_complete_ = is_complete_ && !error;
+    } else {
+      is_complete_ = is_complete_ && S_ISREG(about.st_mode);
+      files_.emplace(name, about);
+      bytes_ += about.st_size;
+    }
+  }
+}
+
+std::string OutputListing::stamp() const {
+  std::string all;
+  for (const auto& [name, about] : files_) {
+    all += fmt::format("{} {} {}/", name, about.st_size, nanoseconds(about.st_mtim));
+  }
+  return in_hex(hash_of(Bytes::copy_of(all)));
+}
+
+std::string OutputListing::version() const {
+  std::string all = fmt::format("{} {}", stamp(), is_complete_);
+  for (const auto& [name, about] : files_) {
+    all += fmt::format("/{} {}", about.st_ino, nanoseconds(about.st_ctim));
+  }
+  return in_hex(hash_of(Bytes::copy_of(all)));
+}
+
+std::string OutputListing::text_of_root() const {
+  if (!files_.contains(root_metadata)) return "";
+  const auto text = read_plainly(path_of(root_metadata), 0, files_.at(root_metadata).st_size);
+  return text ? std::string(text->text()) : "";
+}
+
+std::optional<Hash> OutputListing::seal_of_contents() const {
+  struct Range {
+    const std::string* name;
+    std::uint64_t offset;
+    std::uint64_t size;
+    std::optional<Hash> hash{};
+  };
+  std::vector<Range> ranges;
+  FileHashes hashes;
+  for (const auto& [name, about] : files_) {
+    hashes[name] = {};
+    const std::uint64_t size = name == root_metadata ? 0 : about.st_size;
+    for (std::uint64_t at = 0; at < size; at += range_bytes) {
+      ranges.push_back({&name, at, std::min(range_bytes, size - at)});
+    }
+  }
+  in_parallel(ranges.size(), destination_.area().threads(), [&](std::size_t i) {
+    Range& range = ranges[i];
+    const auto bytes = read_plainly(path_of(*range.name), range.offset, range.size);
+    if (bytes) range.hash = hash_of(*bytes);
+    destination_.count_progress();
+  });
+  for (const Range& range : ranges) {
+    if (!range.hash) return std::nullopt;
+    hashes[*range.name] = hash_of(to_bytes(hashes[*range.name], *range.hash));
+  }
+  if (is_store()) {
+    std::string root = text_of_root();
+    take_seal(root);
+    hashes[root_metadata] = hash_of(Bytes::copy_of(root));
+  }
+  return is_complete_ ? std::optional(seal_of(destination_, hashes)) : std::nullopt;
+}
+
+// After the seal, a label has the size and time that the file had when it was sealed.
+std::string OutputListing::tail_of_label() const {
+  return "-" + short_hash(in_hex(seal_of(destination_, {{stamp(), {}}})));
+}
+
+bool OutputListing::is_intact(Scrutiny scrutiny) const {
+  const bool goes_by_times = may_go_by_times(scrutiny, bytes_, files_.size());
+  if (is_store()) {
+    std::string root = text_of_root();
+    const std::optional<Hash> seal = take_seal(root);
+    if (!seal || !is_complete_) return false;
+    const bool is_root_newest = nanoseconds(files_.at(root_metadata).st_mtim) == newest_ns_;
+    return (goes_by_times && is_root_newest) || seal_of_contents() == seal;
+  }
+  const std::vector<std::string> labels = labels_of(destination_, output_);
+  if (labels.empty()) return false;
+  const auto has_same_time = [&](auto& label) { return label.ends_with(tail_of_label()); };
+  if (goes_by_times && std::ranges::any_of(labels, has_same_time)) return true;
+  const std::optional<Hash> seal = seal_of_contents();
+  return seal &&
+         std::ranges::any_of(labels, [&](auto& label) { return label.starts_with(in_hex(*seal)); });
+}
+
+void OutputListing::seal() const {
+  const std::optional<Hash> seal = seal_of_contents();
+  if (!seal) destination_.fail("it cannot be read back; to write it again: blockwork resume");
+  if (is_store()) {
+    const OpenFile root(destination_, path_of(root_metadata), O_WRONLY | O_NOFOLLOW);
+    std::string text = text_of_root();
+    take_seal(text);
+    root.write(text.size(), line_for(*seal));
+    return root.sync();
+  }
+  const std::string label = in_hex(*seal) + tail_of_label();
+  const OpenFile file(destination_, output_, O_RDONLY | O_NOFOLLOW);
+  if (::fsetxattr(file.fd(), label_attribute, label.data(), label.size(), 0) != 0) {
+    const fs::path beside = output_.parent_path() / (prefix_of_label_files(destination_) + label);
+    OpenFile(destination_, beside, O_WRONLY | O_CREAT).sync();
+  }
+  file.sync();
+}
+
+std::vector<std::string> label_files_in(const Destination& destination, const fs::path& folder) {
+  std::vector<std::string> names = names_in(folder);
+  const std::string prefix = prefix_of_label_files(destination);
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+  return names;
+}
+
+}  // namespace bw::io

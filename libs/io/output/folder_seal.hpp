@@ -1,0 +1,49 @@
+#pragma once
+
+// Seals (seal.hpp) in a file system.
+//
+// A single file has no place for its seal, so that goes on a label: an extended attribute, or where
+// there are none, the name of an empty hidden file beside it.
+
+#include <sys/stat.h>
+
+#include "io/output/seal.hpp"
+
+namespace bw::io {
+
+// The files of an output or a draft, as they were at one time. It follows no link.
+class OutputListing {
+ public:
+  OutputListing(const Destination& destination, fs::path output);
+
+  // It changes with any file's name, size or time. Renaming the output does not change it.
+  std::string stamp() const;
+  // It also changes if a file is replaced, or its time is put back.
+  std::string version() const;
+
+  bool is_intact(Scrutiny scrutiny) const;
+
+  // Seals a draft, and syncs the seal. A label that needs a file is left beside the draft.
+  void seal() const;
+
+ private:
+  bool is_store() const { return !files_.contains(""); }
+  fs::path path_of(const std::string& name) const {
+    return name.empty() ? output_ : output_ / name;
+  }
+  std::string text_of_root() const;
+  std::optional<Hash> seal_of_contents() const;  // nothing if a file cannot be read
+  std::string tail_of_label() const;
+
+  const Destination& destination_;
+  fs::path output_;
+  std::map<std::string, struct stat> files_;  // a single file has the name ""
+  std::uint64_t bytes_ = 0;
+  std::int64_t newest_ns_ = 0;  // of all that is in a store; a folder's shows a removal
+  bool is_complete_ = true;
+};
+
+// The files in `folder` that are labels for the destination's name.
+std::vector<std::string> label_files_in(const Destination& destination, const fs::path& folder);
+
+}  // namespace bw::io

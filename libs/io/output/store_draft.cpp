@@ -1,0 +1,275 @@
+// A Zarr store takes its name in an object store in these steps. Only the first is long, and it
+// leaves an earlier store whole. See bucket_store.hpp.
+//
+//   1. It is claimed, and the chunks are copied to keys that the earlier store does not use.
+//   2. The earlier arrays' metadata is buried, so that no reader mixes the arrays of two stores.
+//      The root has a copy of it, by which xarray still reads the earlier store.
+//   3. The new arrays' metadata is copied, and last of all the root.
+//   4. What is left of the earlier store is removed, and then the claim.
+
+#include <fmt/format.h>
+
+#include "base/threads.hpp"
+#include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_store.hpp"
+#include "io/output/files.hpp"
+#include "io/output/piece.hpp"
+
+namespace bw::io {
+namespace {
+
+using Files = std::map<std::string, Part>;  // by their keys within the store
+
+// The text is not parsed, since Python writes NaN into it, which is not JSON.
+std::string with_keys(const Destination& destination, std::string text, ChunkKeys keys) {
+  constexpr std::string_view field = R"("chunk_key_encoding")";
+  const std::string encoding =
+      fmt::format(R"({{"name": "{}", "configuration": {{"separator": "."}}}})",
+                  keys == ChunkKeys::usual ? "default" : "v2");
+  for (std::size_t at = text.find(field); at != std::string::npos; at = text.find(field, at)) {
+    at = text.find_first_not_of(": \n", at + field.size());
+    if (at == std::string::npos || text[at] != '{') continue;
+    std::size_t end = at + 1;
+    for (int depth = 1; depth > 0 && end < text.size(); ++end) {
+      depth += (text[end] == '{' ? 1 : 0) - (text[end] == '}' ? 1 : 0);
+    }
+    if (text.find(R"("default")", at) >= end)
+      destination.fail("give its chunks Zarr's default keys");
+    if (keys == ChunkKeys::bare || text.find(R"(".")", at) >= end)
+      text.replace(at, end - at, encoding);
+  }
+  return text;
+}
+
+// A chunk's key is given as "ARRAY/c", and then its position with dots or slashes.
+std::string renamed(std::string key, ChunkKeys keys) {
+  const std::size_t start = fmt::format("/{}", key).rfind("/c");
+  if (start == std::string::npos ||
+      key.find_first_not_of("0123456789./", start + 1) != std::string::npos) {
+    return key;
+  }
+  std::replace(key.begin() + static_cast<std::ptrdiff_t>(start), key.end(), '/', '.');
+  if (keys == ChunkKeys::usual) return key;
+  return key.substr(0, start) + (key.size() == start + 1 ? "0" : key.substr(start + 2));
+}
+
+class StoreDraft final : public BucketDraft {
+ public:
+  using BucketDraft::BucketDraft;
+
+  void put(const std::string& key, const Part& part) override {
+    const Part kept = is_metadata(key) ? part : gather(part);
+    const std::lock_guard lock(mutex_);
+    files_.emplace(key, kept);
+  }
+
+ private:
+  void send(const fs::path& local) override {
+    for (const auto& entry : fs::recursive_directory_iterator(local)) {
+      if (entry.is_directory()) continue;
+      put(entry.path().lexically_relative(local),
+          {read_range(destination_, entry, 0, entry.file_size())});
+    }
+  }
+
+  std::string url_of(const std::string& key) const { return destination_.path() + "/" + key; }
+
+  // Returns the seal.
+  Hash lay_out(ChunkKeys keys) {
+    laid_out_.clear();
+    FileHashes hashes;
+    for (const auto& [key, part] : files_) {
+      if (is_litter(key)) continue;
+      Part made = part;
+      if (is_metadata(key)) {
+        made.bytes = Bytes::copy_of(with_keys(destination_, std::string(part.bytes.text()), keys));
+      }
+      const auto& entry = *laid_out_.emplace(renamed(key, keys), made).first;
+      hashes[entry.first] = is_metadata(key) ? md5_of(made.bytes) : made.hash;
+    }
+    if (!laid_out_.contains(root_metadata)) destination_.fail("it is not a store of Zarr 3");
+    const Hash seal = seal_of_store(destination_, hashes, keys);
+    Bytes& root = laid_out_.at(root_metadata).bytes;
+    root = Bytes::copy_of(std::string(root.text()) + line_for(seal));
+    return seal;
+  }
+
+  void prepare() override {
+    const StoreListing found = claim();
+    // A writer before this one may have died just after it had published.
+    is_there_ = !found.is_being_switched() && found.seal == lay_out(found.keys);
+    if (is_there_) return;
+    const bool has_root = found.objects.contains(root_metadata);
+    const ChunkKeys keys =
+        has_root && found.keys == ChunkKeys::usual ? ChunkKeys::bare : ChunkKeys::usual;
+    lay_out(keys);
+    if (found.is_being_switched()) bury_arrays(found);
+    std::vector<std::string> spare;  // of a writer that failed; the new store would show them
+    for (const auto& [key, object] : found.objects) {
+      if (keys_of_chunk(key) == keys && !laid_out_.contains(key)) spare.push_back(key);
+    }
+    remove(bury(spare));
+    std::vector<Part*> texts;
+    for (auto& [key, part] : laid_out_) {
+      if (is_metadata(key)) texts.push_back(&part);
+    }
+    in_parallel(texts.size(), requests_at_once, [&](auto i) { *texts[i] = gather(*texts[i]); });
+    check_alive();
+    copy_if([](const std::string& key) { return keys_of_chunk(key).has_value(); });
+    check_copies();
+  }
+
+  std::string take_name() override {
+    if (!is_there_) {
+      const StoreListing found = check_copies();
+      if (!write_claim({attempt_, found.etag_of_root()})) fail_as_disturbed();
+      bury_arrays(found);
+      copy_if([](const std::string& key) { return !keys_of_chunk(key) && key != root_metadata; });
+      check_copies();
+      copy_if([](const std::string& key) { return key == root_metadata; });
+    }
+    const StoreListing found = check_copies();
+    tidy_up(found);
+    return found.stamp();
+  }
+
+  // Returns the store as it is once no other writer can change it.
+  StoreListing claim() {
+    // A fenced writer's claim may arrive at any time.
+    constexpr int max_tries = 10;
+    for (int tries = 1; !try_to_claim(); ++tries) {
+      if (tries == max_tries) fail_as_disturbed();
+    }
+    replacement_.check();
+    return StoreListing(destination_);
+  }
+
+  bool try_to_claim() {
+    const StoreListing found(destination_);
+    if (const std::string objection = objection_to_claim(found.claim, area_); !objection.empty()) {
+      destination_.fail(objection);
+    }
+    claim_ = found.claim ? found.claim->object : objects::Object();
+    check_alive();
+    const bool is_nobodys = found.objects.empty() || found.is_being_switched();
+    return write_claim({attempt_, is_nobodys ? found.etag_of_root() : ""});
+  }
+
+  // It takes the place of `claim_`, and of no other.
+  bool write_claim(const Claim& claim) {
+    const std::string url = url_of(Claim::key);
+    const std::string text = claim.text();
+    const objects::Headers condition = claim_.etag.empty()
+                                           ? objects::Headers{{"if-none-match", "*"}}
+                                           : objects::Headers{{"if-match", claim_.etag}};
+    const objects::Reply reply = objects::send_one({"PUT", url, {}, condition, text}, {});
+    if (!reply.is_ok() && reply.status != 412 && reply.status != 404) objects::refuse(url, reply);
+    const std::optional<objects::Contents> there = client_.get(url);
+    if (!there || there->bytes != text) return false;
+    claim_ = there->object;
+    return true;
+  }
+
+  [[noreturn]] void fail_as_disturbed() const {
+    check_alive();
+    destination_.fail(
+        "another job or program has changed it meanwhile; to write it again: blockwork resume");
+  }
+
+  void copy_if(const std::function<bool(const std::string&)>& is_due) {
+    std::vector<std::pair<const Files::value_type*, std::string*>> copies;
+    for (const auto& file : laid_out_) {
+      if (is_due(file.first)) copies.emplace_back(&file, &etags_[file.first]);
+    }
+    in_parallel(copies.size(), requests_at_once, [&](std::size_t i) {
+      const auto& [key, part] = *copies[i].first;
+      const std::string url = url_of(key);
+      *copies[i].second = copy_of(part, [&](auto& from) { return client_.copy(from, url); });
+      check_copy(url, *copies[i].second, part);
+    });
+  }
+
+  // Checks that the claim is still this writer's, and that all its copies are there.
+  StoreListing check_copies() const {
+    StoreListing found(destination_);
+    const auto is_there = [&](const auto& copy) {
+      const auto object = found.objects.find(copy.first);
+      if (object == found.objects.end()) return false;
+      // A request that was repeated may have been carried out twice.
+      if (object->second.etag != copy.second) {
+        check_copy(object->second.url, object->second.etag, laid_out_.at(copy.first));
+      }
+      return true;
+    };
+    const bool has_claim = found.claim && found.claim->object.etag == claim_.etag;
+    if (!has_claim || !std::ranges::all_of(etags_, is_there)) fail_as_disturbed();
+    return found;
+  }
+
+  void bury_arrays(const StoreListing& found) {
+    std::vector<std::string> keys;
+    for (const auto& [key, object] : found.objects) {
+      if (!keys_of_chunk(key) && key != root_metadata) keys.push_back(key);
+    }
+    bury(keys);
+  }
+
+  // The store is published, so a failure here must not keep the job's other outputs back. The claim
+  // then stays, and the next writer tidies up.
+  void tidy_up(const StoreListing& found) try {
+    std::vector<std::string> earlier;
+    for (const auto& [key, object] : found.objects) {
+      if (keys_of_chunk(key).value_or(found.keys) != found.keys) earlier.push_back(key);
+    }
+    std::vector<objects::Object> tombstones = bury(earlier);
+    for (const auto& [key, object] : found.tombstones) tombstones.push_back(object);
+    remove(tombstones);
+    empty_attempt(destination_, attempt_);
+    remove_if_unchanged({&claim_, 1});
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+
+  // The tombstone's source goes at once, so that no late copy of it lands on the new store.
+  std::vector<objects::Object> bury(const std::vector<std::string>& keys) {
+    if (keys.empty()) return {};
+    const Part tombstone = gather({Bytes::copy_of(new_tombstone())});
+    check_alive();
+    std::vector<objects::Object> buried(keys.size());
+    in_parallel(keys.size(), requests_at_once, [&](std::size_t i) {
+      const std::string& url = buried[i].url = url_of(keys[i]);
+      buried[i].etag = copy_of(tombstone, [&](auto& from) { return client_.copy(from, url); });
+      destination_.count_progress();
+    });
+    client_.remove(area_ + tombstone.file);
+    return buried;
+  }
+
+  // With a server that ignores the condition of a delete, tombstones stay. No reader looks there.
+  void remove(const std::vector<objects::Object>& tombstones) {
+    if (tombstones.empty()) return;
+    const objects::Object probe{area_ + gather({Bytes::copy_of("probe")}).file, 0,
+                                fmt::format("\"{}\"", in_hex({}))};
+    remove_if_unchanged({&probe, 1});
+    if (!client_.head(probe.url)) return;
+    for (std::size_t first = 0; first < tombstones.size(); first += 16 * requests_at_once) {
+      const std::size_t count = std::min(16 * requests_at_once, tombstones.size() - first);
+      remove_if_unchanged(std::span(tombstones).subspan(first, count));
+      destination_.count_progress();
+    }
+  }
+
+  Files files_;     // as they were given, with the chunks in the attempt; guarded by `mutex_`
+  Files laid_out_;  // as the store is to have them
+  std::map<std::string, std::string> etags_;  // of those that it has by now
+  objects::Object claim_;
+  bool is_there_ = false;  // the store already is what this one would be
+};
+
+}  // namespace
+
+std::unique_ptr<Draft> make_store_draft(const Destination& destination, std::string area,
+                                        std::string attempt) {
+  return std::make_unique<StoreDraft>(destination, std::move(area), std::move(attempt));
+}
+
+}  // namespace bw::io

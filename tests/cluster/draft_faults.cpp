@@ -1,0 +1,69 @@
+// Preloaded into a job by the tests, to give the drafts of its outputs a poor file system. That has
+// no extended attributes and cannot reserve room, as NFS 3. Variables add faults:
+//
+//   DRAFT_FULL_AT_SYNC=TEXT   a sync fails for a draft that has this text in its first bytes
+//   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
+//   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace {
+
+std::string link_to(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+
+bool is_draft(int fd) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(link_to(fd), ignored).filename() == "output.part";
+}
+
+int fail_with(int error) {
+  errno = error;
+  return -1;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int fsetxattr(int, const char*, const void*, size_t, int) { return fail_with(ENOTSUP); }
+
+int fallocate(int fd, int mode, off_t offset, off_t length) {
+  if (is_draft(fd)) return fail_with(EOPNOTSUPP);
+  return static_cast<int>(syscall(SYS_fallocate, fd, mode, offset, length));
+}
+
+int fsync(int fd) {
+  if (const char* text = std::getenv("DRAFT_FULL_AT_SYNC"); text != nullptr && is_draft(fd)) {
+    std::string start(16, '\0');
+    std::ifstream(link_to(fd)).read(start.data(), std::ssize(start));
+    if (start.find(text) != std::string::npos) return fail_with(ENOSPC);
+  }
+  if (const char* file = std::getenv("DRAFT_STOP_AT_SYNC"); file != nullptr && is_draft(fd)) {
+    if (symlink(std::to_string(getpid()).c_str(), file) == 0) raise(SIGSTOP);
+  }
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {
+  const char* limit = std::getenv("DRAFT_MAX_BYTES");
+  if (limit != nullptr && offset + count > std::stoul(limit) && is_draft(fd)) {
+    return fail_with(ENOSPC);
+  }
+  return syscall(SYS_pwrite64, fd, bytes, count, offset);
+}
+
+ssize_t pwrite64(int fd, const void* bytes, size_t count, off_t offset) {
+  return pwrite(fd, bytes, count, offset);
+}
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
