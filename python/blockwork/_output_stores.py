@@ -13,7 +13,7 @@ from zarr.abc.store import Store
 from zarr.storage import LocalStore
 
 from . import _engine
-from ._read_back import replaced, version_of
+from ._output_version import replaced, version_of
 
 
 def open_store(path: str) -> Store:

@@ -4,6 +4,7 @@
 //   DRAFT_FULL_AT_SYNC=TEXT   a sync fails for a draft that has this text in its first bytes
 //   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
 //   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
+//   DRAFT_SWAP_IN=FOLDER      that folder is given a store's name just before the draft is
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -52,6 +53,13 @@ int fsync(int fd) {
     if (symlink(std::to_string(getpid()).c_str(), file) == 0) raise(SIGSTOP);
   }
   return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  if (const char* folder = std::getenv("DRAFT_SWAP_IN"); folder != nullptr) {
+    syscall(SYS_renameat2, AT_FDCWD, folder, to_folder, to, flags);
+  }
+  return static_cast<int>(syscall(SYS_renameat2, from_folder, from, to_folder, to, flags));
 }
 
 ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {

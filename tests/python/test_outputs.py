@@ -1,5 +1,6 @@
 """Tables and fields from Python, as pandas and xarray read them with no special argument."""
 
+import contextlib
 import warnings
 
 import numpy as np

@@ -8,6 +8,7 @@ import xarray as xr
 from harness import blockwork
 
 import blockwork as bw
+from blockwork import _read_back
 
 SST = xr.DataArray(np.random.default_rng(1).random((4, 30, 40)), {"y": np.arange(30.)}, ("time", "y", "x"), "sst")
 
@@ -111,3 +112,28 @@ def test_a_file_that_was_edited_and_sent_again_stays(s3, ending):
     assert "has been edited" in blockwork(f"{CENSUS} -o {url}").stderr and s3.get(url) == edited
     s3.put(url, edited)
     assert "has been edited" in blockwork(f"{CENSUS} -o {url}").stderr and s3.get(url) == edited
+
+
+def test_a_download_does_not_join_the_halves_of_two_objects(s3, tmp_path, monkeypatch):
+    def read_and_replace(url, offset, size):
+        excerpt = read_excerpt(url, offset, min(size, 2))
+        s3.put(url, b"new!" if size > 1 else b"old!")
+        return excerpt
+
+    s3.put(url := "s3://bucket/out.nc", b"old!")
+    read_excerpt = _read_back._engine.read_excerpt
+    monkeypatch.setattr(_read_back._engine, "read_excerpt", read_and_replace)
+    with pytest.raises(bw.JobFailed, match="replaced"):
+        _read_back.local_copy(url, tmp_path)
+
+
+@pytest.mark.parametrize("key", ["result/c.0.0.0", "result/zarr.json", "zarr.json"])
+def test_a_store_with_a_changed_object_stays(s3, key):
+    def write():
+        bw.map_overlap(lambda cells: cells, SST, depth=0, output="s3://bucket/out.zarr", processes=1)
+
+    write()
+    s3.put(url := f"s3://bucket/out.zarr/{key}", edited := s3.get(url) + b" ")
+    with pytest.raises(bw.BadInput, match="has been edited"):
+        write()
+    assert s3.get(url) == edited

@@ -23,6 +23,15 @@ job.load(lambda block: np.full(block.shape, value))
 job.write_field("{URL}", cells=lambda own: own)
 job.run(processes=1)
 """
+MANY_FILES = """
+import resource, numpy as np, blockwork as bw
+resource.setrlimit(resource.RLIMIT_NOFILE, (128, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+job = bw.Job({"x": 10}, blocks=1)
+job.load(lambda block: np.ones(block.shape))
+for day in range(60):
+    job.write_field(f"day{day}.nc", cells=lambda own: own)
+job.run(processes=1)
+"""
 NUMBER = """
 import sys, xarray as xr, blockwork as bw
 bw.reduce(xr.DataArray([float((bw.arguments() or [1])[0])], dims="x", name="cells"), "mean", output="{}")
@@ -80,6 +89,34 @@ def test_an_output_is_known_without_extended_attributes(tmp_path, poor_disk, nam
         file.seek(-2, os.SEEK_END)
         file.write(b"x")
     assert blockwork(CENSUS, f"-o {name}", cwd=tmp_path).returncode == 2
+
+
+def test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept(tmp_path, poor_disk):
+    blockwork(CENSUS, "-o out.zarr", cwd=tmp_path).check_returncode()
+    (tmp_path / "mine").mkdir()
+    (tmp_path / "mine/thesis").write_text("precious")
+    poor_disk.setenv("DRAFT_SWAP_IN", str(tmp_path / "mine"))
+    done = blockwork(CENSUS, "-o out.zarr --dir job", cwd=tmp_path)
+    [kept] = tmp_path.glob("*/thesis")
+    assert done.returncode == 1 and kept.parent.name in done.stderr
+    poor_disk.delenv("DRAFT_SWAP_IN")
+    assert blockwork("resume job", cwd=tmp_path).returncode == 0 and kept.read_text() == "precious"
+
+
+def test_a_job_may_have_more_outputs_than_the_soft_limit_of_open_files_allows(tmp_path, script):
+    subprocess.run([sys.executable, script(MANY_FILES)], cwd=tmp_path, check=True)
+    assert len(list(tmp_path.glob("day*.nc"))) == 60
+
+
+@pytest.mark.known_issue("failed-map-lies-beside-a-new-catalog")
+def test_a_census_that_cannot_write_its_map_replaces_no_output(tmp_path, poor_disk):
+    poor_disk.setenv("BLOCKWORK_PYTHON", sys.executable)
+    census = f"{CENSUS} -o eddies.csv --map eddies.png"
+    blockwork(census, cwd=tmp_path).check_returncode()
+    before = (tmp_path / "eddies.csv").read_bytes()
+    poor_disk.setenv("DRAFT_FULL_AT_SYNC", "PNG")
+    assert blockwork(census, "--seed 2", cwd=tmp_path).returncode == 1
+    assert (tmp_path / "eddies.csv").read_bytes() == before
 
 
 def test_a_stalled_writer_of_a_small_result_spares_a_later_one(jobs, script, poor_disk):
@@ -208,3 +245,29 @@ def test_a_server_that_ignores_conditions_is_sent_no_delete_of_a_chunk(s3, monke
         for blocks in 8, 4, 2, 6:
             assert write_store(blocks, blocks) == 0 and cells() == [blocks] * 10 * blocks
     assert not [target for target in deleted if "/cells/" in target]
+
+
+def test_keys_that_may_not_list_uploads_are_refused_before_the_job_starts(s3, monkeypatch):
+    def deny_listing(request):
+        is_listing = request.method == "GET" and "uploads" in request.target
+        return refusal(403, "AccessDenied") if is_listing else request.send()
+
+    with hooked(s3, monkeypatch, deny_listing):
+        assert blockwork(CENSUS, "-o s3://bucket/out.csv").returncode == 2
+
+
+def test_a_resume_leaves_a_store_alone_that_its_dead_writer_had_published(s3, jobs, script, monkeypatch, cells):
+    command, sent = [sys.executable, script(FIELD), "8", "1", "--dir", jobs.folder / "job"], []
+
+    def kill_after_the_root(request):
+        reply = request.send()
+        if changes_the_store(request) and request.target.endswith(".zarr/zarr.json"):
+            writer.kill()
+        return reply
+
+    with hooked(s3, monkeypatch, kill_after_the_root):
+        assert (writer := subprocess.Popen(command)).wait() == -signal.SIGKILL
+    with hooked(s3, monkeypatch, lambda request: sent.append(request) or request.send()):
+        assert blockwork("resume", jobs.folder / "job").returncode == 0
+    assert all(request.target.endswith(".blockwork-claim") for request in filter(changes_the_store, sent))
+    assert cells() == [1] * 80

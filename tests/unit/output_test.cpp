@@ -93,11 +93,14 @@ TEST_F(Output, AFinishThatHasBeenReplacedRenamesNothing) {
   };
   for (const bool is_told : {true, false}) {
     bool is_successor = false;
-    detail::publisher_role() = {{"job", "m0"}, [&] {
-                                  if (std::exchange(is_successor, true)) return;
-                                  write("new");
-                                  if (is_told) throw JobFailed("replaced");
-                                }};
+    detail::PublisherRole role;
+    role.context.job = "job";
+    role.confirm = [&] {
+      if (std::exchange(is_successor, true)) return;
+      write("new");
+      if (is_told) throw JobFailed("replaced");
+    };
+    detail::publisher_role() = role;
     EXPECT_THROW(write("stale"), JobFailed);
     detail::publisher_role().reset();
     EXPECT_EQ(read_file(file), "new");

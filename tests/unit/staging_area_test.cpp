@@ -8,6 +8,7 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
+#include <blockwork/io/whole_file.hpp>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -115,6 +116,37 @@ TEST_P(Staging, WhatNoJobWroteStaysAlsoIfItAppearsDuringTheRun) {
               ThrowsMessage<JobFailed>(HasSubstr("not an earlier job's output")));
   EXPECT_THROW(Launcher{path}, BadInput);
   EXPECT_EQ(read_file(file), "noise,salt\n1,2\n");
+}
+
+TEST_P(Staging, AnOutputThatWasMovedIsReplacedButNotOneWithAChangedByte) {
+  fs::create_directory(dir / "earlier");
+  Launcher(dir / "earlier" / GetParam()).run();
+  for (const fs::directory_entry& entry : fs::directory_iterator(dir / "earlier")) {
+    fs::rename(entry, dir / entry.path().filename().native());  // its seal may be a file too
+  }
+  Launcher(path, "other").run();
+  const Launcher launcher(path);
+  const auto writer = launcher.write(launcher.emit());
+  const fs::path file = path.extension() == ".zarr" ? path / "other/c.0" : path;
+  ASSERT_TRUE(std::fstream(file).seekp(5000) << "x");
+  const std::optional<std::string> edited = read_file(file);
+  EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("has been edited")));
+  EXPECT_THROW(Launcher{path}, BadInput);
+  EXPECT_EQ(read_file(file), edited);
+}
+
+TEST(WholeFile, TheNextWriterClearsAwayWhatADeathHasLeft) {
+  const storage_rig::Scratch dir;
+  const auto write = [&](bool dies) {
+    WholeFile(dir / "map.png", {}).write([&](const std::string& path) {
+      std::ofstream(path) << "a picture";
+      if (dies) ::_exit(9);
+    });
+  };
+  EXPECT_EXIT(write(true), testing::ExitedWithCode(9), "");
+  write(false);
+  EXPECT_THAT(*storage::names_in(dir / ""),
+              testing::Not(testing::Contains(testing::StartsWith(".blockwork-"))));
 }
 
 // As a colleague can, in a project's folder.

@@ -47,7 +47,10 @@ class BucketArea final : public StagingArea {
     client_.put(marker, "");
     client_.remove(marker);
     is_shared_ = true;
-    if (destination_.format() != Format::zarr) return;
+    if (destination_.format() != Format::zarr) {
+      client_.list_uploads(url());  // a right of its own, which the writer needs only at the end
+      return;
+    }
     const std::string objection = objection_to_claim(client_.get(claim_url()), root());
     if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }

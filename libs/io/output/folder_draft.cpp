@@ -92,7 +92,7 @@ class FolderDraft final : public Draft {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    take_name();
+    if (const std::optional<fs::path> displaced = take_name()) spare_if_unchecked(*displaced);
     destination_.set_stamp(stamp_);
     sync_directory(destination_, around);
     if (labels.empty()) return;
@@ -163,21 +163,32 @@ class FolderDraft final : public Draft {
     return place;
   }
 
-  // An earlier store ends up in the attempt's folder, and is removed with that.
-  void take_name() const {
-    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+  // An earlier store ends up in the attempt's folder, and is removed with that. Returns its place.
+  std::optional<fs::path> take_name() const {
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return std::nullopt;
     destination_.check(errno == ENOTEMPTY || errno == EEXIST);
     if (::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE) == 0) {
-      return;
+      return output_;
     }
     // The file system cannot exchange two names.
     const fs::path aside = folder_ / "earlier";
     destination_.check(::access(output_.c_str(), F_OK) == 0 &&
                        ::rename(target_.c_str(), aside.c_str()) == 0);
-    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return aside;
     const int reason = errno;
     ::rename(aside.c_str(), target_.c_str());
     destination_.fail(std::generic_category().message(reason));
+  }
+
+  // A rename has no condition, so a folder may have been edited, or given the output's name, just
+  // after the check. It is not put back, since a writer that has been fenced must not touch the
+  // name.
+  void spare_if_unchecked(const fs::path& displaced) const {
+    if (OutputListing(destination_, displaced).stamp() == replacement_.condemned()) return;
+    const fs::path kept = target_.parent_path() / ("displaced-" + random_word());
+    if (::rename(displaced.c_str(), kept.c_str()) != 0) return;  // this writer has been fenced
+    destination_.fail("what had its name was changed at the last moment, and is now " +
+                      kept.native() + "; to finish: blockwork resume");
   }
 
   const Destination& destination_;

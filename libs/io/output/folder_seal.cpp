@@ -122,7 +122,7 @@ std::optional<Hash> OutputListing::seal_of_contents() const {
 
 // After the seal, a label has the size and time that the file had when it was sealed.
 std::string OutputListing::tail_of_label() const {
-  return "-" + short_hash(in_hex(seal_of(destination_, {{stamp(), {}}})));
+  return fmt::format("-{}", short_hash(in_hex(seal_of(destination_, {{stamp(), {}}}))));
 }
 
 bool OutputListing::is_intact(Scrutiny scrutiny) const {

@@ -170,6 +170,8 @@ class NetcdfWriter final : public ArrayWriter {
     for (const ArrayDescription& array : description_.arrays) bytes += array.values.size();
     for (const auto& [name, value] : description_.attributes) bytes += value.text.size();
     reserve(bytes);
+    // The library would call a lack of descriptors "Permission denied".
+    destination_.check(!!Fd(::fcntl(handle_.fd(), F_DUPFD_CLOEXEC, 0)));
     Layout(destination_, draft_->path()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
     open();

@@ -3,9 +3,9 @@
 namespace bw::io {
 namespace {
 
-// `passed` is a version that need not be read again. It becomes the one that has passed.
 std::string objection(const Destination& destination, Scrutiny scrutiny,
-                      std::optional<std::string>& passed) {
+                      Replacement::Passed& passed) {
+  passed.stamp.clear();
   // Another writer may publish while the output is being read, and the verdict is then void.
   constexpr int max_tries = 10;
   std::optional<std::string> failed;
@@ -19,8 +19,8 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
     }
     if (occupant->is_empty) return "";
     if (occupant->version == failed) break;
-    if (occupant->version == passed || occupant->is_intact(scrutiny)) {
-      passed = occupant->version;
+    if (occupant->version == passed.version || occupant->is_intact(scrutiny)) {
+      passed = {occupant->version, occupant->stamp};
       return "";
     }
     failed = occupant->version;
@@ -32,7 +32,7 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
 }  // namespace
 
 std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny) {
-  std::optional<std::string> passed;
+  Replacement::Passed passed;
   return objection(destination, scrutiny, passed);
 }
 

@@ -18,9 +18,18 @@ class Replacement {
   // touched since the last call.
   void check();
 
+  // The stamp of the earlier output that the last check() has allowed to go. Empty if it found
+  // none.
+  const std::string& condemned() const { return passed_.stamp; }
+
+  struct Passed {
+    std::optional<std::string> version;  // that was found intact, and need not be read again
+    std::string stamp;
+  };
+
  private:
   const Destination& destination_;
-  std::optional<std::string> passed_;  // the version that was found intact
+  Passed passed_;
 };
 
 }  // namespace bw::io

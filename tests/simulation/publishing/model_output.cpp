@@ -43,14 +43,32 @@ void ModelOutput::publish(const std::string& attempt, Epoch epoch) {
     launcher_.world.expect(other == others.end() || !other->second || other->second->is_sealed,
                            "phases", "an output takes its name while another may still fail");
   }
+  if (launcher_.world.is_shared && launcher_.is_alive() && launcher_.world.is_faulty(15)) {
+    die_with_request_under_way(attempt, epoch);
+  }
   if (!launcher_.world.can_exchange && draft_in(attempt)) file_system().outputs.erase(path_);
   std::optional<Store> store = std::exchange(draft_in(attempt), std::nullopt);
   if (!store) throw JobFailed("the draft is gone");
-  store->epoch = epoch;
-  store->stamp = stamp_ = launcher_.world.random.next();
+  take_name(*store, epoch);
+}
+
+// A server may carry out a rename or a copy long after its sender has died, if the source is there.
+void ModelOutput::die_with_request_under_way(const std::string& attempt, Epoch epoch) {
+  launcher_.world.kill(launcher_);
+  launcher_.world.carry_out_later([this, attempt, epoch] {
+    const auto source = area().attempts.find(attempt);
+    const bool has_source = source != area().attempts.end() && source->second;
+    launcher_.world.event(has_source ? "late-request-lands" : "late-request-is-fenced");
+    if (has_source) take_name(*std::exchange(source->second, std::nullopt), epoch);
+  });
+}
+
+void ModelOutput::take_name(Store store, Epoch epoch) {
+  store.epoch = epoch;
+  store.stamp = stamp_ = launcher_.world.random.next();
   launcher_.event("renamed");
-  check_publication(*store);
-  file_system().outputs[path_] = *store;
+  check_publication(store);
+  file_system().outputs[path_] = store;
 }
 
 void ModelOutput::check_publication(const Store& store) const {

@@ -35,6 +35,8 @@ class ModelOutput final : public Output {
   FileSystem& file_system() const { return launcher_.world.file_system_of(launcher_.machine); }
   Area& area() const { return file_system().areas[{launcher_.job, path_}]; }
   std::optional<Store>& draft_in(const std::string& attempt) const;  // throws if that is gone
+  void die_with_request_under_way(const std::string& attempt, Epoch epoch);
+  void take_name(Store store, Epoch epoch);
   void check_publication(const Store& store) const;
 
   Launcher& launcher_;

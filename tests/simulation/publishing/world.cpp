@@ -103,6 +103,9 @@ void World::tick() {
     write.at <= now ? write_register(write.job, write.name, write.value)
                     : late_writes_.push_back(write);
   }
+  while (!late_requests_.empty() && late_requests_.begin()->first <= now) {
+    late_requests_.extract(late_requests_.begin()).mapped()();
+  }
   if (is_passing_again) {
     if (is_faulty(50)) latest_[0]->kill();
     return latest_[0]->take_turn();
@@ -175,14 +178,23 @@ void World::stage_pieces(int job) {
   }
 }
 
+void World::kill(Launcher& launcher) {
+  has_killed_ = true;
+  launcher.event("killed");
+  launcher.kill();
+}
+
+void World::carry_out_later(std::function<void()> request) {
+  late_requests_.emplace(now + random.between(0s, 20s), std::move(request));
+}
+
 void World::inject_fault() {
   const std::uint32_t kind = random.below(8);
   if (kind <= 1) {
     has_killed_ = true;
     for (Launcher* launcher : latest_) {
       if (kind == 1 && !random.one_in(machines)) continue;
-      launcher->event("killed");
-      launcher->kill();
+      kill(*launcher);
     }
   }
   const bool is_anything_running = std::ranges::any_of(latest_, &Launcher::is_alive);

@@ -76,6 +76,8 @@ class World {
   bool is_faulty(std::uint32_t one_in) { return has_faults_ && random.one_in(one_in); }
   void write_register(int job, const std::string& name, const Bytes& value);
   void write_register_later(int job, const std::string& name, const Bytes& value);
+  void carry_out_later(std::function<void()> request);
+  void kill(Launcher& launcher);
 
   void event(const std::string& name, const std::string& detail = "");
   void expect(bool holds, std::string checker, std::string text);
@@ -122,6 +124,7 @@ class World {
   std::list<Launcher> launchers_;  // all that there have been
   std::vector<Launcher*> latest_;  // by machine
   std::vector<LateWrite> late_writes_;
+  std::multimap<Time, std::function<void()>> late_requests_;  // to the outputs' storage
   RunResult result_;
 };
 
