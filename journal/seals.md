@@ -32,3 +32,7 @@ A server that has read a copy's source, and stores it only after a later job has
 ## `finish`
 The lease is renewed for as long as the process runs `finish`. We did not record the files as published before it, because a successor would then run `finish` on files that another had half changed.
 What `finish` writes is not known beforehand, so it cannot be part of the job's attempts. Its writers fence each other instead: see `publisher_role.hpp`.
+
+## In the simulator
+A job has one or two outputs, whose disk may fill as either is sealed. `finish` may be slow, and adds to the outputs. A rename may be carried out up to 20 s after its sender has died.
+A planted bug shows that each is found. The keys, claims and tombstones of a bucket are not modelled: `test_publishing.py` repeats every request to a real server late instead.

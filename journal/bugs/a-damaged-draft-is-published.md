@@ -8,6 +8,6 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** It reads back every range of a CSV, and every chunk and numeric coordinate of a NetCDF file.
 
-**Test.** `StagingOfAFile.NorIsOneThatWasCutShortOrWrittenThroughAnOpenDescriptor`
+**Test.** `StagingOfAFile.NorIsOneThatWasCutShortOrWrittenThroughAnOpenDescriptor`. It was seen to fail with the fix taken out.
 
 **Cost.** One more read of the file.

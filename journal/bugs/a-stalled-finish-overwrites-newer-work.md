@@ -8,6 +8,6 @@ Group: output. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** Inside `finish` it confirms its role, and removes the job's other temporary files for that path.
 
-**Test.** `Output.AFinishThatHasBeenReplacedRenamesNothing`
+**Test.** `Output.AFinishThatHasBeenReplacedRenamesNothing`. It was seen to fail with the fix taken out.
 
 **Cost.** One read of the ledger, and a listing of the folder, for each file.

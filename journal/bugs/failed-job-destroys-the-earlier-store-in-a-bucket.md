@@ -8,6 +8,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The new chunks have [other keys](../seals.md#buckets), and the root is switched last. A claim holds only while its attempt is there.
 
-**Test.** `test_publishing.py::test_the_earlier_store_outlasts_a_job_that_the_bucket_refuses`
+**Test.** `test_publishing.py::test_the_earlier_store_outlasts_a_job_that_the_bucket_refuses`. The reviewer's reproducer waits for keys that begin with `c`, and so no longer fires. A copy that takes any chunk's key does, and passes.
 
 **Cost.** Every second store has Zarr's `v2` keys, and the bucket holds both stores for a while.

@@ -8,6 +8,6 @@ Group: output. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** Where that leaves fewer than 1,024 cells, the next larger divisor is taken. No chunk can span two windows, so uneven windows that would give half a million tiny chunks are refused.
 
-**Test.** `test_outputs.py::test_blocks_of_a_prime_length_do_not_give_chunks_of_one_cell`, `test_outputs.py::test_uneven_windows_that_would_give_them_are_refused`
+**Test.** `test_outputs.py::test_blocks_of_a_prime_length_do_not_give_chunks_of_one_cell`, `test_outputs.py::test_uneven_windows_that_would_give_them_are_refused`. Before the fix, neither had ended when it was interrupted.
 
 **Cost.** Such a chunk may be as large as a block. A new refusal.

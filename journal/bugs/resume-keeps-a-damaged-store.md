@@ -10,4 +10,4 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_replacing.py::test_a_resume_does_not_vouch_for_a_store_with_a_damaged_chunk`
 
-**Cost.** A look at each file.
+**Cost.** A look at each file. A resume no longer writes again a store that has lost a chunk, until the rest is removed.

@@ -8,6 +8,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The lease is renewed while `finish` runs, and `finish` follows every publication. `run()` returns only where the job was recorded as done.
 
-**Test.** `Publishing.ASlowFinishKeepsItsRole`, `Planted.publishing-again-without-finish`
+**Test.** `Publishing.ASlowFinishKeepsItsRole`, `Planted.replace-a-slow-finish`, `Planted.publishing-again-without-finish`
 
-**Cost.** A `finish` that hangs in a live process is waited for. If a holder dies after its `finish` has changed an output, the other may refuse to replace that.
+**Cost.** A `finish` that hangs in a live process is waited for. If a holder dies after its `finish` has changed an output, the other refuses to replace that, as does a second run: nothing tells that change from a user's.
