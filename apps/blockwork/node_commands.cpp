@@ -68,10 +68,11 @@ bw::Address split_port(std::string host) {
   return {host, port};
 }
 
-bw::Network network_from(const Texts& texts) {
+bw::Network network_from(const Texts& texts, int machines) {
+  const auto resolve = machines > 1 ? bw::resolve_for_others : bw::resolve_host;
   const auto [host, port] = split_port(texts.listen);
-  bw::Network network{.listen = bw::resolve_host(host), .node_port = port};
-  network.advertise = texts.advertise.empty() ? network.listen : bw::resolve_host(texts.advertise);
+  bw::Network network{.listen = resolve(host), .node_port = port};
+  network.advertise = texts.advertise.empty() ? network.listen : resolve(texts.advertise);
   if (network.advertise == "0.0.0.0" || network.advertise == "::") {
     throw bw::BadInput("other machines cannot dial " + host + "; add --advertise HOST");
   }
@@ -133,7 +134,7 @@ std::vector<bw::Address> peers_from(const Texts& texts, const bw::NodeOptions& n
   for (const std::string& text : texts.peers.empty() ? Words() : bw::split(texts.peers, ',')) {
     const auto [host, port] = split_port(text);
     try {
-      peers.push_back({bw::resolve_host(host), port != 0 ? port : usual_port});
+      peers.push_back({bw::resolve_for_others(host), port != 0 ? port : usual_port});
     } catch (const bw::BadInput& error) {  // its name may have gone with the machine
       bw::say(fmt::format("{}; it is left out of --peers", error.what()));
     }
@@ -163,7 +164,7 @@ int node(const Words& words) {
   std::vector<bw::HeldFolder> held;
   if (!texts.sequence_dir.empty()) held.push_back(bw::HeldFolder::own(texts.sequence_dir));
   node.secret = whole_path(node.secret);
-  node.network = network_from(texts);
+  node.network = network_from(texts, node.machines);
   node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
   node.peers = peers_from(texts, node);
   begin_with_own_choice(node.peers, node.name);

@@ -21,7 +21,9 @@ from . import _engine
 from ._node import HANDOVER_VARIABLE
 from ._stamps import Header, header_of, stamp_of
 
-_START = "import sys; sys.path[:] = sys.argv[2:]; from blockwork._reader_process import serve; serve(int(sys.argv[1]))"
+# If a batch system's SIGTERM ended it, its worker would end too, and the job could not save first.
+_START = ("import signal, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN); sys.path[:] = sys.argv[2:]; "
+          "from blockwork._reader_process import serve; serve(int(sys.argv[1]))")
 
 
 class Changed(Exception):

@@ -8,6 +8,7 @@
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
 #include "launcher/watch.hpp"
+#include "runtime/descendants.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/thread_pools.hpp"
 #include "runtime/words.hpp"
@@ -100,6 +101,11 @@ void write_output(Result& result, const Finish& finish, const RunOptions& option
 
 std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
                               const Finish& finish) {
+  if (is_in_worker()) {
+    throw BadInput(
+        "a callback cannot run a job, nor a call of the library that is one; use NumPy on its "
+        "block, or make that call before or after this job");
+  }
   // Without this, a log or an output that grew beyond the limit on file size would kill the
   // launcher. The write is to fail as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);

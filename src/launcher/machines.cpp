@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "protocol/plan_checks.hpp"
+#include "runtime/descendants.hpp"
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/input_host.hpp"
 #include "runtime/thread_pools.hpp"
@@ -80,6 +81,9 @@ Machines::~Machines() {
     reap(i);
   }
   for (const pid_t pid : orphans_) wait_for(pid);
+  const Clock::time_point deadline = Clock::now() + Timeouts::role_timeout;
+  while (end_strays([](pid_t) { return false; }) && Clock::now() < deadline)
+    std::this_thread::sleep_for(Timeouts::lock_poll);
   prctl(PR_SET_CHILD_SUBREAPER, was_reaper_);
 }
 
@@ -238,6 +242,9 @@ bool Machines::any_running() {
     if (machines_[i].node != 0 && waitpid(machines_[i].node, nullptr, WNOHANG) != 0) reap(i);
   }
   std::erase_if(orphans_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
+  end_strays([&](pid_t worker) {
+    return std::ranges::any_of(pids_.all(), [&](pid_t pid) { return pid == worker; });
+  });
   return std::ranges::any_of(machines_, [](const Machine& machine) { return machine.node != 0; });
 }
 

@@ -38,7 +38,7 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   if (!ledger.latest().record || ledger.latest().ended()) return false;
   const Bytes first_status = to_bytes(ledger.latest().coordinator_status);
   const Duration timeout = std::max(job.setup.settings.timeouts.failure, Timeouts::default_failure);
-  if (is_status_changing(ledger, Clock::now() + timeout)) return true;
+  if (is_status_changing(ledger, Clock::now() + timeout).value_or(false)) return true;
   if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
   return to_bytes(ledger.latest().coordinator_status) != first_status;
 }

@@ -54,6 +54,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
     status.state = coordinator_status.state;  // only the record ends a job
   status.progress = coordinator_status.progress;
   status.saving = coordinator_status.saving;
+  status.cannot_write = coordinator_status.cannot_write;
   status.unsaved = coordinator_status.checkpoints.unsaved;
   if (!coordinator_status.full_stores.empty()) {
     status.no_room = describe_full_stores(coordinator_status.full_stores, *record.view);
@@ -129,14 +130,21 @@ std::optional<Record> read_record_copy(const fs::path& copy) {
   }
 }
 
-bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline) {
+std::optional<bool> is_status_changing(LedgerClient& ledger, Clock::time_point deadline) {
   const auto mark = [&] { return to_bytes(ledger.latest().coordinator_status); };
   const Bytes first = mark();
+  const Clock::time_point began_at = Clock::now();
+  bool has_stalled = false;
   while (mark() == first && Clock::now() < deadline) {
     std::this_thread::sleep_for(50ms);
-    ledger.refresh(deadline - Clock::now());
+    const Clock::time_point asked_at = Clock::now();
+    if (!ledger.refresh(deadline - asked_at)) continue;
+    // Where a read is slow, so is each write of the status.
+    has_stalled = has_stalled || asked_at - began_at >
+                                     4 * Timeouts::status_interval + 2 * (Clock::now() - asked_at);
   }
-  return mark() != first;
+  if (mark() != first) return true;
+  return has_stalled ? std::optional(false) : std::nullopt;
 }
 
 Status status_of(const LedgerReading& reading) {
@@ -188,14 +196,17 @@ Status look_up_status(const JobDir& dir) {
   if (!is_locked_out) ledger.emplace(job.ledger);
   const bool answers =
       ledger && (running || !job.own_etcd) && ledger->refresh(deadline - Clock::now());
+  bool is_too_slow = false;
   if ((job.node || job.host != host_name()) && !running && answers && !ledger->latest().ended()) {
-    running = is_status_changing(*ledger, deadline);
+    const std::optional<bool> is_changing = is_status_changing(*ledger, deadline);
+    is_too_slow = !is_changing.has_value();
+    running = is_changing.value_or(true);
   }
 
   if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
   Status status = status_of(answers ? ledger->latest() : last_known(dir));
   status.running = running;
-  status.ledger_answers = answers;
+  status.ledger_answers = answers && !is_too_slow;
   if (status.state >= JobState::done) return status;
   if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
   if (!running) status.long_callbacks.clear();
@@ -295,6 +306,9 @@ std::string as_text(const Status& status) {
     line("note", "nothing is running; continue with blockwork resume");
   } else if (status.state < JobState::done && !status.ledger_answers) {
     line("note", "the ledger does not answer; this is the last that was known");
+  } else if (status.cannot_write) {
+    line("note", fmt::format("the ledger takes no writes from {}; is it full, or read-only there?",
+                             status.coordinator));
   } else if (!status.saving) {
     line("note", "nothing more is being saved");
   }

@@ -32,6 +32,7 @@ struct Status {
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
+  bool cannot_write = false;                 // the ledger refuses the coordinator's records
   std::string no_room;  // why it is paused, if some blocks or the result fit nowhere
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
@@ -47,8 +48,8 @@ std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it 
 LedgerReading last_known(const JobDir& dir);
 
 // Whether a coordinator on some other machine is at work. It waits until the deadline for the
-// coordinator status to change.
-bool is_status_changing(LedgerClient& ledger, Clock::time_point deadline);
+// coordinator status to change. Returns nothing if the ledger was too slow to tell.
+std::optional<bool> is_status_changing(LedgerClient& ledger, Clock::time_point deadline);
 
 Status status_of(const LedgerReading& reading);
 

@@ -27,6 +27,7 @@ std::string_view name_of(Event event) {
     case Event::node_started: return "node-started";
     case Event::takeover: return "takeover";
     case Event::takeover_with_votes: return "takeover-with-votes";
+    case Event::outsider: return "outsider";
     case Event::rejoin: return "rejoin";
     case Event::worker_ended: return "worker-ended";
     case Event::worker_stopped: return "worker-stopped";

@@ -33,6 +33,7 @@ enum class Event : std::uint8_t {
   node_started,
   takeover,  // This node becomes the coordinator.
   takeover_with_votes,
+  outsider,        // This node cannot reach the coordinator, and adds its address to the record.
   rejoin,          // This machine was evicted, and starts new workers.
   worker_ended,    // A worker process has died or stopped.
   worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.

@@ -76,7 +76,12 @@ void Health::add(Incident incident) {
       machines.size() <= max_machines_with_details ? one_short_line(incident.detail) : "";
   history.add(incident);
   if (incident.site) incidents.push_back(std::move(incident));
-  if (incidents.size() > max_incidents) incidents.erase(incidents.begin());
+  if (incidents.size() <= max_incidents) return;
+  if (const Incident& oldest = incidents.front(); oldest.kind == Kind::hung) {
+    float& longest = earlier_hang_seconds[oldest.site->step];
+    longest = std::max(longest, oldest.seconds);
+  }
+  incidents.erase(incidents.begin());
 }
 
 void Health::on_admission(const std::string& machine, bool is_same_node) {

@@ -49,6 +49,7 @@ struct Incident {
   std::string machine;
   std::optional<CallSite> site{};  // for a worker that was killed, only if inside a callback
   std::string detail{};            // one short line
+  float seconds = 0;               // for which a callback had hung
 
   bool is_kill() const { return kind == Kind::lost || kind == Kind::out_of_memory; }
 };
@@ -79,6 +80,8 @@ struct MachineHistory {
 struct Health {
   std::map<std::string, MachineHistory> machines;  // by name; only those that have lately failed
   std::vector<Incident> incidents;                 // the latest of those that have a site
+  // By step, the longest of the hangs for which that list has no more room.
+  std::map<std::uint32_t, float> earlier_hang_seconds;
 
   const MachineHistory& of(const std::string& machine) const;
 

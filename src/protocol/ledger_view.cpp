@@ -20,7 +20,14 @@ void LedgerView::learn(Record record) {
     status_stalled_for_ = {};
   }
   if (write_ == Write::unsure) write_ = Write::idle;
+  failed_swaps_ = 0;
   changed_(std::exchange(record_, std::move(record)));
+}
+
+bool LedgerView::refuses_writes() const {
+  constexpr int min_failed_swaps = 3;
+  return failed_swaps_ >= min_failed_swaps &&
+         context_.now - swap_failed_at_ < 3 * Timeouts::ledger_call;
 }
 
 void LedgerView::refresh(Duration age) {
@@ -81,7 +88,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
                      (coordinator_status.epoch != status_.epoch ||
                       coordinator_status.sequence != status_.sequence);
   if (beats) status_ = std::move(coordinator_status);
-  if (beats || !status_seen_at_) status_seen_at_ = context_.now;
+  if ((beats && !status_.cannot_write) || !status_seen_at_) status_seen_at_ = context_.now;
   status_stalled_for_ = asked_at - *status_seen_at_;
 }
 
@@ -97,7 +104,11 @@ void LedgerView::propose(Record next) {
         if (result == Ledger::CasResult::won) return learn(next);
         context_.host.note(result == Ledger::CasResult::lost ? Event::cas_lost : Event::cas_unknown,
                            "");
-        if (record_.version < next.version) write_ = Write::unsure;
+        if (record_.version < next.version) {
+          write_ = Write::unsure;
+          ++failed_swaps_;
+          swap_failed_at_ = context_.now;
+        }
         refresh({});
       });
 }

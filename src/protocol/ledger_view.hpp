@@ -19,6 +19,9 @@ class LedgerView {
   bool was_read() const { return read_at_.has_value(); }
   bool unreachable() const { return unreachable_; }  // the last read got no answer
 
+  // Whether the last few compare-and-swaps had no effect, the last of them just now.
+  bool refuses_writes() const;
+
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
 
@@ -29,7 +32,8 @@ class LedgerView {
   void propose(Record next);
   bool can_propose() const { return write_ == Write::idle; }
 
-  // The present coordinator's latest status, and for how long that has been seen not to change.
+  // The present coordinator's latest status, and for how long that has been seen not to change, or
+  // to say that the ledger refuses its writes.
   const CoordinatorStatus& coordinator_status() const { return status_; }
   Duration status_stalled_for() const { return status_stalled_for_; }
   // This comes from the last status that was read, whichever coordinator wrote it.
@@ -54,6 +58,8 @@ class LedgerView {
   std::optional<Time> asked_at_;
   std::optional<Time> read_at_;
   Write write_ = Write::idle;
+  int failed_swaps_ = 0;  // since the record last changed
+  Time swap_failed_at_{};
 
   CoordinatorStatus status_;
   std::optional<Time> status_seen_at_;

@@ -31,7 +31,7 @@ class Node {
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
-  // A worker died. `crash` is set if it died inside a callback.
+  // A worker died. `crash` is set unless it was killed from outside, between callbacks.
   void on_worker_lost(std::optional<Crash> crash);
 
   // Asks for one commit as soon as possible, because the job is about to be stopped.

@@ -97,6 +97,10 @@ struct Timeouts {
   constexpr Duration healing() const { return scaled(2s); }
   // How long to wait after failing to accept or make a connection for a reason that may pass.
   static constexpr Duration accept_retry = 50ms;
+  // A connection that has been idle for this long after a frame is sent padding: see dialer.cpp.
+  static constexpr Duration idle_before_padding = 5s;
+  // A worker that has had no file descriptor to spare for this long gives up.
+  static constexpr Duration out_of_descriptors = 3s;
   // How often a receiver probes an idle connection, to clear away those from dead machines.
   static constexpr std::chrono::seconds keep_alive_of_receiver = 60s;
 
@@ -170,6 +174,8 @@ struct Timeouts {
   static constexpr Duration max_quarantine = 2h;
   // A machine's failures are forgotten this long after the last one, or after its release.
   static constexpr Duration failures_remembered = 10min;
+  // Once several machines have failed in one round, a recovery first waits this long for the next.
+  static constexpr Duration failures_gather = 1s;
   // An uneven load counts only once it has lasted this long, since first iterations are slowed by
   // page faults.
   static constexpr Duration imbalance_lasts = 2s;

@@ -12,6 +12,9 @@
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming): the ELF ABI's name
 extern "C" void* __tls_get_addr(void* module_and_offset);
 
+// This finds an OpenMP that is linked into the program itself, and so has no file of its own.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int omp_pause_resource_all(int kind);
+
 namespace bw {
 namespace {
 
@@ -113,6 +116,7 @@ ThreadLimits::~ThreadLimits() {
 
 NoOpenMpPool::NoOpenMpPool() {
   hide_pools_that_cannot_stop();
+  if (omp_pause_resource_all != nullptr) omp_pause_resource_all(omp_pause_soft);
   for (const dl_phdr_info& info : threaded_libraries()) {
     if (auto* pause = Loaded(info.dlpi_name).find<int(int)>(pause_function)) pause(omp_pause_soft);
   }

@@ -9,6 +9,8 @@
 namespace bw {
 namespace {
 
+constexpr FrameLength no_frame = ~FrameLength{0};  // Padding is made of these.
+
 // Copies what fits from the front of `from`, removes it there, and returns how much that was.
 std::size_t take_into(std::span<std::byte> to, std::span<const std::byte>& from) {
   const std::size_t count = std::min(to.size(), from.size());
@@ -39,6 +41,13 @@ Frame::Frame(const Bytes& written, Writer::Splices splices) : bytes_(written.siz
   take_up_to(written.size());
   const FrameLength length = bytes_ - sizeof length;
   std::memcpy(written.data(), &length, sizeof length);
+}
+
+Frame Frame::padding(std::size_t bytes) {
+  const std::vector<FrameLength> words(bytes / sizeof(FrameLength) + 1, no_frame);
+  const Bytes whole(words.size() * sizeof(FrameLength));
+  std::memcpy(whole.data(), words.data(), whole.size());
+  return Frame(whole);
 }
 
 void FrameQueue::push(Frame frame) {
@@ -74,6 +83,10 @@ void FrameParser::feed(std::span<const std::byte> bytes, const OnBody& on_body) 
       length_filled_ += take_into(std::span(length_).subspan(length_filled_), bytes);
       if (length_filled_ < length_.size()) return;
       const auto length = std::bit_cast<FrameLength>(length_);
+      if (length == no_frame) {
+        length_filled_ = 0;
+        continue;
+      }
       if (length > max_body_bytes_) throw Malformed("a frame is larger than memory");
       body_ = Bytes(length);
     }

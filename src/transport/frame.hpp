@@ -19,10 +19,15 @@ class Frame {
   // `written` has room for the length, followed by a Writer's output.
   Frame(const Bytes& written, Writer::Splices splices);
 
+  // At least this many bytes, which a FrameParser skips.
+  static Frame padding(std::size_t bytes);
+
   std::uint64_t bytes() const { return bytes_; }
   std::vector<Bytes> take_buffers() && { return std::move(buffers_); }
 
  private:
+  explicit Frame(Bytes whole) : buffers_{std::move(whole)}, bytes_(buffers_.front().size()) {}
+
   std::vector<Bytes> buffers_;
   std::uint64_t bytes_;
 };

@@ -1,6 +1,9 @@
 #include "transport/sockets.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
 #include <netinet/tcp.h>
 
 #include <asio/ip/tcp.hpp>
@@ -19,6 +22,27 @@ constexpr int option_buf_lock = 72;  // SO_BUF_LOCK, from Linux 5.15 on
 void set_option(int socket, int level, int name, int value) {
   // Errors are ignored, since the socket works without any of the options that are set here.
   setsockopt(socket, level, name, &value, sizeof value);
+}
+
+// Those of the interfaces that are connected, but for loopback. IPv6 counts only without IPv4.
+std::vector<std::string> own_addresses() {
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "list this machine's addresses");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  std::vector<std::string> v4;
+  std::vector<std::string> v6;
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    if (one->ifa_addr == nullptr || (one->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING)
+      continue;
+    std::array<char, NI_MAXHOST> text{};
+    const bool is_v4 = one->ifa_addr->sa_family == AF_INET;
+    const socklen_t size = is_v4 ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+    if (getnameinfo(one->ifa_addr, size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST) != 0)
+      continue;
+    if (!std::string_view(text.data()).starts_with("fe80:"))
+      (is_v4 ? v4 : v6).emplace_back(text.data());
+  }
+  return v4.empty() ? v6 : v4;
 }
 
 // If the address is not available, this returns no descriptor and sets errno.
@@ -49,6 +73,23 @@ std::string resolve_host(const std::string& host) {
     if (entry.endpoint().address().is_v4()) return entry.endpoint().address().to_string();
   }
   return found.begin()->endpoint().address().to_string();
+}
+
+std::string resolve_for_others(const std::string& host) {
+  std::string address = resolve_host(host);
+  asio::error_code is_a_name;
+  asio::ip::make_address(host, is_a_name);
+  if (!is_a_name || host.find("localhost") != host.npos ||
+      !asio::ip::make_address(address).is_loopback())
+    return address;
+  const std::vector<std::string> networks = own_addresses();
+  if (networks.size() > 1) {
+    throw BadInput(
+        fmt::format("on this machine '{}' means {}, which no other machine can dial; give one of "
+                    "{} in its place (under Slurm, as the NodeAddr), or correct /etc/hosts",
+                    host, address, fmt::join(networks, ", ")));
+  }
+  return networks.empty() ? address : networks.front();
 }
 
 Fd listen_on(const std::string& numeric_host, PortRange ports) {

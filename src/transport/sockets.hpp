@@ -19,6 +19,11 @@ Endpoint tcp_endpoint(const std::string& numeric_host, std::uint16_t port);
 // heartbeat waits for DNS. Throws BadInput.
 std::string resolve_host(const std::string& host);
 
+// The same for an address that other machines are to dial. Debian and Ubuntu give a machine's own
+// name a loopback address, which stands here for that of its one network. Throws BadInput if it
+// has several.
+std::string resolve_for_others(const std::string& host);
+
 struct PortRange {
   std::uint16_t first = 0;  // 0 lets the kernel choose
   std::uint16_t last = 0;

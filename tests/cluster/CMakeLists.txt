@@ -28,6 +28,13 @@ find_package(OpenMP QUIET COMPONENTS CXX)
 if(TARGET OpenMP::OpenMP_CXX)
   add_executable(openmp_job openmp_job.cpp)
   target_link_libraries(openmp_job PRIVATE Blockwork::blockwork OpenMP::OpenMP_CXX)
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libgomp.a OUTPUT_VARIABLE static_gomp
+                  OUTPUT_STRIP_TRAILING_WHITESPACE)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND EXISTS ${static_gomp})
+    add_executable(static_openmp_job openmp_job.cpp)
+    target_compile_options(static_openmp_job PRIVATE -fopenmp)
+    target_link_libraries(static_openmp_job PRIVATE Blockwork::blockwork ${static_gomp})
+  endif()
 endif()
 
 add_executable(dataset_job dataset_job.cpp)

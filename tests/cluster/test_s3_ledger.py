@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -169,3 +170,24 @@ def test_the_nodes_of_a_quiet_job_read_less_than_twice_for_each_status(jobs, s3)
     s3.faults()
     counts = wait_until(lambda: (counts := s3.counts()).get("PUT", 0) >= 30 and counts, "30 statuses")
     assert counts["LIST"] + counts["GET"] + counts.get("HEAD", 0) < 2 * counts["PUT"], counts
+
+
+def test_status_does_not_take_a_slow_ledger_for_a_stopped_job(jobs, s3, start_node):
+    probe = Probe(jobs, 10**6).set("slow")
+    nodes = [start_node(name, probe.command("--commit 1000000"), ledger=LEDGER) for name in "abc"]
+    nodes[0].wait_for(lambda status: status["round"] > 2)
+    elsewhere = jobs.folder / "login-node"  # no process holds this directory's lock
+    elsewhere.mkdir(mode=0o700)
+    shutil.copy(jobs.folder / "a/job.json", elsewhere)
+    for latency_ms in [200, 300, 400, 500]:
+        s3.faults(latency_ms=latency_ms)
+        status = json.loads(blockwork("status", elsewhere, "--json").stdout)
+        assert status["running"] or not status["ledger_answers"], latency_ms
+
+
+@pytest.mark.long
+def test_a_job_ends_though_three_requests_take_longer_than_a_call_of_the_ledger_may(jobs, s3):
+    s3.faults(latency_ms=700)
+    drill = "--blocks 1,2,2 --rounds 2"
+    job = jobs.start("drill", drill, f"--machines 2 --processes 1 --failure-timeout 10 --ledger {LEDGER}")
+    assert job.outcome()["answer"] == drill_answer(drill)

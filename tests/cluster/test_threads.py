@@ -29,3 +29,10 @@ def test_workers_share_out_the_cores(jobs, options, threads):
 def test_the_users_own_number_of_threads_stands(jobs, monkeypatch):
     monkeypatch.setenv("OMP_NUM_THREADS", "4")
     assert jobs.start("--processes 2", program=OPENMP_JOB).outcome()["unasked"] == 8 * 4
+
+
+def test_openmp_may_be_linked_statically(jobs):
+    program = BLOCKWORK.parent / "static_openmp_job"
+    if not program.exists():
+        pytest.skip("needs libgomp.a")
+    assert jobs.start("--processes 1", program=program).outcome()["asked"] == 8 * 3

@@ -203,6 +203,13 @@ Action partition_from_all(World& world, Machine& victim) {
   return undo;
 }
 
+// As behind a firewall, or with a wrong `--advertise`.
+Action cannot_be_dialled(World& world, Machine& victim) {
+  std::vector<bool> side(world.machines.size());
+  side[victim.index] = true;
+  return partition_between(world, side, false, true);
+}
+
 // Both still reach everyone else.
 Action pair_partition(World& world, Machine& victim) {
   const std::set<const Machine*> pair{&victim, &any_machine(world)};
@@ -256,6 +263,15 @@ Action ledger_partition(World& /*world*/, Machine& victim) {
 }
 Action ledger_down(World& world, Machine& /*victim*/) { return raise(world.ledger.down); }
 Action ledger_flaky(World& world, Machine& /*victim*/) { return raise(world.ledger.flaky); }
+Action ledger_slow(World& world, Machine& /*victim*/) { return raise(world.ledger.slow); }
+Action ledger_read_only(World& /*world*/, Machine& victim) {
+  return raise(victim.cannot_write_ledger);
+}
+Action hung_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.hung); }
+Action nearly_full_disk(World& /*world*/, Machine& victim) {
+  return raise(victim.disk.nearly_full);
+}
+Action unreadable_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.unreadable); }
 Action full_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.full); }
 Action slow_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.slow); }
 
@@ -302,6 +318,12 @@ constexpr std::array fault_kinds{
     FaultKind{"full-disk", 2, true, full_disk},
     FaultKind{"slow-disk", 1, true, slow_disk},
     FaultKind{"disk-rot", 1, false, disk_rot},
+    FaultKind{"hung-disk", 0, true, hung_disk},
+    FaultKind{"nearly-full-disk", 0, true, nearly_full_disk},
+    FaultKind{"unreadable-disk", 0, true, unreadable_disk},
+    FaultKind{"ledger-slow", 0, true, ledger_slow},
+    FaultKind{"ledger-read-only", 0, true, ledger_read_only},
+    FaultKind{"inbound-partition", 0, true, cannot_be_dialled},
     FaultKind{"save-soon", 1, false, save_soon},
 };
 

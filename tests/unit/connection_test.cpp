@@ -40,9 +40,9 @@ class Tcp : public testing::Test {
                       [this](const Bytes& body) { received_.push_back(from_bytes<Bytes>(body)); });
   }
 
-  void dial(const Secret& secret, const std::string& name) {
+  void dial(const Secret& secret, const std::string& name, Duration idle_before_padding = {}) {
     dialer_ = Dialer::dial(
-        our_io_, secret, gauge_, {endpoint_, name, 500ms, 500ms},
+        our_io_, secret, gauge_, {endpoint_, name, 500ms, 500ms, false, {}, idle_before_padding},
         [this] {
           return Caller{"us", 1, ++attempts_};
         },
@@ -264,6 +264,23 @@ TEST_F(Tcp, AnAbandonedAttemptThatArrivesLateDoesNotReplaceItsSuccessor) {
   successor->send(make_frame(Bytes::copy_of("second")));
   run_until_received(2);
   EXPECT_TRUE(received_ == (std::vector{Bytes::copy_of("first"), Bytes::copy_of("second")}));
+}
+
+TEST_F(Tcp, PaddingIsSkippedAndShowsAFrameThatIsStuckBehindADamagedLength) {
+  Relay& relay = put_relay_between();
+  listen();
+  dial(secret_, "worker", /*idle_before_padding=*/10ms);
+  run_until([&] { return relay.seen.size() > 17 << 10; });
+  dialer_->send(make_frame(Bytes::copy_of("second")));
+  run_until_received(2);
+  EXPECT_EQ(received_.back().text(), "second");
+  bool is_damaged = false;
+  relay.tamper = [&](std::string& bytes) {
+    if (!std::exchange(is_damaged, true)) bytes[3] ^= 0x10;
+  };
+  dialer_->send(make_frame(Bytes::copy_of("third")));
+  run_until([&] { return broken_.has_value(); });
+  EXPECT_TRUE(broken_);
 }
 
 }  // namespace

@@ -9,16 +9,22 @@ struct ProbedDisk : RecordingNodeHost, Store {
   std::uint64_t random() override { return 1; }
   void put(Hash, Bytes, std::function<void(bool)> done) override { done(takes_writes); }
   void sync(std::function<void(bool)> done) override { done(takes_syncs); }
-  void get(Hash, std::function<void(std::optional<Bytes>)>) override { std::abort(); }
+  void get(Hash, std::function<void(std::optional<Bytes>)> done) override {
+    done(reads ? std::optional(Bytes()) : std::nullopt);
+  }
   void lacking(std::vector<Hash>, std::function<void(std::vector<Hash>)>) override { std::abort(); }
   void keep_only(std::vector<Hash>) override { std::abort(); }
 
   bool takes_writes = true;
   bool takes_syncs = true;
+  bool reads = true;
 };
 
-TEST(DiskHealth, TrustsAFailedDiskAgainOnlyOnceAProbeHasBeenWrittenAndSynced) {
-  for (const auto& [writes, syncs] : {std::pair{true, true}, {false, true}, {true, false}}) {
+TEST(DiskHealth, TrustsAFailedDiskAgainOnlyOnceAProbeHasBeenWrittenSyncedAndRead) {
+  for (const auto& [writes, syncs, reads] : {std::tuple{true, true, true},
+                                             {false, true, true},
+                                             {true, false, true},
+                                             {true, true, false}}) {
     const TestCluster cluster;
     ProbedDisk disk;
     NodeContext context{cluster.context.plan, {}, {}, disk};
@@ -37,11 +43,12 @@ TEST(DiskHealth, TrustsAFailedDiskAgainOnlyOnceAProbeHasBeenWrittenAndSynced) {
 
     disk.takes_writes = writes;
     disk.takes_syncs = syncs;
+    disk.reads = reads;
     tick_after(Timeouts::disk_retry / 2);
-    EXPECT_EQ(health.is_writable(), writes && syncs);
+    EXPECT_EQ(health.is_writable(), writes && syncs && reads);
     EXPECT_EQ(health.failed_syncs(), syncs ? 0 : 1);
     tick_after(Timeouts::disk_retry);
-    EXPECT_EQ(probes, writes && syncs ? 1 : 2);
+    EXPECT_EQ(probes, writes && syncs && reads ? 1 : 2);
   }
 }
 

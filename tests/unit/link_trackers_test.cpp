@@ -42,5 +42,21 @@ TEST(OutageTracker, ReportsOnlyBreaksThatGoOnWithoutALongGap) {
   }
 }
 
+TEST(OutageTracker, AGapEndsNoOutageIfTheOtherNodeHasStillHadNothing) {
+  const Address address{"m1"};
+  View view;
+  view.members.emplace_back().node.address = address;
+  for (const bool is_repeated : {false, true}) {
+    OutageTracker tracker;
+    tracker.on_broken(address, 1s);
+    tracker.expire(20s, 15s);
+    tracker.on_asked(address, is_repeated, 20s);
+    EXPECT_TRUE(tracker.unreachable(view, 3s).empty());
+    tracker.expire(28s, 15s);
+    tracker.on_broken(address, 28s);
+    EXPECT_EQ(tracker.unreachable(view, 3s).size(), is_repeated ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace bw

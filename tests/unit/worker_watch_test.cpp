@@ -64,6 +64,11 @@ TEST(WorkerWatch, GivesUpOnlyAWorkerThatIsStoppedOrBlockedForTheWholeTimeout) {
       {"busy in one long turn",
        [](auto s, auto& one, auto& kernel) { one.loop_turns = 0, kernel.main_clock_ticks = s; },
        ""},
+      {"spinning",
+       [](auto s, auto& one, auto& kernel) {
+         one.loop_turns = 0, kernel.main_clock_ticks = 100 * s;
+       },
+       "worker-blocked at 34"},
       {"waiting for a core",
        [](auto, auto& one, auto& kernel) {
          one = {}, kernel = {State::runnable, State::runnable};

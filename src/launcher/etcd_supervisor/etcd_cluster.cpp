@@ -83,17 +83,23 @@ class LocalCluster final : public EtcdCluster {
     if (!certificates_.create() || !sync_ancestors(dir_) || !members_.save()) {
       throw JobFailed(fmt::format("cannot write in {}: is the disk full?", dir_.native()));
     }
-    const auto deadline = Clock::now() + 60s;
+    // A long gap between two looks at the clock means that the launcher was paused, with the
+    // members.
+    auto has_time = [left = Clock::duration(60s), last = Clock::now()]() mutable {
+      left -= std::min<Clock::duration>(Clock::now() - last, 2 * call_time);
+      last = Clock::now();
+      return left > 0s;
+    };
     for (Seat& seat : members_.seats) {
       // Members are started one by one, since those that start together each wait 2 s for an answer
       // from the others.
       launch(seat, "new");
-      while (seat.process.running() && seat.disk.file_identity.empty() && Clock::now() < deadline) {
+      while (seat.process.running() && seat.disk.file_identity.empty() && has_time()) {
         std::this_thread::sleep_for(2ms);
         watch(seat);
       }
     }
-    while (!members_.formed && count_running() >= 2 && Clock::now() < deadline) {
+    while (!members_.formed && count_running() >= 2 && has_time()) {
       members_.formed = has_quorum(Clock::now() + call_time);
       for (Seat& seat : members_.seats) watch(seat);
     }

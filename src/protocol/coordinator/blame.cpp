@@ -1,5 +1,7 @@
 #include "protocol/coordinator/blame.hpp"
 
+#include <set>
+
 #include "base/require.hpp"
 
 namespace bw {
@@ -8,7 +10,7 @@ namespace {
 using Kind = Incident::Kind;
 
 // A process may die by chance, so it takes this many deaths to fail a job. An exception comes from
-// the job's own code, so two of those are enough.
+// the job's own code, so one on each machine is enough.
 constexpr std::ptrdiff_t fatal_deaths = 3;
 // A job must end even if it fails at a different block each time, or its other machines only flap.
 constexpr std::uint32_t max_tries_on_each_machine = 4;
@@ -21,17 +23,22 @@ bool are_alike(const Incident& one, const Incident& other) {
   return is_either_killed ? one.site->is_at(*other.site) : one.site->round == other.site->round;
 }
 
-bool fails_on_two_machines(const Incident& incident, const Health& health) {
+// Two machines may both be bad, so a third is tried if there is one. The block may never get there,
+// if it takes longer to fail than their failures are remembered.
+bool fails_wherever_it_goes(const Incident& incident, const Health& health,
+                            std::size_t candidates) {
   if (incident.site->step == CallSite::starting) return false;  // no block has run
   std::ptrdiff_t count = 0;
-  bool is_on_another = false;
+  std::set<std::string_view> machines;
   for (const Incident& other : health.incidents) {
     if (!are_alike(incident, other) || !other.site->is_at(*incident.site)) continue;
     if (incident.kind == Kind::threw && other.is_kill()) continue;
     ++count;
-    is_on_another = is_on_another || other.machine != incident.machine;
+    machines.insert(other.machine);
   }
-  return is_on_another && (incident.kind == Kind::threw || count >= fatal_deaths);
+  const std::size_t enough = candidates > 2 && count < 2 * max_tries_on_each_machine ? 3 : 2;
+  const bool is_on_enough = machines.size() >= enough;
+  return is_on_enough && (incident.kind == Kind::threw || count >= fatal_deaths);
 }
 
 bool fails_on_every_machine(const Incident& incident, const Health& health,
@@ -47,6 +54,18 @@ bool fails_on_every_machine(const Incident& incident, const Health& health,
     const bool is_of_no_use =
         history.last.kind == Kind::hung || history.failures >= max_tries_on_each_machine;
     return history.quarantined && (is_alike(history.last) || is_of_no_use);
+  });
+}
+
+// The few machines that are left would have to take the blocks of all the others to fail as well.
+bool fails_on_nearly_all(const Incident& incident, const Health& health,
+                         std::span<const std::string> candidates) {
+  constexpr std::size_t machines_for_each_spared = 8;
+  if (candidates.size() <= machines_for_each_spared) return false;
+  std::size_t spared = 0;
+  return std::ranges::all_of(candidates, [&](const std::string& machine) {
+    if (!are_alike(incident, health.of(machine).last)) ++spared;
+    return spared * machines_for_each_spared < candidates.size();
   });
 }
 
@@ -67,7 +86,8 @@ bool is_fault_of_job(const Incident& incident, const Health& health,
   if (incident.kind == Kind::out_of_memory && runs_out_of_memory_everywhere(health, candidates))
     return true;
   if (!incident.site || incident.kind == Kind::hung) return false;
-  return fails_on_two_machines(incident, health) ||
+  return fails_wherever_it_goes(incident, health, candidates.size()) ||
+         fails_on_nearly_all(incident, health, candidates) ||
          fails_on_every_machine(incident, health, candidates);
 }
 

@@ -173,12 +173,18 @@ Duration FailureDetector::time_left(const PeerState& peer) const {
          context_.now;
 }
 
+bool FailureDetector::is_reached(const PeerState& peer) const {
+  const Duration unanswered = context_.now - peer.first_probed_at.value_or(context_.now);
+  return present(peer) && unanswered < context_.timeouts().failure / 2;
+}
+
 std::uint32_t FailureDetector::count_reached(const View& view) const {
-  return std::ranges::count_if(view.sample(), [&](const Member* member) {
-    const PeerState& peer = of(*member);
-    const Duration unanswered = context_.now - peer.first_probed_at.value_or(context_.now);
-    return present(peer) && unanswered < context_.timeouts().failure / 2;
-  });
+  return std::ranges::count_if(view.sample(),
+                               [&](const Member* member) { return is_reached(of(*member)); });
+}
+
+std::uint32_t FailureDetector::count_heard() const {
+  return std::ranges::count_if(peers_, [&](const auto& entry) { return is_reached(entry.second); });
 }
 
 Congestion FailureDetector::worst_congestion() const {

@@ -76,8 +76,9 @@ class FailureDetector {
 
   // Whether the node has sent a heartbeat, and is not silent.
   bool present(const PeerState& peer) const { return peer.heartbeat && !peer.silent_at; }
-  // See CoordinatorStatus::reached.
+  // See CoordinatorStatus::reached and CoordinatorStatus::heard.
   std::uint32_t count_reached(const View& view) const;
+  std::uint32_t count_heard() const;
 
   struct Absences {
     std::vector<MachineId> silent;
@@ -93,6 +94,7 @@ class FailureDetector {
   std::vector<LinkMonitor::Sample> link_samples(const View& view) const;
 
  private:
+  bool is_reached(const PeerState& peer) const;
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);
   void probe(PeerState& peer);

@@ -65,8 +65,12 @@ std::vector<LongCall> find_long_calls(std::span<const CallbackSample> samples, c
     const float peers = std::max(typical, longest_finished[running.site.step]);
     const Seconds first(std::max(min_hang_seconds, times_longer_than_peers * peers));
     call.is_outlier = running.seconds > times_longer_than_peers * peers;
-    call.is_hung =
-        Seconds(running.seconds) > back_off(first, doublings_on_each_retry * earlier_hangs);
+    Seconds allowed = back_off(first, doublings_on_each_retry * earlier_hangs);
+    // So many blocks have hung that the record no longer says whether this is one of them.
+    if (const auto earlier = health.earlier_hang_seconds.find(running.site.step);
+        earlier != health.earlier_hang_seconds.end())
+      allowed = std::max(allowed, back_off(Seconds(earlier->second), doublings_on_each_retry));
+    call.is_hung = Seconds(running.seconds) > allowed;
   }
   std::ranges::stable_sort(calls, std::greater(),
                            [](const LongCall& call) { return call.callback.seconds; });

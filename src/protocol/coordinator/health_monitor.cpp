@@ -46,13 +46,15 @@ std::optional<Incident> find_crash(const ClusterSnapshot& cluster, const Member&
     return Incident{Kind::out_of_memory, member.node.name, crash->site,
                     "the system killed a worker"};
   }
+  std::string how = crash->signal != 0 ? strsignal(crash->signal) : "it exited";
+  if (crash->is_after_callback) how += ", after its callback had returned";
   return Incident{crash->signal == SIGKILL ? Kind::lost : Kind::crashed, member.node.name,
-                  crash->site, crash->signal != 0 ? strsignal(crash->signal) : "it exited"};
+                  crash->site, how};
 }
 
 // After a replay, an exception may come from a callback that is not deterministic. It then counts
 // against nobody, and a rollback shows whether it happens again. That excuse does not hold if the
-// exception is about the input, or if the same block has thrown in that round before.
+// exception is about the input, or if one in that round has been counted before.
 std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Member& member) {
   const Heartbeat* heartbeat = cluster.current_heartbeat(member);
   if (heartbeat == nullptr || !heartbeat->progress.failure) return std::nullopt;
@@ -61,7 +63,7 @@ std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Mem
       failure.kind == OutcomeKind::bad_input || failure.site.round == Round();
   const bool is_repeated =
       std::ranges::any_of(cluster.record.health.incidents, [&](const Incident& one) {
-        return one.kind == Kind::threw && one.site->is_at(failure.site);
+        return one.kind == Kind::threw && one.site->round == failure.site.round;
       });
   if (cluster.record.replayed && !is_about_input && !is_repeated) return std::nullopt;
   return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
@@ -103,6 +105,41 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
     return next;
   }
   return std::nullopt;
+}
+
+// If a step fails wherever it runs, a recovery for each machine would only put off the verdict. So
+// from the third machine that fails in one round, the recovery waits until no more do. That wait
+// doubles from one recovery to the next.
+bool HealthMonitor::awaits_more_failures(const ClusterSnapshot& cluster) {
+  constexpr std::size_t min_machines = 3;
+  std::map<Round, std::set<std::string>> failed;
+  std::size_t pending = 0;
+  for (const Member& member : cluster.view.members) {
+    std::optional<Incident> incident = find_crash(cluster, member);
+    if (!incident) incident = find_exception(cluster, member);
+    if (!incident || incident->is_kill()) continue;
+    failed[incident->site->round].insert(incident->machine);
+    ++pending;
+  }
+  for (const Incident& one : cluster.record.health.incidents) {
+    if (!one.is_kill() && one.kind != Kind::hung && failed.contains(one.site->round))
+      failed.at(one.site->round).insert(one.machine);
+  }
+  const auto common = std::ranges::find_if(
+      failed, [](const auto& entry) { return entry.second.size() >= min_machines; });
+  if (common == failed.end()) return false;
+  if (!wave_ || wave_->round != common->first) wave_ = {common->first, cluster.view.epoch};
+  if (std::exchange(wave_->epoch, cluster.view.epoch) != cluster.view.epoch) {
+    ++wave_->recoveries;
+    wave_->pending = 0;
+  }
+  if (pending > wave_->pending) {
+    wave_->pending = pending;
+    wave_->grew_at = cluster.now;
+  }
+  const Duration wait =
+      std::min(back_off(Timeouts::failures_gather, wave_->recoveries), Timeouts::min_hang);
+  return pending < cluster.view.count_alive() && cluster.now - wave_->grew_at < wait;
 }
 
 // A machine that is released has no blocks, and gets some in the next move or recovery.
@@ -154,8 +191,9 @@ void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster, Epoch
   for (const LongCall& call : long_calls(cluster)) {
     if (!call.is_hung || change.evicted[call.machine.value] || change.view.count_alive() < 2)
       continue;
-    evict(call.machine, {Kind::hung, std::string(call.name), call.callback.site,
-                         fmt::format("no return after {:.0f} s", call.callback.seconds)});
+    evict(call.machine,
+          {Kind::hung, std::string(call.name), call.callback.site,
+           fmt::format("no return after {:.0f} s", call.callback.seconds), call.callback.seconds});
   }
 }
 

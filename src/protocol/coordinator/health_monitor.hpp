@@ -14,6 +14,9 @@ class HealthMonitor {
 
   // Proposes that the job fail, if a crash or an exception has proved to be the job's own fault.
   static std::optional<Record> fail_job(const ClusterSnapshot& cluster);
+  // Whether a new epoch should wait, since machine after machine is failing in one round.
+  bool awaits_more_failures(const ClusterSnapshot& cluster);
+
   // Proposes the end of those quarantines that have expired, or have proved undeserved.
   std::optional<Record> release_machines(const ClusterSnapshot& cluster) const;
 
@@ -27,7 +30,16 @@ class HealthMonitor {
   static std::vector<LongCall> long_calls(const ClusterSnapshot& cluster);
 
  private:
+  struct Wave {
+    Round round;
+    Epoch epoch;
+    std::uint32_t recoveries = 0;
+    std::size_t pending = 0;  // failures in that epoch
+    Time grew_at{};
+  };
+
   Host& host_;
+  std::optional<Wave> wave_;
 };
 
 // Logs the quarantines that begin and end between two records.

@@ -168,6 +168,13 @@ void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round s
     stores.push_back({machine, heartbeat.incarnation, heartbeat.progress.slowest.has_value(),
                       heartbeat.store_failing, heartbeat.takes_replicas});
     is_finished = is_finished && heartbeat.progress.finished;
+    // A machine without blocks need not be evicted. But a disk with a little room left passes each
+    // probe, and would be asked for the same replica for ever.
+    if (heartbeat.takes_replicas) {
+      refusing_replicas_.erase(machine);
+    } else if (refusing_replicas_.insert(machine).second && !heartbeat.progress.slowest) {
+      standings_.add({Incident::Kind::store_full, heartbeat.node.name}, cluster.now);
+    }
   }
   const FullStores::Job job{is_finished, cluster.has_outputs(), slowest};
   for (const MachineId machine : full_stores_.review(stores, job, cluster.now)) {

@@ -39,6 +39,7 @@ class MembershipPolicy {
   LinkMonitor& links_;
   Standings& standings_;
   FullStores full_stores_;
+  std::set<MachineId> refusing_replicas_;  // so that each refusal is counted once
   Time generation_began_at_;
   // The losses since the job last ran with no replay under way, and the time of the first.
   int losses_in_replay_ = 0;

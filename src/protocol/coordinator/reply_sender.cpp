@@ -41,7 +41,8 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .ledger_unreachable = contents.ledger_unreachable,
                        .congestion = context_.congestion_anywhere,
                        .is_paused = contents.is_paused,
-                       .slowest = contents.slowest};
+                       .slowest = contents.slowest,
+                       .is_unheard = is_member && peer.silent_at};
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;

@@ -67,7 +67,9 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
-             .no_room = std::move(no_room)};
+             .no_room = std::move(no_room),
+             .heard = cluster.detector.count_heard(),
+             .cannot_write = situation.cannot_write};
   published_at_ = cluster.now;
   host_.ledger().write_status(to_bytes(status_));
 }

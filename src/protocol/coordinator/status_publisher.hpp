@@ -15,6 +15,7 @@ class StatusPublisher {
     bool is_output_missing = false;
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
+    bool cannot_write = false;
   };
 
   StatusPublisher(NodeHost& host, const Record& record);

@@ -13,6 +13,20 @@ void DiskHealth::on_write_failed() {
   schedule_probe();
 }
 
+void DiskHealth::on_read_failed() {
+  const Bytes blob = make_probe();
+  store_.put(hash_of(blob), blob, [this, hash = hash_of(blob)](bool /*written*/) {
+    store_.get(hash, [this](const std::optional<Bytes>& read) {
+      if (!read) on_write_failed();
+    });
+  });
+}
+
+// The contents are random, since the store would not write a blob that it already has.
+Bytes DiskHealth::make_probe() {
+  return to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
+}
+
 void DiskHealth::schedule_probe() {
   state_ = State::failed;
   probe_at_ = context_.host_time + Timeouts::disk_retry;
@@ -21,13 +35,16 @@ void DiskHealth::schedule_probe() {
 void DiskHealth::tick() {
   if (state_ != State::failed || context_.host_time < probe_at_) return;
   state_ = State::probing;
-  // The contents are random, since the store would not write a blob that it already has.
-  const Bytes blob = to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
-  store_.put(hash_of(blob), blob, [this](bool written) {
-    store_.sync([this, written](bool synced) {
+  const Bytes blob = make_probe();
+  store_.put(hash_of(blob), blob, [this, hash = hash_of(blob)](bool written) {
+    const auto is_durable = std::make_shared<bool>();
+    store_.sync([this, written, is_durable](bool synced) {
       on_sync(synced);
+      *is_durable = written && synced;
+    });
+    store_.get(hash, [this, is_durable](const std::optional<Bytes>& read) {
       state_ = State::writable;
-      if (!written || !synced) schedule_probe();
+      if (!*is_durable || !read) schedule_probe();
       on_probed_();
     });
   });

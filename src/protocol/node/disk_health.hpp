@@ -5,7 +5,7 @@
 namespace bw {
 
 // Knows whether this machine's disk takes writes. After a write or a sync has failed, the disk is
-// not used again until it has passed a probe, which is a small write and a sync.
+// not used again until it has passed a probe, which is a small write, a sync and a read.
 class DiskHealth {
  public:
   // `on_probed` is called after each probe, whether or not the disk has passed it.
@@ -13,6 +13,8 @@ class DiskHealth {
       : context_(context), store_(store), on_probed_(std::move(on_probed)) {}
 
   void on_write_failed();
+  // One blob may simply have been damaged, so the disk fails only if it loses a new one too.
+  void on_read_failed();
   void on_sync(bool ok) { failed_syncs_ += ok ? 0 : 1; }
   void tick();
 
@@ -25,6 +27,7 @@ class DiskHealth {
   enum class State : std::uint8_t { writable, failed, probing };
 
   void schedule_probe();
+  Bytes make_probe();
 
   NodeContext& context_;
   Store& store_;

@@ -9,7 +9,12 @@ namespace {
 // ledger.
 constexpr std::uint32_t max_machines_to_bootstrap_unread = 16;
 constexpr std::size_t successors = 3;
-constexpr int missed_statuses = 4;  // that show a coordinator to have stopped
+// A status that has not changed for this long shows that its coordinator has stopped. After the
+// first few takeovers in a row, each doubles the time.
+constexpr Duration min_stall = 4 * Timeouts::status_interval;
+constexpr std::uint32_t free_takeovers = 2;
+constexpr std::uint32_t max_doublings = 6;
+constexpr std::size_t max_outsiders = 16;
 constexpr std::size_t max_holders_polled = 8;
 
 }  // namespace
@@ -45,10 +50,24 @@ void LeaderElection::on_record() {
 
 bool LeaderElection::is_successor() const { return rank_ < successors; }
 
+void LeaderElection::on_new_coordinator(bool is_another_machine) {
+  if (is_another_machine) ++takeovers_in_a_row_;
+  coordinator_since_ = heard_at_ = effective_at_ = context_.now;
+  is_paused_ = is_unheard_ = broken_ = false;
+  holders_at_.reset();
+  polled_at_.clear();
+}
+
 void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
+  const bool is_own = ledger_.record().view &&
+                      ledger_.record().view->coordinator.instance == context_.self.instance;
+  is_unheard_ = reply.is_unheard;
+  if (!is_own && !misses_coordinator() &&
+      context_.now - coordinator_since_ > context_.timeouts().wait_for_members())
+    takeovers_in_a_row_ = 0;
   heard_at_ = context_.now;
-  if (!reply.ledger_unreachable) effective_at_ = context_.now;
-  if (!std::exchange(is_paused_, reply.is_paused)) no_holder_at_ = context_.now;
+  if (!reply.ledger_unreachable && !is_unheard_) effective_at_ = context_.now;
+  lacked_replicas_ = is_paused_ = reply.is_paused;
   broken_ = false;
 }
 
@@ -93,64 +112,154 @@ void LeaderElection::watch_coordinator() {
       wait + std::min(timeout - absence, context_.scaled_failure_timeout() - silence);
   const bool is_overdue = time_left <= 0s;
   // It takes a while to see that the status has stalled, so reading begins that much sooner.
-  const bool is_uneasy =
-      is_successor ? silence > 0s || broken_ || absence > timeout / 2
-                   : time_left <= std::min(missed_statuses * Timeouts::status_interval, wait);
+  const bool is_uneasy = is_successor ? silence > 0s || broken_ || absence > timeout / 2
+                                      : time_left <= std::min(min_stall, wait);
   if (!is_uneasy) return;
 
   ledger_.refresh(Timeouts::tick / 2 + wait / 4);
-  const Duration stalled = ledger_.status_stalled_for();
+  const Duration stalled = ledger_.status_stalled_for() - extra_patience();
   const bool is_urgent = is_successor && prober_.is_urgent(coordinator) &&
                          std::min(stalled, time_since_heard()) >= prober_.patience() + wait;
-  if (is_urgent || (is_overdue && stalled >= missed_statuses * Timeouts::status_interval)) {
+  if (is_urgent || (is_overdue && stalled >= min_stall)) {
     take_over(Event::takeover, "it has stopped writing its status");
-  } else if (is_overdue && is_in_sample_) {
-    challenge_minority();
+  } else if (is_overdue) {
+    challenge_other_side(wait);
   }
 }
 
-// Both sides of a partition count their part of the same sample of the members, so the smaller side
-// cannot take the role back.
-void LeaderElection::challenge_minority() {
-  const std::vector<const Member*> sample = ledger_.record().view->sample();
-  const std::size_t reached = ledger_.coordinator_status().reached;
-  if (ledger_.coordinator_status().sequence > 0 && 2 * reached < sample.size() &&
-      count_who_miss_coordinator(sample) > reached)
-    take_over(Event::takeover_with_votes, "this side of a partition is the larger");
+// Takeovers that follow each other show a status that is slow, and not one that has stopped.
+Duration LeaderElection::extra_patience() const {
+  const std::uint32_t doublings =
+      std::clamp(takeovers_in_a_row_, free_takeovers, free_takeovers + max_doublings) -
+      free_takeovers;
+  return back_off(min_stall, doublings) - min_stall;
 }
 
-// This node takes over if it hears both the coordinator and a holder of missing blocks that the
-// coordinator cannot reach. That must last, since a partition does not heal for all at one moment.
-// This node may be cut off from other holders, so it tries once for each coordinator and commit.
+// The coordinator is alive, and this node does not hear it. The larger side gets the role, unless
+// only the other has what the job needs.
+void LeaderElection::challenge_other_side(Duration wait) {
+  const Record& record = ledger_.record();
+  const CoordinatorStatus& status = ledger_.coordinator_status();
+  if (status.sequence == 0) return;
+  const bool is_paused = !status.missing.empty();
+  const auto is_here = [&](const NodeInfo& node) {
+    return node.name == context_.self.name && node.address == context_.self.address;
+  };
+  const bool is_outsider = std::ranges::any_of(record.outsiders, is_here);
+  const bool is_known =
+      is_outsider || std::ranges::any_of(record.view->members, is_here, &Member::node);
+  const std::size_t machines =
+      std::max<std::size_t>(context_.settings.machines, record.view->members.size());
+  if (!is_known && (is_paused || 2 * std::size_t{status.heard} < machines) &&
+      time_since_heard() > context_.timeouts().first_contact() + wait)
+    return make_address_known();
+  if (!is_in_sample_ && !is_outsider) return;
+  if (is_side_larger() && (is_paused || !lacked_replicas_ || has_side_every_replica()))
+    return take_over(Event::takeover_with_votes, "this side of a partition is the larger");
+  if (is_paused) take_over_for_replicas(has_side_every_replica());
+}
+
+void LeaderElection::make_address_known() {
+  Record next = ledger_.record();
+  std::erase_if(next.outsiders,
+                [&](const NodeInfo& node) { return node.name == context_.self.name; });
+  if (next.outsiders.size() >= max_outsiders || !ledger_.can_propose()) return;
+  next.outsiders.push_back(context_.self);
+  context_.host.note(Event::outsider,
+                     "this machine cannot reach the coordinator " + next.view->coordinator.name);
+  ledger_.propose(std::move(next));
+}
+
+// Both sides of a partition count in the same way, so the smaller side cannot take the role back.
+// In a large job each counts its part of the same sample of the members.
+bool LeaderElection::is_side_larger() {
+  const Record& record = ledger_.record();
+  const CoordinatorStatus& status = ledger_.coordinator_status();
+  std::vector<const NodeInfo*> voters;
+  for (const Member* member : record.view->sample()) voters.push_back(&latest(*member));
+  const auto outnumber = [&](std::size_t others) {
+    return 2 * others < voters.size() && count_who_miss_coordinator(voters) > others;
+  };
+  if (voters.size() < record.view->members.size() && outnumber(status.reached)) return true;
+  for (const NodeInfo& outsider : record.outsiders) {
+    if (std::ranges::count(voters, &outsider) == 0) voters.push_back(&outsider);
+  }
+  return outnumber(status.heard);
+}
+
+bool LeaderElection::has_side_every_replica() {
+  const Record& record = ledger_.record();
+  if (!record.commit) return true;
+  // One holder of each is asked, unless it does not answer. The first few shards that have none
+  // settle the question, so that a small side does not dial all of a large job.
+  std::size_t lacking = 0;
+  const auto look_for = [&](const Shard& shard) {
+    const auto is_here = [&](MachineId holder) {
+      return count_who_miss_coordinator({&latest(record.view->member(holder))}) > 0;
+    };
+    if (lacking < max_holders_polled && std::ranges::none_of(shard.holders, is_here)) ++lacking;
+  };
+  if (record.commit->output.manifest != Hash()) look_for(record.commit->output);
+  std::ranges::for_each(record.commit->shards, look_for);
+  return lacking == 0;
+}
+
+// This node takes over if it hears both the coordinator and a holder of what is missing that the
+// coordinator cannot reach.
 void LeaderElection::end_pause() {
   const Record& record = ledger_.record();
-  if (!record.commit || record.health.of(context_.self.name).is_flapping()) return;
+  if (!record.commit || misses_coordinator()) return;
   ledger_.refresh(Timeouts::ledger_read_interval);
-  std::vector<const Member*> holders;
+  const CoordinatorStatus& status = ledger_.coordinator_status();
+  std::vector<const NodeInfo*> holders;
+  const auto add_holders = [&](const Shard& shard) {
+    for (const MachineId holder : shard.holders)
+      holders.push_back(&latest(record.view->member(holder)));
+  };
+  if (status.output_is_missing) add_holders(record.commit->output);
   for (const Shard& shard : record.commit->shards) {
-    if (holders.size() >= max_holders_polled) break;
-    if (intersection(shard.blocks, ledger_.coordinator_status().missing).empty()) continue;
-    for (const MachineId holder : shard.holders) holders.push_back(&record.view->member(holder));
+    if (status.output_is_missing || holders.size() >= max_holders_polled) break;
+    if (!intersection(shard.blocks, status.missing).empty()) add_holders(shard);
   }
-  if (misses_coordinator() || count_who_miss_coordinator(holders) == 0)
-    no_holder_at_ = context_.now;
-  if (context_.now - no_holder_at_ >= context_.timeouts().healing() && ledger_.can_propose() &&
+  take_over_for_replicas(count_who_miss_coordinator(holders) > 0);
+}
+
+// What this node reaches must last, since a partition does not heal for all at one moment. It may
+// still lack some replica, so it tries once for each coordinator and commit.
+void LeaderElection::take_over_for_replicas(bool has_them) {
+  const Record& record = ledger_.record();
+  if (!has_them || !record.commit || record.health.of(context_.self.name).is_flapping())
+    return holders_at_.reset();
+  if (!holders_at_ || context_.now - *holders_at_ > context_.heartbeat_timeout())
+    holders_since_ = context_.now;
+  holders_at_ = context_.now;
+  if (context_.now - holders_since_ >= context_.timeouts().healing() && ledger_.can_propose() &&
       took_over_from_.emplace(record.view->coordinator.instance, record.commit->generation).second)
     take_over(Event::takeover_with_votes, "it cannot reach replicas that this machine can");
 }
 
-// Keeps asking these members, and counts those that have lately answered that they miss it.
-std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const Member*>& members) {
-  if (context_.now - polled_at_ >= context_.timeouts().heartbeat()) {
-    polled_at_ = context_.now;
-    for (const Member* member : members) context_.probe_by_tcp(member->node);
+// The view has the address at which a machine was last admitted, which a restart may have changed.
+const NodeInfo& LeaderElection::latest(const Member& member) const {
+  const std::vector<NodeInfo>& outsiders = ledger_.record().outsiders;
+  const auto found = std::ranges::find(outsiders, member.node.name, &NodeInfo::name);
+  return found != outsiders.end() ? *found : member.node;
+}
+
+// Keeps asking these nodes, and counts those that have lately answered that they miss it.
+std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const NodeInfo*>& nodes) {
+  std::size_t count = 0;
+  for (const NodeInfo* node : nodes) {
+    const auto [polled, is_first] = polled_at_.try_emplace(node->address);
+    if (is_first || context_.now - polled->second >= context_.timeouts().heartbeat()) {
+      polled->second = context_.now;
+      context_.probe_by_tcp(*node);
+    }
+    const auto answer = missing_coordinator_.find(node->address);
+    if (answer != missing_coordinator_.end() &&
+        context_.now - answer->second <= context_.heartbeat_timeout() / 2)
+      ++count;
   }
-  std::erase_if(missing_coordinator_, [&](const auto& entry) {
-    return context_.now - entry.second > context_.heartbeat_timeout() / 2;
-  });
-  return std::ranges::count_if(members, [&](const Member* member) {
-    return missing_coordinator_.contains(member->node.address);
-  });
+  return count;
 }
 
 // Writes the job's first record, if there is none.
@@ -191,6 +300,7 @@ void LeaderElection::take_over(Event event, std::string_view why) {
   view.coordinator = context_.self;
   next.view = std::make_shared<View>(std::move(view));
   next.generation = next.generation + 1;
+  next.outsiders.clear();
   ledger_.propose(std::move(next));
 }
 

@@ -23,6 +23,7 @@ class LeaderElection {
         is_bootstrap_node_(is_bootstrap_node) {}
 
   void on_record();
+  void on_new_coordinator(bool is_another_machine);
   void on_coordinator_heard(const HeartbeatReply& reply);
   void on_coordinator_broken() { broken_ = true; }
   void on_answer(const TcpProbe& answer);
@@ -34,15 +35,23 @@ class LeaderElection {
   Duration coordinator_silence() const {
     return broken_ ? context_.scaled_failure_timeout() : time_since_heard();
   }
-  bool misses_coordinator() const { return time_since_heard() > context_.heartbeat_timeout() / 2; }
+  bool misses_coordinator() const {
+    return is_unheard_ || time_since_heard() > context_.heartbeat_timeout() / 2;
+  }
   bool coordinator_unreachable() const { return time_since_heard() > context_.heartbeat_timeout(); }
 
  private:
   void bootstrap();
   void watch_coordinator();
-  void challenge_minority();
+  Duration extra_patience() const;
+  void challenge_other_side(Duration wait);
+  void make_address_known();
+  bool is_side_larger();
+  bool has_side_every_replica();
   void end_pause();
-  std::size_t count_who_miss_coordinator(const std::vector<const Member*>& members);
+  void take_over_for_replicas(bool has_them);
+  const NodeInfo& latest(const Member& member) const;
+  std::size_t count_who_miss_coordinator(const std::vector<const NodeInfo*>& nodes);
   void take_over(Event event, std::string_view why);
 
   NodeContext& context_;
@@ -55,9 +64,15 @@ class LeaderElection {
   Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
   bool is_paused_ = false;
-  Time polled_at_{};
+  bool is_unheard_ = false;       // the coordinator's replies say that it does not hear this node
+  bool lacked_replicas_ = false;  // so said the last coordinator that this node has heard
+  std::uint32_t takeovers_in_a_row_ = 0;
+  Time coordinator_since_{};
+  std::map<Address, Time> polled_at_;
   std::map<Address, Time> missing_coordinator_;  // the nodes that have answered so, and when
-  Time no_holder_at_{};  // when this node last knew of no holder that it alone could reach
+  // The first and the latest time in a row that this node reached holders which would end a pause.
+  Time holders_since_{};
+  std::optional<Time> holders_at_;
   // The coordinators that this node has replaced to end a pause, each with the commit of that time.
   std::set<std::pair<NodeInstanceId, Generation>> took_over_from_;
 };

@@ -40,15 +40,30 @@ class CongestionTracker {
 };
 
 // Finds the nodes to which bulk connections keep breaking. A single break proves nothing, since a
-// transfer simply tries again.
+// transfer simply tries again. But the other node waits longer after each failure, so a quiet time
+// between two breaks proves nothing either, if that node then says that it has still had nothing.
 class OutageTracker {
  public:
   void on_broken(const Address& node, Time now) {
-    outages_.try_emplace(node, Outage{now, now}).first->second.last = now;
+    const auto known = outages_.find(node);
+    const bool goes_on = known != outages_.end() && known->second.active_at;
+    outages_[node] = {goes_on ? known->second.first : now, now, now};
   }
-  // Ends the outages whose last break was longer ago than `gap`.
+
+  void on_asked(const Address& node, bool is_repeated, Time now) {
+    const auto known = outages_.find(node);
+    if (known == outages_.end()) return;
+    if (is_repeated) {
+      known->second.active_at = now;
+    } else if (!known->second.active_at) {
+      outages_.erase(known);
+    }
+  }
+  // Sets aside the outages of which there has been no sign for longer than `gap`.
   void expire(Time now, Duration gap) {
-    std::erase_if(outages_, [&](const auto& entry) { return now - entry.second.last > gap; });
+    for (auto& [node, outage] : outages_) {
+      if (outage.active_at && now - *outage.active_at > gap) outage.active_at.reset();
+    }
   }
   void clear() { outages_.clear(); }
 
@@ -56,7 +71,7 @@ class OutageTracker {
   std::set<IncarnationId> unreachable(const View& view, Duration length) const {
     std::set<IncarnationId> found;
     for (const auto& [address, outage] : outages_) {
-      if (outage.last - outage.first < length) continue;
+      if (!outage.active_at || outage.last - outage.first < length) continue;
       for (const Member& member : view.members) {
         if (member.node.address == address) found.insert(member.worker_group.incarnation);
       }
@@ -68,6 +83,7 @@ class OutageTracker {
   struct Outage {
     Time first;
     Time last;
+    std::optional<Time> active_at;  // of its last break or repeated request, unless it is set aside
   };
 
   std::map<Address, Outage> outages_;

@@ -36,7 +36,7 @@ void Transfer::ask() {
   if (asked_.empty()) heard_at_ = context_.now;
   if (asked_.empty() && failures_in_a_row_ == 0) waiting_since_ = context_.now;
 
-  BlobsWanted request{context_.self.address, {}};
+  BlobsWanted request{context_.self.address, {}, failures_in_a_row_ > 0};
   while (!to_ask_.empty() && bytes_asked_ + bytes_in_sink_ < window_bytes) {
     const Hash hash = to_ask_.front();
     to_ask_.pop_front();

@@ -36,7 +36,10 @@ bool WorkerWatch::has_lost_one(Time now) {
 void WorkerWatch::observe(Watched& worker, const WorkerSample& sample, Time now) {
   const WorkerSample before = std::exchange(worker.last, sample);
   if (sample.beats != before.beats) worker.beat_at = now;
-  if (sample.loop_turns != before.loop_turns || sample.callback) worker.active_at = now;
+  if (sample.loop_turns != before.loop_turns || sample.callback) {
+    worker.active_at = now;
+    worker.ticks_early_in_turn.reset();
+  }
   if (sample.callback == before.callback) return;
   const Duration took = now - std::exchange(worker.callback_since, now);
   if (!before.callback || took < Timeouts::long_callback) return;
@@ -58,7 +61,8 @@ bool WorkerWatch::is_stopped(std::uint16_t slot, Time now) {
 
 // Nothing else would notice a worker that waits outside any callback, as for a lock that it
 // inherited through fork(): it still beats, and its connections stay open. But one turn of its loop
-// can also be long, as when it spills much state or is starved.
+// can also be long, as when it spills much state or is starved. So one that runs is given as much
+// processor time, and twice that after each such verdict, in case its turns are really so long.
 bool WorkerWatch::is_blocked(std::uint16_t slot, Time now) {
   Watched& worker = workers_[slot];
   if (now - std::max(worker.active_at, worker.asked_at) >= Timeouts::long_callback) {
@@ -67,6 +71,14 @@ bool WorkerWatch::is_blocked(std::uint16_t slot, Time now) {
     const bool has_run =
         std::exchange(worker.clock_ticks, kernel.main_clock_ticks) != kernel.main_clock_ticks;
     if (has_run || kernel.main_thread == State::runnable) worker.active_at = now;
+    if (!worker.ticks_early_in_turn || kernel.main_clock_ticks < *worker.ticks_early_in_turn)
+      worker.ticks_early_in_turn = kernel.main_clock_ticks;
+    constexpr Duration clock_tick = 10ms;
+    if (clock_tick * (kernel.main_clock_ticks - *worker.ticks_early_in_turn) >
+        back_off(timeouts_.blocked_worker(), spinners_)) {
+      ++spinners_;
+      return true;
+    }
   }
   return now - worker.active_at > timeouts_.blocked_worker();
 }

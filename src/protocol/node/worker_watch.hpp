@@ -32,6 +32,7 @@ class WorkerWatch {
     Time active_at{};  // when its main thread last ran, wanted to, or was in a callback
     Time asked_at{};   // when the kernel was last asked about that thread
     std::uint64_t clock_ticks = 0;
+    std::optional<std::uint64_t> ticks_early_in_turn{};  // once a turn of its loop has proved long
   };
 
   void observe(Watched& worker, const WorkerSample& sample, Time now);
@@ -42,6 +43,7 @@ class WorkerWatch {
   const Timeouts& timeouts_;
   std::vector<Watched> workers_;                        // by slot
   std::map<std::uint32_t, Duration> longest_finished_;  // by step
+  std::uint32_t spinners_ = 0;                          // that have been given up
   std::size_t usable_cores_ = 1;
   Time sampled_at_{};
   Seconds busy_{};

@@ -1,6 +1,7 @@
 #include "runtime/machine/workers.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <cmath>
@@ -16,14 +17,30 @@ namespace {
 // The rings between a machine's workers may take up to this fraction of its memory.
 constexpr std::uint64_t memory_per_ring_budget = 32;
 
+// What the mappings that a job can do without may take together. Under `ulimit -v` the rest is
+// needed for the heap and the threads.
+std::uint64_t spare_address_space() {
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  return limit.rlim_cur / 4;
+}
+
 // The size of a worker's staging area, which is only address space. A state that does not fit goes
 // through the socket.
 std::size_t staging_bytes(const JobSetup& job) {
   const std::size_t share = job.memory_bytes / job.workers;
   // The area's first pages are never freed, so it is kept small where memory is tight.
-  if (share / 16 < StagingArea::resident_bytes) return share / 16;
-  return std::clamp<std::size_t>(memory_bytes() / 4 / job.workers, StagingArea::resident_bytes,
-                                 1 << 30);
+  const std::size_t wanted = share / 16 < StagingArea::resident_bytes
+                                 ? share / 16
+                                 : std::clamp<std::size_t>(memory_bytes() / 4 / job.workers,
+                                                           StagingArea::resident_bytes, 1 << 30);
+  return std::min<std::size_t>(wanted, spare_address_space() / 4 / job.workers);
+}
+
+// It asks the kernel, and not /proc, which may be unreadable or belong to another namespace.
+bool has_exited(pid_t child) {
+  siginfo_t about{};
+  return waitid(P_PID, child, &about, WEXITED | WNOHANG | WNOWAIT) == 0 && about.si_pid == child;
 }
 
 FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
@@ -47,8 +64,10 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
   machine_.memory->forget_workers();
   liveness_ = SharedArray<WorkerLiveness>(job_.workers);
   // The node lets go of these on return, so their pages are freed when these workers die.
-  const InputMemory memory = InputMemory::make(job_.read_cache_bytes, machine_.store);
-  const RingMesh mesh(job_.workers, job_.memory_bytes / memory_per_ring_budget);
+  const InputMemory memory =
+      InputMemory::make(std::min(job_.read_cache_bytes, spare_address_space() / 2), machine_.store);
+  const RingMesh mesh(job_.workers, std::min(job_.memory_bytes / memory_per_ring_budget,
+                                             spare_address_space() / 4));
   WorkerGroup worker_group{incarnation};
   worker_group.cores = std::max(1L, std::lround(job_.workers / job_.workers_per_core));
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
@@ -165,7 +184,7 @@ KernelSample Workers::ask_kernel(std::uint16_t slot) {
   const pid_t thread = liveness_[slot].beating_thread;
   const char beating = thread_state(pid, thread != 0 ? thread : pid);
   // It has died, but a child that it forked keeps its socket open.
-  if (beating == 'X' || beating == 'Z') processes_[slot].hung_up = true;
+  if (has_exited(pid)) processes_[slot].hung_up = true;
   return {state_of(beating), state_of(thread_state(pid, pid)), thread_clock_ticks(pid, pid)};
 }
 
@@ -178,9 +197,14 @@ bool Workers::check_exit(std::uint16_t slot) {
     lose_for_lack_of_memory(slot);
     return true;
   }
+  // Between callbacks, only SIGKILL comes from outside the job. The last callback says how far the
+  // worker had come, so that deaths which recur there can be told from chance.
+  const WorkerLiveness& worker = liveness_[slot];
   std::optional<Crash> crash;
-  if (const auto mark = liveness_[slot].callback_mark())
-    crash = Crash{incarnation_, mark->site, signal};
+  if (worker.in_callback || signal != SIGKILL) {
+    crash = Crash{incarnation_, CallSite{worker.block, worker.round, worker.step}, signal,
+                  /*out_of_memory=*/false, /*is_after_callback=*/!worker.in_callback};
+  }
   lose(fmt::format("worker {} died: {}", slot, signal != 0 ? strsignal(signal) : "it exited"),
        crash);
   return true;

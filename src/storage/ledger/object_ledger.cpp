@@ -59,12 +59,15 @@ class ObjectLedger final : public BlockingLedger {
 
   std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
     const auto call = [&]() -> std::optional<Ledger::Entry> {
+      const Clock::time_point began_at = Clock::now();
       const std::uint64_t version = find_newest(known_version);
       Bytes record;
       if (version != known_version && version != 0) {
         const Bytes found = get(client_, url_of(version), version).value_or(Bytes());
         if (found.empty()) return std::nullopt;
         record = from_bytes<Proposal>(found).record;
+        // A third slow request would miss the call's deadline, and the record would be thrown away.
+        if (Clock::now() - began_at > patience / 2) return Ledger::Entry{version, record, {}};
       }
       return Ledger::Entry{version, record,
                            get(client_, status_url_, status_version).value_or(Bytes())};

@@ -29,6 +29,7 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gaug
       path_(target_.endpoint, gauge, target_.cold_timeout) {}
 
 void Dialer::send(Frame frame, Flush when) {
+  paddings_ = 0;
   channel_->send(std::move(frame), when);
   watch();
 }
@@ -148,7 +149,25 @@ void Dialer::poll() {
   }
   // Keep watching while frames are queued, since they will be written without another call of
   // send().
-  if (!open || path != PathWatch::Path::idle || queued_bytes() > 0) watch();
+  if (!open || path != PathWatch::Path::idle || queued_bytes() > 0) return watch();
+  pad_later();
+}
+
+// The peer's kernel has acknowledged the last frame, but that may still be stuck. The length of a
+// TLS record may have been damaged, so that the receiver waits for more; or the receiver has
+// dropped the connection, and its reset was lost. Padding that is longer than any record shows
+// both, as a break. It is repeated a few times, since the reset that it draws may be lost too.
+void Dialer::pad_later() {
+  constexpr std::size_t padding_bytes = 17 << 10;
+  constexpr int max_paddings = 4;
+  if (target_.idle_before_padding == Duration() || paddings_ == max_paddings) return;
+  redial_timer_.expires_after(target_.idle_before_padding * (1 << (2 * paddings_)));
+  redial_timer_.async_wait([self = shared_from_this()](const asio::error_code& error) {
+    if (error || self->stage_ != Stage::open || self->watching_) return;
+    ++self->paddings_;
+    self->channel_->send(Frame::padding(padding_bytes));
+    self->watch();
+  });
 }
 
 }  // namespace bw

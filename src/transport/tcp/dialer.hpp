@@ -24,6 +24,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     // In place of both timeouts, if it is longer, for the first packet and for one after a long
     // silence. A connection that is not answered is then begun again after each `connect_timeout`.
     Duration cold_timeout{};
+    Duration idle_before_padding{};  // 0 for a connection that is never idle for long
   };
   // Returns this dialer's identity, with a higher `attempt` at each call.
   using NextCaller = std::function<Caller()>;
@@ -50,6 +51,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void redial();
   void watch();
   void poll();
+  void pad_later();
   void on_no_answer();
   void give_up(std::string_view why);
 
@@ -66,12 +68,13 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Duration connect_waited_{};
   Duration handshake_waited_{};
   Duration handshake_timeout_ = Timeouts::default_failure;  // It doubles with each try.
-  asio::steady_timer redial_timer_;
+  asio::steady_timer redial_timer_;  // Once the connection is open, it times the padding.
   Duration redial_delay_ = 5ms;
   asio::steady_timer watch_timer_;
   bool watching_ = false;
   PathWatch path_;
   bool throttled_ = false;
+  int paddings_ = 0;  // since the last frame
 };
 
 }  // namespace bw

@@ -20,7 +20,9 @@ Dialer::Target target_for(const Destination& to, const Timeouts& timeouts) {
                                  : timeouts.control_unacknowledged(),
           .timeout = to.traffic == Traffic::control ? timeouts.control_unacknowledged()
                                                     : timeouts.bulk_unacknowledged(),
-          .probed_while_idle = to.traffic == Traffic::bulk};
+          .probed_while_idle = to.traffic == Traffic::bulk,
+          .idle_before_padding =
+              to.traffic == Traffic::control ? Duration() : Timeouts::idle_before_padding};
 }
 
 // A dialer must live until its handlers have run, so the connection is a handle to it.

@@ -59,7 +59,9 @@ class Outcomes : public Checker {
       return outcome.reason.find(text) != std::string::npos;
     };
     expect(outcome.kind == OutcomeKind::failed, "a job whose callback fails did not fail");
-    expect(says(fmt::format("block {}", truth_.scenario.job.culprit.value)) &&
+    const JobShape& job = truth_.scenario.job;
+    expect(says(job.is_every_block_a_culprit ? "block "
+                                             : fmt::format("block {}", job.culprit.value)) &&
                (flaw != Flaw::throws || says(RealMischief::error_text)),
            "the failure does not name its cause: {}", outcome.reason);
   }

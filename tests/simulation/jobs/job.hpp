@@ -47,6 +47,7 @@ struct JobShape {
   bool lingers = false;    // once, so that the job is still running when all has settled
   bool gathers = false;  // a list, to which some blocks give nothing, and others their ballast too
   bool writes_output = false;  // to two tables, here and there in the plan
+  bool is_every_block_a_culprit = false;
 };
 
 using StagedPieces = std::shared_ptr<std::vector<StagedPiece>>;

@@ -4,13 +4,30 @@
 #include "world/world.hpp"
 
 namespace bw::sim {
+namespace {
+
+bool is_probe(const Bytes& blob) { return blob.size() >= 4096 && blob.size() <= 4096 + 8; }
+
+}  // namespace
 
 // Operations that a dead node had asked for never happen.
 void Disk::enqueue(Action operation) {
+  if (hung > 0 || !waiting_.empty()) {
+    if (waiting_.empty()) world_.timeline.after(1s, [this] { run_waiting(); });
+    waiting_.emplace_back(machine_.node(), std::move(operation));
+    return;
+  }
   Duration delay = world_.random.between(0ms, world_.hardware.disk_latency);
   if (slow > 0) delay += world_.random.between(100ms, slowest);
   world_.timeline.at(operations_.no_sooner_than(world_.now() + delay), machine_.node(),
                      std::move(operation));
+}
+
+void Disk::run_waiting() {
+  if (hung > 0) return world_.timeline.after(1s, [this] { run_waiting(); });
+  for (auto& [node, operation] : std::exchange(waiting_, {})) {
+    if (node == machine_.node()) enqueue(std::move(operation));
+  }
 }
 
 // A completion is an event of its own, so that a fault can strike after an operation has taken
@@ -23,7 +40,8 @@ void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
   BW_REQUIRE(hash == hash_of(blob));
   world_.blobs_written.emplace(hash, blob);
   enqueue([=, this] {
-    const bool ok = find_good(hash) != nullptr || full == 0;
+    const bool ok =
+        find_good(hash) != nullptr || (full == 0 && (nearly_full == 0 || is_probe(blob)));
     if (!ok) last_refusal_ = world_.now();
     if (ok) use(blobs_.try_emplace(hash, Blob{blob}).first->second);
     answer([=] { done(ok); });
@@ -46,7 +64,8 @@ Disk::Blob* Disk::find_good(Hash hash) {
 
 void Disk::get(Hash hash, std::function<void(std::optional<Bytes>)> done) {
   enqueue([=, this] {
-    const Blob* blob = find_good(hash);
+    if (unreadable > 0) last_refusal_ = world_.now();
+    const Blob* blob = unreadable > 0 ? nullptr : find_good(hash);
     answer([done, bytes = blob ? std::optional(blob->bytes) : std::nullopt] { done(bytes); });
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/host.hpp"
@@ -8,6 +9,7 @@
 namespace bw::sim {
 
 class Machine;
+class Process;
 class World;
 
 // A store that does the least that host.hpp allows, and that faults can be done to.
@@ -33,6 +35,9 @@ class Disk : public Store {
   // ---- Faults
   int full = 0;  // counts, since faults overlap
   int slow = 0;
+  int hung = 0;
+  int nearly_full = 0;  // it takes nothing but the probes of DiskHealth
+  int unreadable = 0;
   static constexpr Duration slowest = 3s;  // for one operation
   void lose_power();
   void damage(std::uint32_t one_in);
@@ -49,6 +54,7 @@ class Disk : public Store {
 
  private:
   void enqueue(Action operation);
+  void run_waiting();
   void answer(Action completion);
   void use(Blob& blob) const;
   Blob* find_good(Hash hash);
@@ -61,6 +67,7 @@ class Disk : public Store {
   std::map<Hash, Time> destroyed_at_;
   std::optional<Time> last_refusal_;
   InOrder operations_;
+  std::deque<std::pair<Process*, Action>> waiting_;  // for a disk that hangs, with who asked
 };
 
 }  // namespace bw::sim

@@ -75,6 +75,9 @@ void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record
     return won ? CasResult::won : CasResult::lost;
   };
   const auto serve = [=, this] {
+    if (node_.machine.cannot_write_ledger > 0) {
+      return world_.timeline.after(one_way(), node_, [=] { done(CasResult::unknown); });
+    }
     if (!gets_through()) {
       if (world_.random.one_in(2)) {
         world_.timeline.after(world_.random.between(0s, 6s), [=] { land("ledger:landed-late"); });
@@ -91,6 +94,8 @@ void LedgerClient::compare_and_swap(std::uint64_t expected_version, Bytes record
 }
 
 void LedgerClient::write_status(Bytes coordinator_status) {
+  if (world_.ledger.slow > 0 && world_.now() < status_written_at_ + 1s) return;
+  status_written_at_ = world_.now();
   const auto serve = [=, this] {
     if (gets_through()) world_.ledger.write_status(coordinator_status);
   };

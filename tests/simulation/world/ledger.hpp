@@ -17,6 +17,7 @@ class LedgerService {
 
   // ---- Faults
   int down = 0;
+  int slow = 0;   // a status takes a second to write, and those that come meanwhile are lost
   int flaky = 0;  // some requests and some answers are lost, and some compare-and-swaps land late
   // Breaks the assumption that it keeps what it acknowledged, so only a story does this.
   void go_back_to(Ledger::Entry old) { entry_ = std::move(old); }
@@ -62,6 +63,7 @@ class LedgerClient : public Ledger {
   World& world_;
   Process& node_;
   bool is_connected_ = false;
+  Time status_written_at_{};
 };
 
 }  // namespace bw::sim

@@ -25,6 +25,7 @@ class Machine {
   Disk disk;
   Processor processor;  // for its node's messages; the workers yield to that
   int partition_from_ledger = 0;
+  int cannot_write_ledger = 0;  // except for the status
   int blocks_datagrams = 0;
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
   Defect defect = Defect::none;

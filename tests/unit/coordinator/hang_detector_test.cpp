@@ -76,5 +76,15 @@ TEST(HangDetector, AMachineIsClearedOnceTheBlockIsAsSlowOnAnother) {
       acquit_of_hangs(judge({{}, running(31)}, health), health).value().of("a").quarantined);
 }
 
+TEST(HangDetector, ABlockGetsLongerEvenIfTooManyHaveHungToRememberEach) {
+  Health health;
+  for (std::uint32_t block = 5; block < 200; ++block)
+    health.add(
+        {Incident::Kind::hung, "b", CallSite{BlockId(block), site.round, site.step}, "", 30});
+  health.machines.clear();  // as when they are acquitted
+  EXPECT_FALSE(judge({running(239), {}, {}}, health).front().is_hung);
+  EXPECT_TRUE(judge({running(241), {}, {}}, health).front().is_hung);
+}
+
 }  // namespace
 }  // namespace bw

@@ -24,6 +24,12 @@ TEST(HealthMonitor, BlamesTheMachineFirstAndTheJobOnlyOnceThatHasNotHelped) {
           c.record.health.add({Kind::threw, "m2", site});
           throw_on_m1(c);
         },
+        "evict m1"},
+       {"and on a third",
+        [](TestCluster& c) {
+          for (const char* name : {"m2", "m3"}) c.record.health.add({Kind::threw, name, site});
+          throw_on_m1(c);
+        },
         "fail"},
        {"an exception after a replay",
         [](TestCluster& c) {

@@ -130,6 +130,7 @@ TEST(Quarantine, TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped) {
   const std::vector<std::string> one{"a"};
   const std::vector<std::string> two{"a", "b"};
   const std::vector<std::string> three{"a", "b", "c"};
+  const std::vector<std::string> four{"a", "b", "c", "d"};
   const auto threw = [](auto... where) { return at(Kind::threw, where...); };
   const auto crashed = [](auto... where) { return at(Kind::crashed, where...); };
   const auto killed = [](auto... where) { return at(Kind::lost, where...); };
@@ -145,8 +146,10 @@ TEST(Quarantine, TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped) {
       {"an exception on the only machine", one, {threw("a", 5)}, true},
       {"on one of two", two, {threw("a", 5)}, false},
       {"again and again there", two, std::vector(9, threw("a", 5)), false},
-      {"the same block on another", three, {threw("a", 5), threw("b", 5)}, true},
-      {"but in another round", three, {threw("a", 5), threw("b", 5, 4)}, false},
+      {"the same block on another", three, {threw("a", 5), threw("b", 5)}, false},
+      {"and there is no third", two, {threw("a", 5), threw("b", 5)}, true},
+      {"on a third", four, {threw("a", 5), threw("b", 5), threw("c", 5)}, true},
+      {"but in another round", four, {threw("a", 5), threw("b", 5), threw("c", 5, 4)}, false},
       {"another block on another", three, {threw("a", 5), threw("b", 6)}, false},
       {"the same round on all", two, {threw("a", 5), threw("b", 6)}, true},
       {"a kill is no witness for an exception", three, {killed("a", 5), threw("b", 5)}, false},
@@ -159,7 +162,9 @@ TEST(Quarantine, TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped) {
       {"three", one, {crashed("a", 5), crashed("a", 6), crashed("a", 7)}, true},
       {"three on one of two", two, std::vector(3, crashed("a", 5)), false},
       {"two on two", three, {crashed("a", 5), crashed("b", 5)}, false},
-      {"three on two", three, {crashed("a", 5), crashed("b", 5), crashed("a", 5)}, true},
+      {"three on two", three, {crashed("a", 5), crashed("b", 5), crashed("a", 5)}, false},
+      {"three on both", two, {crashed("a", 5), crashed("b", 5), crashed("a", 5)}, true},
+      {"three on three", four, {crashed("a", 5), crashed("b", 5), crashed("c", 5)}, true},
       {"kills at different blocks", one, {killed("a", 5), killed("a", 6), killed("a", 7)}, false},
       {"kills at one block", one, std::vector(3, killed("a", 5)), true},
       {"two machines whose workers cannot start",

@@ -1,0 +1,13 @@
+# A worker that spun outside any callback stalled the job for ever
+
+Group: progress. Kind: hang. Rank: 3. State: fixed.
+
+**How it showed.** Status showed every machine alive, and nothing waiting.
+
+**Cause.** Using the processor counted as progress.
+
+**Fix.** One turn of a worker's loop may take 30 s of processor time outside callbacks, and twice as much after each such verdict.
+
+**Test.** `WorkerWatch.GivesUpOnlyAWorkerThatIsStoppedOrBlockedForTheWholeTimeout`
+
+**Cost.** A worker whose turn really takes so long is restarted once or twice.

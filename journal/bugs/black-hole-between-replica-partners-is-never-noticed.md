@@ -1,0 +1,13 @@
+# A network that dropped large packets was never noticed
+
+Group: progress. Kind: hang. Rank: 1. State: fixed.
+
+**How it showed.** With mismatched jumbo frames, a job was "running" in round 0 for good.
+
+**Cause.** Two machines broke their connections in turn, each every 15.4 s, and an outage was forgotten after 15 s.
+
+**Fix.** A request for blobs says whether the last one failed. Such a request keeps the outage open, however long the gap was.
+
+**Test.** `OutageTracker.AGapEndsNoOutageIfTheOtherNodeHasStillHadNothing`
+
+**Cost.** `BlobsWanted` has one more field.

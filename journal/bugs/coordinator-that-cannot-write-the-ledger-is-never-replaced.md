@@ -1,0 +1,13 @@
+# A coordinator that could not write the ledger was never replaced
+
+Group: progress. Kind: hang. Rank: 1. State: fixed.
+
+**How it showed.** The ledger went read-only on one machine. Nothing was committed again, and status said "running".
+
+**Cause.** Only failed reads made a coordinator say that it could not decide.
+
+**Fix.** After three swaps without effect it says so, in its replies and in its status, which then counts as stalled. `blockwork status` names the machine.
+
+**Test.** `Progress.ACoordinatorThatCannotWriteTheLedgerIsReplacedAndNobodyIsEvicted`
+
+**Cost.** The status has one more field. A ledger that is full for all may cause a needless takeover when it recovers.

@@ -1,0 +1,90 @@
+"""What callbacks start, and what they leave behind."""
+
+import signal
+import sys
+
+import pytest
+from harness import send_signal, wait_until
+
+JOB = """
+import multiprocessing, os, pathlib, signal, subprocess, time
+import blockwork as bw
+def work(number):
+    {}
+    return number
+job = bw.Job(blocks=2)
+job.load(lambda block: block.id, rereadable=True)
+job.each(work)
+total = job.merge(int, lambda a, b: a + b)
+print(job.run().get(total))
+"""
+
+
+@pytest.fixture
+def start(jobs, script):
+    def start(work):
+        dir = jobs.folder / "job"
+        return jobs.spawn([sys.executable, script(JOB.format(work)), "--processes", "2", "--dir", dir], dir)
+
+    return start
+
+
+@pytest.mark.parametrize("work", [
+    "subprocess.Popen(['sh', '-c', 'sleep 1000; :'])",
+    "os.system('sleep 1000 &')",
+    "multiprocessing.Process(target=time.sleep, args=[1000]).start()",
+    "with multiprocessing.Pool(1) as pool: pool.apply_async(time.sleep, [1000]); time.sleep(0.5)",
+    "child = subprocess.Popen(['sleep', '1000']); child.terminate(); child.wait()"])
+def test_what_a_callback_starts_obeys_sigterm_and_ends_with_the_job(start, work):
+    job = start(work)
+    assert (job.wait(), job.stdout) == (0, "1\n"), job.stderr  # which also finds nothing left running
+
+
+@pytest.mark.parametrize("children_first", [False, True])
+def test_no_callback_goes_on_whose_child_a_batch_system_has_ended(jobs, start, children_first):
+    job = start("subprocess.run(['sh', '-c', f'echo $$ > child{number}; exec sleep 1000']); "
+                "pathlib.Path(f'reaped{number}').touch(); time.sleep(1000)")
+    notes = [jobs.folder / f"child{number}" for number in range(2)]
+    wait_until(lambda: all(note.exists() and note.read_text() for note in notes), "both children")
+    children = [int(note.read_text()) for note in notes]
+    workers = job.wait_for(lambda status: status["machines"])["machines"][0]["pids"][1:]
+    if children_first:
+        send_signal(children, signal.SIGTERM)
+        wait_until(lambda: len(list(jobs.folder.glob("reaped*"))) == 2, "their end")
+    send_signal(workers + children, signal.SIGTERM)
+    wait_until(lambda: not set(workers) & set(job.processes()), "the workers' end")
+
+
+def test_a_job_that_reads_remote_data_still_saves_when_every_process_gets_sigterm(jobs, script):
+    dir = jobs.folder / "job"
+    job = jobs.spawn([sys.executable, script("""
+import os, time
+import blockwork as bw
+from blockwork._reader_process import ReaderProcess
+reader = ReaderProcess()
+def read(number):
+    open(f"reader-{reader.call('the input', os.getpid)}", "w").close()
+    time.sleep(0.01)
+    return number
+job = bw.Job(blocks=2)
+job.load(lambda block: block.id, rereadable=True)
+with job.repeat(10**6):
+    job.each(read)
+    job.merge(int, lambda a, b: a + b)
+job.run()
+"""), *"--machines 2 --processes 1 --commit 10000000 --dir".split(), dir], dir)
+    job.wait_for(lambda status: status["round"] > 20)
+    readers = [int(note.name.split("-")[1]) for note in jobs.folder.glob("reader-*")]
+    send_signal([*job.processes(), *readers], signal.SIGTERM)
+    assert job.wait() == 1 and "after saving" in job.stderr, job.stderr
+    assert "worker-lost" not in [note["event"] for note in job.events()]
+
+
+def test_a_worker_that_keeps_dying_between_callbacks_fails_the_job(start):
+    job = start("time.sleep(1000) if number else signal.setitimer(signal.ITIMER_REAL, 0.5)")
+    assert job.wait() == 1 and "Alarm clock, after its callback had returned" in job.stderr
+
+
+def test_a_callback_cannot_run_a_job(start):
+    job = start("inner = bw.Job(blocks=1); inner.load(lambda: 0); inner.run(processes=1)")
+    assert job.wait() != 0 and "a callback cannot run a job" in job.stderr

@@ -1,0 +1,211 @@
+// Faults that once kept a job from ever ending. None of them is repaired: the job must get past it.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+Scenario plain_job(std::size_t machines) {
+  Scenario scenario{.job = {.grid = {.blocks = 24}}, .declare = long_job, .job_time = 4s};
+  scenario.hardware.workers_by_machine.assign(machines, 1);
+  scenario.settings.machines = machines;
+  scenario.settings.commit_every = 20;
+  return scenario;
+}
+
+// The operator repairs what keeps a job paused, so faults that last are given an end that is far
+// off.
+constexpr Duration for_good = 1h;
+
+using Check = std::function<void(const Record&, EventCounts&)>;
+
+void expect_end_within(Duration limit, Scenario scenario, const Check& check = {},
+                       const std::function<void(World&)>& prepare = {}) {
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    // A machine that is cut off may never hear of the end, so the run is stopped.
+    world.timeline.after(limit, [&] { world.fail({"story", "time is up"}); });
+    if (prepare) prepare(world);
+    RunResult result = run.finish();
+    ASSERT_TRUE(!result.violation || result.violation->checker == "story")
+        << result.violation->text;
+    ASSERT_TRUE(world.ledger.record()->outcome) << "the job has not ended";
+    if (check) check(*world.ledger.record(), result.events);
+  }
+}
+
+Action cut(World& world, std::set<std::string> side, std::set<std::string> other) {
+  return world.network.partition([=](const Process& from, const Machine& to, const Process*) {
+    return (side.contains(from.machine.name) && other.contains(to.name)) ||
+           (other.contains(from.machine.name) && side.contains(to.name));
+  });
+}
+
+TEST(Progress, OneBadDiskStopsNoCommit) {
+  for (const char* kind : {"hung-disk", "nearly-full-disk", "unreadable-disk"}) {
+    for (const std::size_t machine : {0, 2}) {
+      SCOPED_TRACE(kind);
+      Scenario scenario = plain_job(4);
+      scenario.faults = {{.kind = kind, .wait = 1s, .machine = machine, .lasts = for_good}};
+      expect_end_within(90s, scenario);
+    }
+  }
+}
+
+// Each fetch takes longer than the nearly full disk needs to pass its probe.
+TEST(Progress, ANearlyFullDiskDoesNotTakeAFetchFromASlowOne) {
+  Scenario scenario = plain_job(3);
+  scenario.job.grid.blocks = 2;
+  scenario.settings.commit_every = 50;
+  scenario.faults = {{.kind = "nearly-full-disk", .machine = 1, .lasts = for_good},
+                     {.kind = "slow-disk", .machine = 2, .lasts = for_good}};
+  expect_end_within(5min, scenario);
+}
+
+TEST(Progress, ADiskThatCannotBeReadLosesNoOutputTwice) {
+  for (const std::size_t machine : {0, 1, 2, 3}) {
+    Scenario scenario = plain_job(4);
+    scenario.job.grid.blocks = 256;
+    scenario.job.writes_output = true;
+    scenario.declare = exchange_and_merge;
+    scenario.faults = {{.kind = "unreadable-disk", .machine = machine, .lasts = for_good}};
+    expect_end_within(60s, scenario,
+                      [](const Record&, EventCounts& events) { EXPECT_LE(events["rollback"], 2); });
+  }
+}
+
+TEST(Progress, ACoordinatorThatCannotWriteTheLedgerIsReplacedAndNobodyIsEvicted) {
+  Scenario scenario = plain_job(3);
+  scenario.faults = {
+      {.kind = "ledger-read-only", .wait = 1s, .aim = Aim::coordinator, .lasts = for_good}};
+  expect_end_within(30s, scenario, [](const Record& record, EventCounts&) {
+    EXPECT_EQ(record.counters.recoveries, 0);
+  });
+}
+
+TEST(Progress, MachinesThatCannotDialTheFirstFindEachOther) {
+  for (const std::size_t machines : {3, 6, 40}) {
+    Scenario scenario = plain_job(machines);
+    scenario.faults = {{.kind = "inbound-partition", .machine = 0, .lasts = for_good}};
+    expect_end_within(60s, scenario, [&](const Record& record, EventCounts&) {
+      EXPECT_EQ(record.view->count_alive(), machines - 1);
+      EXPECT_GT(record.counters.commits, 0);
+      EXPECT_LE(record.view->epoch, Epoch(6));
+    });
+  }
+}
+
+TEST(Progress, TheyDoSoAfterAResumeAtOtherAddresses) {
+  Scenario scenario = plain_job(4);
+  scenario.hardware.fixed_ports = false;
+  scenario.faults = {{.kind = "fail-stop", .wait = 2s, .machine = 0, .lasts = 1s},
+                     {.kind = "fail-stop", .machine = 1, .lasts = 6s},
+                     {.kind = "fail-stop", .machine = 2, .lasts = 6s},
+                     {.kind = "fail-stop", .machine = 3, .lasts = 6s},
+                     {.kind = "inbound-partition", .machine = 0, .lasts = for_good}};
+  expect_end_within(60s, scenario);
+}
+
+TEST(Progress, ACoordinatorThatIsHeardButHearsNobodyDoesNotKeepTheJobPaused) {
+  Scenario scenario = plain_job(5);
+  scenario.faults = {
+      {.kind = "inbound-partition", .wait = 2s, .aim = Aim::coordinator, .lasts = for_good}};
+  expect_end_within(30s, scenario);
+}
+
+TEST(Progress, AMachineThatIsCutOffStopsTakingOverFromASlowStatus) {
+  Scenario scenario = plain_job(4);
+  scenario.job_time = 20s;
+  scenario.faults = {{.kind = "ledger-slow", .lasts = for_good},
+                     {.kind = "inbound-partition", .wait = 1s, .machine = 1, .lasts = for_good}};
+  expect_end_within(100s, scenario, [](const Record&, EventCounts& events) {
+    EXPECT_LE(events["takeover"] + events["takeover-with-votes"], 8);
+  });
+}
+
+// Calls `act` once, with the first commit that has some output: its holders, and all other
+// machines.
+struct OnceOutputIsCommitted : Observer {
+  using Act = std::function<void(World&, std::set<std::string>, std::set<std::string>)>;
+  OnceOutputIsCommitted(World& world, Act act) : world(world), act(std::move(act)) {
+    world.add_observer(*this);
+  }
+  void on_record(const Record* /*before*/, const Record& after) override {
+    if (!act || !after.commit || after.commit->output.manifest == Hash()) return;
+    std::set<std::string> holders;
+    std::set<std::string> others;
+    for (const Member& member : after.view->members) others.insert(member.node.name);
+    for (const MachineId holder : after.commit->output.holders)
+      holders.insert(others.extract(after.view->member(holder).node.name));
+    std::exchange(act, nullptr)(world, holders, others);
+  }
+  World& world;
+  Act act;
+};
+
+void expect_end_after_cut(std::size_t machines, std::size_t coordinator,
+                          const OnceOutputIsCommitted::Act& act) {
+  Scenario scenario = plain_job(machines);
+  scenario.job.grid.blocks = 256;
+  scenario.job.writes_output = true;
+  scenario.declare = exchange_and_merge;
+  scenario.settings.commit_every = 1;
+  // A fault that is not over keeps the operator from acting, and the checkers allow evictions.
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  for (std::size_t machine = 0; machine < machines; ++machine) {
+    if (machine != coordinator) scenario.late[machine] = Timeouts::bootstrap_head_start + 1s;
+  }
+  std::optional<OnceOutputIsCommitted> trigger;
+  expect_end_within(
+      60s, scenario, [](const Record&, EventCounts& events) { EXPECT_GT(events["pause"], 0); },
+      [&](World& world) { trigger.emplace(world, act); });
+}
+
+TEST(Progress, TheHalfThatHasEveryReplicaEndsThePause) { expect_end_after_cut(4, 1, cut); }
+
+TEST(Progress, AMachineThatReachesTheOutputsHoldersEndsThePause) {
+  expect_end_after_cut(
+      24, 2, [](World& world, std::set<std::string> holders, std::set<std::string> others) {
+        // All lose the holders and the spare, and all but the coordinator get them back.
+        holders.insert(others.extract("m17"));
+        world.timeline.after(10s, cut(world, holders, others));
+        cut(world, {world.ledger.record()->view->coordinator.name}, holders);
+      });
+}
+
+// Eight rounds, and then one in which every block fails.
+DeclaredJob job_that_fails_everywhere(const JobShape& shape, Mischief& mischief) {
+  Job<Tile> job(RunOptions{}, shape.grid);
+  job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
+  const auto exchange = [&] {
+    job.exchange<int>(
+        Links::adjacent(job.decomposition(), Neighbors::faces), [](Tile&, Outbox<int>&) {},
+        [](Tile&, Inbox<int>&) {});
+  };
+  job.repeat(8, exchange);
+  job.each([&mischief](Tile&) { mischief.misbehave(); });
+  exchange();
+  return {detail::plan_of(job)};
+}
+
+TEST(Progress, AStepThatFailsEverywhereCostsAFewRecoveriesHoweverManyMachinesThereAre) {
+  for (const Flaw flaw : {Flaw::throws, Flaw::crashes_always}) {
+    Scenario scenario = plain_job(64);
+    scenario.job.grid.blocks = 512;
+    scenario.job.flaw = flaw;
+    scenario.job.is_every_block_a_culprit = true;
+    scenario.declare = job_that_fails_everywhere;
+    scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+    expect_end_within(60s, scenario, [](const Record& record, EventCounts& events) {
+      EXPECT_EQ(record.outcome->kind, OutcomeKind::failed);
+      EXPECT_LE(events["replay"] + events["rollback"], 6);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace bw::sim
