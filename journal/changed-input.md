@@ -59,3 +59,14 @@ while the job waits, and got a sum of 64,876,724 for 103,799,962, with status 0.
 
 For an absent chunk we look at its directory, which a deletion changes. We compare the inode's change time, since `rsync` and `cp -p` set
 the modification time back. The machine is then quarantined like any that cannot read its copy, and the others give the right sum.
+
+## Stamps that cannot be put back
+
+All of the above rested on "a stamp that has changed stays changed", which is false: `cp -p`, `rsync -a` and `tar` restore the size and the time. A review proved
+a dozen wrong answers from that, and from taking any chunk that could not be opened for land. These rules replace the last two sections' choices.
+
+- A stamp has a *version*. Where all machines see one file, that is its inode and time of change. The inode is left out on CIFS and on FUSE over a network, whose clients may make it up.
+- Copies have different inodes, so their version is a hash of the contents. It is kept by inode, and made again only if that changes. A folder that the machine exports by NFS is no copy.
+- The versions are in the fingerprint. So the ledger needs no record of a failed check: a file that was read unchecked can never have its version again, and a resume is refused.
+- A job keeps its listing of each Zarr array (`ChunkListing`), and compares every chunk with it. We had rejected that for its memory, which is about 70 bytes for each chunk.
+  A listing that machines share has only two bytes of each version, so that it fits in a register; the last check compares the whole.

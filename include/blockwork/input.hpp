@@ -13,6 +13,9 @@ namespace bw {
 struct FileStamp {
   std::int64_t bytes = 0;
   std::int64_t modified_ns = 0;  // for a directory, a hash of its files' names and stamps
+  // A size and a time can be put back, and this cannot: it is a hash of the inode and its time of
+  // change. Where each machine may have a copy of its own, it is a hash of the contents.
+  std::uint64_t version = 0;
 
   static FileStamp of_object(std::int64_t bytes, const std::string& etag);  // in a store
 
@@ -33,7 +36,8 @@ struct Rereadable {
   // which spares the file system most of that. They are all checked before the output is written.
   std::vector<std::pair<std::string, FileStamp>> inspected{};
 
-  // For those of `inspected` that their reader checks by itself, what throws if one has changed.
+  // For those of `inspected` that their reader checks by itself, which are the arrays of Zarr, what
+  // throws if one has changed.
   std::map<std::string, std::function<void()>> checks{};
 
   // For a job with several inputs: `u.rereadable() + v.rereadable()`.

@@ -73,6 +73,7 @@ struct ZarrChunks {
 struct Storage {
   std::string unreadable;  // why its cells cannot be read, if so; then the rest means nothing
   std::string directory;   // of a Zarr array
+  std::string document;    // the name of its metadata in there
   Encoding encoding;
   std::string fill;  // a cell that was never written, as it would be stored
   Coords shape;
@@ -84,8 +85,10 @@ struct Storage {
   // equal without being read. It is 0 for other variables.
   bool is_auxiliary_coordinate = false;
   std::uint64_t digest = 0;
-  // A local Zarr array's own document, as it was when the above was read.
-  std::optional<std::pair<std::string, FileStamp>> metadata;
+  // The files of a Zarr store from which the above was read, as they then were: documents, and the
+  // chunks of cells that are in memory. One that was absent has no stamp.
+  std::vector<std::pair<std::string, std::optional<FileStamp>>> metadata;
+  bool is_consolidated = false;  // The array's own documents have not been read.
 };
 
 // All that inspecting a file finds. Its size does not depend on the number of chunks, whose index

@@ -27,7 +27,7 @@ std::int64_t page_start(std::int64_t offset) {
 std::shared_ptr<FileMapping> FileMapping::map(const std::shared_ptr<const InputFile>& input,
                                               std::int64_t offset, std::int64_t bytes) {
   auto file = std::dynamic_pointer_cast<const LocalFile>(input);
-  if (!file || file->may_be_a_copy()) return nullptr;
+  if (!file || file->may_be_a_copy() || file->is_on_shared_file_system()) return nullptr;
   const std::int64_t skipped = offset - page_start(offset);
   void* pages =
       mmap(nullptr, skipped + bytes, PROT_READ, MAP_SHARED, file->descriptor(), offset - skipped);

@@ -19,7 +19,8 @@ namespace bw::io {
 class FileMapping {
  public:
   // Null if the system refuses, the process has too many, or the file is an object or may be this
-  // machine's own copy, whose cells must be checked before they are used.
+  // machine's own copy, whose cells must be checked before they are used. Nor is a file on a shared
+  // file system mapped, since no deadline could end the wait for a page.
   static std::shared_ptr<FileMapping> map(const std::shared_ptr<const InputFile>& input,
                                           std::int64_t offset, std::int64_t bytes);
 

@@ -19,6 +19,7 @@ namespace bw::io {
 struct FileVersion {
   FileStamp stamp;
   std::string etag{};  // of an object
+  FileStamp inode{};   // of a local file. It is the same, unless that may be a copy.
 };
 
 // A file that is open for reading: a LocalFile, or a RemoteFile if its path is a URL. Any thread

@@ -1,13 +1,16 @@
 #include "io/inspection.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <unistd.h>
 #include <zstd.h>
 
 #include <algorithm>
+#include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/sharing.hpp>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <unordered_map>
 
 #include "base/arithmetic.hpp"
@@ -16,6 +19,7 @@
 #include "io/coordinates.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
+#include "io/formats/zarr_chunks.hpp"
 #include "io/stored_array.hpp"
 #include "objects/request.hpp"
 #include "objects/url.hpp"
@@ -37,9 +41,32 @@ std::size_t count_processes(std::span<const std::string> paths) {
                                 std::clamp(usable_cores(), 8, max_processes));
 }
 
+// Bounds the growth of this process for as long as it lives. The NetCDF library follows a cycle of
+// groups for ever.
+class MemoryLimit {
+ public:
+  MemoryLimit() {
+    constexpr rlim_t max_growth_bytes = 768 << 20;
+    getrlimit(RLIMIT_DATA, &before_);
+    std::ifstream sizes("/proc/self/statm");
+    rlim_t data_pages = 0;
+    for (int column = 0; column < 6; ++column) sizes >> data_pages;
+    const rlim_t bytes = data_pages * sysconf(_SC_PAGESIZE) + max_growth_bytes;
+    const rlimit limit{std::min(bytes, before_.rlim_cur), before_.rlim_max};
+    if (sizes) setrlimit(RLIMIT_DATA, &limit);
+  }
+  MemoryLimit(const MemoryLimit&) = delete;
+  ~MemoryLimit() { setrlimit(RLIMIT_DATA, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
 FileIndex inspect_netcdf(const InputFile& file) try {
   if (file.size() < 4) refuse(file.path(), "is empty or truncated; copy it again");
-  return file.read(0, 3) == "CDF" ? inspect_netcdf_classic(file) : inspect_netcdf4(file);
+  if (file.read(0, 3) == "CDF") return inspect_netcdf_classic(file);
+  const MemoryLimit limit;
+  return inspect_netcdf4(file);
 } catch (const BadInput&) {
   file.check_not_being_written();
   throw;
@@ -75,25 +102,36 @@ FileIndex inspect_header(const std::string& path) {
   return std::move(*store);
 }
 
-// Nothing if it is too large, or cannot be read. That is an error only if someone goes on to use
-// it.
-std::optional<Bytes> read_coordinate(const std::shared_ptr<const FileIndex>& index,
-                                     std::size_t variable) {
-  try {
-    const StoredArray array(index, variable);
-    const std::int64_t bytes = array.shape()[0] * array.strides()[0];
-    if (bytes == 0 || std::max(bytes, array.decoded_bytes()) > max_coordinate_bytes) return {};
-    const Bytes cells(array.chunk_counts()[0] * array.decoded_bytes());
-    const std::size_t chunk_bytes = array.decoded_bytes();
-    in_parallel(array.chunk_counts()[0], array.is_remote() ? max_threads_for_a_store : 1,
-                [&](std::size_t chunk) {
-                  array.load(static_cast<std::int64_t>(chunk),
-                             {cells.data() + chunk * chunk_bytes, chunk_bytes});
-                });
-    return cells.slice(0, bytes);
-  } catch (const BadInput&) {
-    return std::nullopt;
+// Moves the cells into memory, unless they are too large or cannot be read. That is an error only
+// if someone goes on to use them.
+void read_coordinate(const std::shared_ptr<FileIndex>& index, std::size_t variable) try {
+  const StoredArray array(index, variable);
+  const std::int64_t bytes = array.shape()[0] * array.strides()[0];
+  if (bytes == 0 || std::max(bytes, array.decoded_bytes()) > max_coordinate_bytes) return;
+  const std::size_t chunks = array.chunk_counts()[0];
+  const std::size_t chunk_bytes = array.decoded_bytes();
+  const Bytes cells(chunks * chunk_bytes);
+  std::vector<std::pair<std::string, FileStamp>> sources(chunks);
+  in_parallel(chunks, array.is_remote() ? max_threads_for_a_store : 1, [&](std::size_t chunk) {
+    const auto file = array.load(static_cast<std::int64_t>(chunk),
+                                 {cells.data() + chunk * chunk_bytes, chunk_bytes});
+    if (file && !array.is_in_one_file()) sources[chunk] = {file->path(), file->stamp()};
+  });
+  Storage& storage = index->storage[variable];
+  if (const auto* zarr = std::get_if<ZarrChunks>(&storage.chunks)) {
+    std::map<std::string, std::optional<FileStamp>> files(sources.begin(), sources.end());
+    files.erase("");
+    // A shard may be there without any chunk in it.
+    for (const std::string& key :
+         zarr->shards ? std::vector<std::string>() : zarr_keys(storage, max_coordinate_bytes)) {
+      files.try_emplace(storage.directory + "/" + key);
+    }
+    storage.metadata.insert(storage.metadata.end(), files.begin(), files.end());
   }
+  storage.chunks = InMemory{cells.slice(0, bytes)};
+  storage.chunk_shape = storage.extent = storage.shape;
+  storage.codecs.clear();
+} catch (const BadInput&) {  // NOLINT(bugprone-empty-catch)
 }
 
 // Thousands of files mostly have the same coordinates, of which this keeps one copy.
@@ -235,12 +273,7 @@ FileIndex inspect_file(const std::string& path, std::size_t files) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
-    if (const std::optional<Bytes> cells =
-            is_axis || may_be_time(*index, variable) ? read_coordinate(index, i) : std::nullopt) {
-      storage.chunks = InMemory{*cells};
-      storage.chunk_shape = storage.extent = storage.shape;
-      storage.codecs.clear();
-    }
+    if (is_axis || may_be_time(*index, variable)) read_coordinate(index, i);
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
     if (holds_labels(*index, variable)) {
       storage.digest = digest_of_stored_labels(*index, i);
@@ -260,20 +293,29 @@ std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::ui
   const std::string kind = "index " + std::to_string(opening);
   for (const Bytes& part : Parts(paths, min_files_in_a_part).share(kind, inspect)) {
     for (FileIndex& index : from_bytes<std::vector<FileIndex>>(decompress(part))) {
+      // If this machine sees the very inode that was inspected, it need not read all of it again.
+      const FileVersion& version = index.version;
+      if (version.inode != FileStamp() && version.inode != version.stamp)
+        detail::remember_contents(version.inode, version.stamp);
       pool.share(indexes.emplace_back(std::move(index)));
     }
   }
   return indexes;
 }
 
-std::vector<FileStamp> shared_stamps(std::span<const std::string> paths) {
-  if (!has_several_hosts()) return FileStamp::of(paths);
-  const auto look = [](auto some) { return to_bytes(FileStamp::of(some)); };
-  std::vector<FileStamp> stamps;
-  for (const Bytes& part : Parts(paths, 1).share("stamps", look)) {
-    std::ranges::copy(from_bytes<std::vector<FileStamp>>(part), std::back_inserter(stamps));
+std::vector<Bytes> look_once(std::string_view kind, std::span<const std::string> paths,
+                             const std::function<Bytes(const std::string&)>& look) {
+  if (paths.empty()) return {};
+  const auto look_at = [&](auto some) {
+    std::vector<Bytes> found;
+    std::ranges::transform(some, std::back_inserter(found), look);
+    return compress(to_bytes(found));
+  };
+  std::vector<Bytes> all;
+  for (const Bytes& part : Parts(paths, 1).share(kind, look_at)) {
+    std::ranges::move(from_bytes<std::vector<Bytes>>(decompress(part)), std::back_inserter(all));
   }
-  return stamps;
+  return all;
 }
 
 }  // namespace bw::io

@@ -12,8 +12,9 @@ FileIndex inspect_file(const std::string& path, std::size_t files);
 // Throws for the first that is at fault. A later `opening` (see FileIndex) inspects them afresh.
 std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::uint64_t opening);
 
-// FileStamp::of, once for all the machines of a job.
-std::vector<FileStamp> shared_stamps(std::span<const std::string> paths);
+// What `look` gives for each path, once for all the machines of a job. `kind` names the work.
+std::vector<Bytes> look_once(std::string_view kind, std::span<const std::string> paths,
+                             const std::function<Bytes(const std::string&)>& look);
 
 // For what machines share. The headers of a series of files are nearly alike, and so are the keys
 // of a store, so they shrink to a small fraction.

@@ -7,13 +7,11 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
-#include <blockwork/sharing.hpp>
 #include <climits>
 #include <csignal>
 #include <cstring>
@@ -29,8 +27,11 @@ namespace {
   refuse(path, fmt::format("cannot be read: {}", std::strerror(error)));
 }
 
-FileStamp stamp_in(const struct stat& status) {
-  return {status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+FileVersion version_of(const std::string& path, const LocalFile::Opened& opened) {
+  const FileStamp inode = detail::stamp_of_inode(opened.status, opened.file_system);
+  const bool counts_contents = opened.may_be_a_copy && S_ISREG(opened.status.st_mode);
+  return {.stamp = counts_contents ? detail::stamp_of_contents(path, inode) : inode,
+          .inode = inode};
 }
 
 // Negative if there is no such file.
@@ -51,12 +52,6 @@ std::span<iovec> after(std::span<iovec> buffers, std::size_t bytes) {
     buffers[0] = {static_cast<std::byte*>(buffers[0].iov_base) + bytes, buffers[0].iov_len - bytes};
   return buffers;
 }
-
-// The numbers by which statfs names them.
-constexpr std::array<std::uint32_t, 9> shared_file_systems{
-    0x6969 /* NFS */,        0x0bd00bd0 /* Lustre */, 0x47504653 /* GPFS */,
-    0x19830326 /* BeeGFS */, 0x00c36400 /* Ceph */,   0xaad7aaea /* PanFS */,
-    0xff534d42 /* CIFS */,   0xfe534d42 /* SMB2 */,   0x65735546 /* FUSE */};
 
 // Most descriptors are left to the job's connections.
 std::size_t max_open_files() {
@@ -79,15 +74,12 @@ struct OpenFiles {
 
   std::mutex mutex;
   LruMap<std::string, std::shared_ptr<Entry>> entries;
-  std::map<dev_t, bool> shared_devices;
+  std::atomic<bool> has_met_any = false;
+  std::atomic<bool> has_met_shared = false;
 
   // A local disk reports its own failures, so a process that has met no other kind is spared the
   // cost of a deadline.
-  bool may_wait_for_ever() {
-    const std::lock_guard lock(mutex);
-    return shared_devices.empty() ||
-           std::ranges::any_of(shared_devices, [](const auto& device) { return device.second; });
-  }
+  bool may_wait_for_ever() const { return !has_met_any || has_met_shared; }
 
   static OpenFiles& of_process() {
     static OpenFiles& files = *[] {
@@ -107,35 +99,25 @@ struct OpenFiles {
     entries.trim(max_open_files() - 1);
     return entries.insert(path, std::make_shared<Entry>());
   }
-
-  // It asks the system once for each file system.
-  bool is_shared(dev_t device, int descriptor) {
-    std::unique_lock lock(mutex);
-    if (const auto known = shared_devices.find(device); known != shared_devices.end()) {
-      return known->second;
-    }
-    lock.unlock();
-    struct statfs about {};
-    const bool found = fstatfs(descriptor, &about) == 0 &&
-                       std::ranges::count(shared_file_systems, std::uint32_t(about.f_type)) > 0;
-    lock.lock();
-    return shared_devices[device] = found;
-  }
 };
 
 }  // namespace
 
 std::shared_ptr<const LocalFile> LocalFile::open_if_present(const std::string& path) {
-  const auto file = std::make_shared<std::shared_ptr<const LocalFile>>();
-  const auto open = [file, path] {
-    Fd fd(open_descriptor(path));
-    if (!fd) return;
-    struct stat status {};
-    if (fstat(fd.get(), &status) != 0) cannot_read(path, errno);
-    *file = std::make_shared<LocalFile>(path, std::move(fd), status);
+  const auto opened = std::make_shared<Opened>();
+  const auto open = [opened, path] {
+    opened->fd = Fd(open_descriptor(path));
+    if (!opened->fd) return;
+    if (fstat(opened->fd.get(), &opened->status) != 0) cannot_read(path, errno);
+    opened->file_system = detail::file_system_of(opened->fd.get(), opened->status);
+    opened->may_be_a_copy = detail::may_be_a_copy(path, opened->file_system);
   };
-  OpenFiles::of_process().may_wait_for_ever() ? wait_for_storage<JobFailed>(path, open) : open();
-  return *file;
+  OpenFiles& files = OpenFiles::of_process();
+  files.may_wait_for_ever() ? wait_for_storage<JobFailed>(path, open) : open();
+  if (!opened->fd) return nullptr;
+  if (opened->file_system.is_shared) files.has_met_shared = true;
+  files.has_met_any = true;
+  return std::make_shared<LocalFile>(path, std::move(*opened));
 }
 
 std::shared_ptr<const LocalFile> LocalFile::open_cached(const std::string& path, FileStamp stamp,
@@ -160,14 +142,13 @@ std::shared_ptr<const LocalFile> LocalFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
-LocalFile::LocalFile(std::string path, Fd fd, const struct stat& status)
-    : InputFile(std::move(path), {stamp_in(status)}), fd_(std::move(fd)) {
-  is_directory_ = S_ISDIR(status.st_mode);
-  inode_ = status.st_ino;
-  is_shared_ = OpenFiles::of_process().is_shared(status.st_dev, descriptor());
-  static const bool is_spread = has_several_hosts();
-  may_be_a_copy_ = is_spread && !is_shared_;
-}
+LocalFile::LocalFile(const std::string& path, Opened opened)
+    : InputFile(path, version_of(path, opened)),
+      fd_(std::move(opened.fd)),
+      inode_(opened.status.st_ino),
+      file_system_(opened.file_system),
+      is_directory_(S_ISDIR(opened.status.st_mode)),
+      may_be_a_copy_(opened.may_be_a_copy) {}
 
 void LocalFile::read_cells(std::int64_t offset, Buffers outs) const {
   std::vector<iovec> buffers;
@@ -195,7 +176,7 @@ std::int64_t LocalFile::read_some(std::int64_t offset, std::span<const iovec> bu
       if (errno != EINTR) cannot_read(file.path(), errno);
     }
   };
-  if (!is_shared_) return read_into(*this, buffers);
+  if (!file_system_.is_shared) return read_into(*this, buffers);
   struct Request {
     std::array<std::byte, 4 << 20> bytes;
     std::size_t count;
@@ -227,7 +208,8 @@ bool LocalFile::is_cached(std::int64_t offset) const {
 
 bool LocalFile::has_changed() const {
   struct stat status {};
-  return fstat(descriptor(), &status) == 0 && stamp_in(status) != stamp();
+  return fstat(descriptor(), &status) == 0 &&
+         detail::stamp_of_inode(status, file_system_) != version().inode;
 }
 
 FileStamp LocalFile::present_stamp() const {
@@ -235,12 +217,12 @@ FileStamp LocalFile::present_stamp() const {
   const auto look = [status, file = shared_from_this()] {
     if (fstat(file->descriptor(), status.get()) != 0) cannot_read(file->path(), errno);
   };
-  is_shared_ ? wait_for_storage<JobFailed>(path(), look) : look();
-  return stamp_in(*status);
+  file_system_.is_shared ? wait_for_storage<JobFailed>(path(), look) : look();
+  return detail::stamp_of_inode(*status, file_system_);
 }
 
 void LocalFile::check_unchanged() const {
-  if (present_stamp() != stamp()) refuse_as_changed(path());
+  if (present_stamp() != version().inode) refuse_as_changed(path());
 }
 
 // HDF5 locks a file that it writes. Any other writer on this host shows by the refusal of a lease,
@@ -250,7 +232,7 @@ void LocalFile::check_not_being_written() const {
   flock(descriptor(), LOCK_UN);
   fcntl(descriptor(), F_SETSIG, SIGURG);  // A broken lease would otherwise end this process.
   const bool has_writer =
-      !is_shared_ && fcntl(descriptor(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+      !file_system_.is_shared && fcntl(descriptor(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
   fcntl(descriptor(), F_SETLEASE, F_UNLCK);
   if (is_locked || has_writer) {
     refuse(path(), "cannot be read while a program has it open for writing; close it there first");

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <blockwork/detail/file_stamps.hpp>
+
 #include "base/fd.hpp"
 #include "io/input_file.hpp"
 
@@ -17,10 +19,16 @@ class LocalFile final : public InputFile, public std::enable_shared_from_this<Lo
                                                       std::uint64_t opening);
   static std::shared_ptr<const LocalFile> open_and_cache(const std::string& path);
 
-  LocalFile(std::string path, Fd fd, const struct stat& status);
+  struct Opened {
+    Fd fd;
+    struct stat status {};
+    detail::FileSystem file_system;
+    bool may_be_a_copy = false;
+  };
+  LocalFile(const std::string& path, Opened opened);
 
   bool is_directory() const override { return is_directory_; }
-  bool is_on_shared_file_system() const override { return is_shared_; }
+  bool is_on_shared_file_system() const override { return file_system_.is_shared; }
   bool may_be_a_copy() const override { return may_be_a_copy_; }
   bool is_cached(std::int64_t offset) const override;
   void check_unchanged() const override;
@@ -37,7 +45,7 @@ class LocalFile final : public InputFile, public std::enable_shared_from_this<Lo
 
   Fd fd_;
   ino_t inode_ = 0;
-  bool is_shared_ = false;
+  detail::FileSystem file_system_;
   bool is_directory_ = false;
   bool may_be_a_copy_ = false;
 };

@@ -1,24 +1,24 @@
 #pragma once
 
 #include <blockwork/input.hpp>
-#include <set>
 
-#include "io/remote/chunk_listing.hpp"
+#include "io/formats/chunk_listing.hpp"
 
 namespace bw::io {
+
+// Throws BadInput, naming it, if one of these files has changed, come or gone.
+void check_metadata_unchanged(const decltype(Storage::metadata)& files);
 
 // Collects the files on which some variables depend.
 class InputList {
  public:
   void add(const FileIndex& file, std::size_t variable);
   Rereadable rereadable() const;
-  // That of the first local file, or Zarr array's metadata, without asking the file system.
-  FileStamp first_stamp() const { return files_.empty() ? FileStamp() : files_.begin()->second; }
 
  private:
   std::map<std::string, FileStamp> files_;
-  std::set<std::string> directories_;  // of Zarr arrays, whose chunks no inspection has looked at
-  std::map<std::string, ChunkListing::Array> remote_arrays_;
+  // By directory and opening. No inspection has looked at their chunks.
+  std::map<std::pair<std::string, std::uint64_t>, ChunkListing::Array> arrays_;
 };
 
 }  // namespace bw::io

@@ -11,8 +11,8 @@
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/hdf5_new_indexes.hpp"
 #include "io/formats/zarr_chunks.hpp"
-#include "io/remote/chunk_listing.hpp"
 #include "io/reorder.hpp"
+#include "io/rereadable.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -70,13 +70,14 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
       variable_(variable),
       name_(file_->variables.at(variable).name),
       storage_(file_->storage.at(variable)),
-      encoding_(storage_.encoding) {
+      encoding_(storage_.encoding),
+      opening_(file_->opening) {
   if (!storage_.unreadable.empty()) {
     refuse(file_->path, fmt::format("'{}' {}", name_, storage_.unreadable));
   }
   encoding_.scale *= conversion.scale;
   encoding_.offset = conversion(encoding_.offset);
-  const Bytes identity = to_bytes(file_->path, file_->version, file_->opening, name_);
+  const Bytes identity = to_bytes(file_->path, file_->version.stamp, file_->opening, name_);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
   chunk_shape_ = unit_of_reading(storage_);
@@ -89,8 +90,17 @@ bool StoredArray::is_remote() const { return !is_in_memory() && objects::is_url(
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
 void StoredArray::check_unchanged() const {
-  if (is_in_memory() || !storage_.directory.empty()) return;
+  if (is_in_memory()) return;
+  if (!storage_.directory.empty()) return check_metadata_unchanged(storage_.metadata);
   InputFile::open_cached(file_->path, file_->version, file_->opening)->check_unchanged();
+}
+
+std::shared_ptr<const StoredArray> StoredArray::afresh() const {
+  static std::atomic<std::uint64_t> calls = 0;
+  const auto copy = std::make_shared<StoredArray>(*this);
+  copy->id_ = XXH3_64bits_withSeed(&id_, sizeof id_, ++calls);
+  copy->opening_ = UINT64_MAX;
+  return copy;
 }
 
 std::int64_t StoredArray::chunk_at(const Coords& cell) const {
@@ -139,13 +149,11 @@ bool StoredArray::is_on_shared_file_system() const noexcept {
 bool StoredArray::asks_store_to_locate() const {
   const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
   return zarr != nullptr && is_remote() &&
-         (zarr->shards || !ChunkListing::of(storage_.directory, file_->opening));
+         (zarr->shards || !ChunkListing::of(storage_.directory, opening_));
 }
 
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
-  if (const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks)) {
-    return locate_zarr_chunk(storage_.directory, *zarr, position, id_, file_->opening);
-  }
+  if (!is_in_one_file()) return locate_zarr_chunk(storage_, position, id_, opening_);
   const auto open = [&] {
     return InputFile::open_cached(file_->path, file_->version, file_->opening);
   };
@@ -217,10 +225,11 @@ void StoredArray::decode(std::int64_t chunk, std::span<const std::byte> stored,
   fill_beyond_extent(chunk, out);
 }
 
-void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
+std::shared_ptr<const InputFile> StoredArray::load(std::int64_t chunk,
+                                                   std::span<std::byte> out) const {
   if (const auto* memory = std::get_if<InMemory>(&storage_.chunks)) {
     std::memcpy(out.data(), memory->cells.data(), memory->cells.size());
-    return;
+    return nullptr;
   }
   thread_local Scratch scratch;
   const ChunkLocation location = locate(chunk);
@@ -229,6 +238,7 @@ void StoredArray::load(std::int64_t chunk, std::span<std::byte> out) const {
   read(location, stored);
   decode(chunk, stored, location.skipped_codecs, out);
   scratch.finish();
+  return location.file;
 }
 
 ChunkLocation StoredArray::locate_cells(std::int64_t chunk) const {

@@ -63,11 +63,14 @@ class StoredArray {
   // Whether it is known that all machines read it from the same server. It may open the file.
   bool is_on_shared_file_system() const noexcept;
 
-  // Throws if its file has changed. It does not look at the chunks of a Zarr array.
+  // Throws if its file has changed. Of a Zarr array it looks only at the metadata.
   void check_unchanged() const;
+  // The same array under a new id, so that nothing is known of its chunks, not even from a listing.
+  std::shared_ptr<const StoredArray> afresh() const;
 
-  // Locates, reads and decodes a chunk into `out`, which has decoded_bytes().
-  void load(std::int64_t chunk, std::span<std::byte> out) const;
+  // Locates, reads and decodes a chunk into `out`, which has decoded_bytes(). Returns the file that
+  // it was in, if any.
+  std::shared_ptr<const InputFile> load(std::int64_t chunk, std::span<std::byte> out) const;
   // Has no file unless the chunk's cells lie in one exactly as load() would give them.
   ChunkLocation locate_cells(std::int64_t chunk) const;
   // Some bytes of a decoded chunk. If it can, it reads only those.
@@ -94,6 +97,7 @@ class StoredArray {
   const Storage& storage_;
   Encoding encoding_;
   std::uint64_t id_ = 0;
+  std::uint64_t opening_;  // since which a listing must have been made, if it is to count
   Coords shape_;
   Coords chunk_shape_;
   Coords chunk_counts_;
@@ -111,7 +115,8 @@ struct Chunk {
     return range_bytes > 0 ? range_bytes : array->decoded_bytes();
   }
   void load(std::span<std::byte> out) const {
-    range_bytes > 0 ? array->load_range(index, range_offset, out) : array->load(index, out);
+    if (range_bytes > 0) return array->load_range(index, range_offset, out);
+    array->load(index, out);
   }
 };
 

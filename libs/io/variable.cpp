@@ -8,6 +8,7 @@
 #include "io/file_index.hpp"
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
+#include "objects/url.hpp"
 
 namespace bw {
 namespace {
@@ -228,9 +229,12 @@ Variable io::converted(const Variable& variable, Conversion conversion) {
 std::vector<std::pair<std::string, FileStamp>> Variable::files() const {
   std::vector<std::pair<std::string, FileStamp>> files;
   for (const Segment& segment : layout_->segments) {
-    io::InputList input;
-    input.add(segment.array->file(), segment.array->variable());
-    files.emplace_back(segment.array->file().path, input.first_stamp());
+    const io::FileIndex& file = segment.array->file();
+    const auto& metadata = file.storage[segment.array->variable()].metadata;
+    const bool is_remote_store = !metadata.empty() && objects::is_url(file.path);
+    files.emplace_back(file.path, is_remote_store    ? FileStamp()
+                                  : metadata.empty() ? file.version.stamp
+                                                     : metadata[0].second.value_or(FileStamp()));
   }
   return files;
 }

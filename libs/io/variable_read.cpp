@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/detail/worker_context.hpp>
 
 #include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
@@ -31,19 +32,45 @@ void convert_rows(const ChunkView& view, const detail::Cells& values, auto conve
   });
 }
 
+// Nothing tells when a Zarr array's cells are written again, and outside a job nobody checks them
+// afterwards. So no chunk of an earlier read may be used.
+io::VariableLayout without_known_chunks(const io::VariableLayout& all, const Box& box) {
+  io::VariableLayout part{all.info, all.first_file, all.dimensions, all.shape, {}, all.join_axis};
+  for (io::Segment segment : all.segments_in(box)) {
+    if (!segment.array->is_in_one_file()) {
+      segment.array = segment.array->afresh();
+      io::ChunkReader::offer(segment.array);
+    }
+    part.segments.push_back(std::move(segment));
+  }
+  return part;
+}
+
 void read_rows(const Variable& variable, const detail::Cells& values, const Box& box,
                auto convert) {
   if (variable.layout().segments_in(box).empty()) return;
   if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
     throw std::out_of_range("the box to be read is not within the array that is to hold it");
   }
-  io::ChunkReader::of_this_process().for_each_view(
-      variable.layout(), box, io::ChunkReader::Afterwards::release,
-      [&](std::size_t, const ChunkView& view) { convert_rows(view, values, convert); });
-  if (detail::running_job != 0) return;  // which checks its input before it gives an answer
-  for (const io::Segment& segment : variable.layout().segments_in(box)) {
-    segment.array->check_unchanged();
+  const auto read = [&](const io::VariableLayout& layout) {
+    io::ChunkReader::of_this_process().for_each_view(
+        layout, box, io::ChunkReader::Afterwards::release,
+        [&](std::size_t, const ChunkView& view) { convert_rows(view, values, convert); });
+  };
+  // A job checks its input before it gives an answer.
+  if (detail::running_job != 0) return read(variable.layout());
+  const auto check_unchanged = [&] {
+    for (const io::Segment& segment : variable.layout().segments_in(box))
+      segment.array->check_unchanged();
+  };
+  try {
+    const bool is_in_worker = detail::WorkerContext::current() != nullptr;
+    is_in_worker ? read(variable.layout()) : read(without_known_chunks(variable.layout(), box));
+  } catch (const BadInput&) {  // a chunk of a new array looks damaged
+    check_unchanged();
+    throw;
   }
+  check_unchanged();
 }
 
 template <class Real>

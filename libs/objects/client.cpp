@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
 
 #include "objects/text.hpp"
 
@@ -59,7 +62,8 @@ Reply Client::send(const Request& request) const {
 std::optional<Contents> Client::fetch(const Request& request) const {
   Reply reply = send_one(request, patience_);
   if (is_absent(request.url, reply)) return std::nullopt;
-  if (reply.status == 416) return get(request.url);  // It is empty.
+  if (reply.status == 416 && request.headers.contains("range"))
+    return get(request.url);  // It is empty.
   if (!reply.is_ok()) refuse(request.url, reply);
   Object object = object_in(reply, request.url);
   return Contents{std::move(object), std::move(reply.body)};
@@ -74,16 +78,30 @@ std::optional<Object> Client::head(const std::string& url) const {
   return start ? std::optional(start->object) : std::nullopt;
 }
 
+// An object is absent only if a GET says so.
 std::vector<Object> Client::head_all(std::span<const std::string> urls) const {
-  std::vector<Request> requests;
-  for (const std::string& url : urls) requests.push_back({"HEAD", url});
   std::vector<Object> found(urls.size());
-  send_all(
-      requests, patience_, [&](std::size_t i, const Reply& reply, const std::exception_ptr& error) {
-        if (error) std::rethrow_exception(error);
-        if (is_absent(urls[i], reply)) return;
-        found[i] = reply.is_ok() ? object_in(reply, urls[i]) : head(urls[i]).value_or(Object());
-      });
+  std::vector<std::size_t> unknown(urls.size());
+  std::iota(unknown.begin(), unknown.end(), 0);
+  for (const bool is_head : {true, false}) {
+    const std::vector<std::size_t> asked = std::exchange(unknown, {});
+    std::vector<Request> requests;
+    for (const std::size_t i : asked) {
+      requests.push_back(is_head ? Request{"HEAD", urls[i]}
+                                 : Request{"GET", urls[i], {}, {{"range", "bytes=0-0"}}});
+    }
+    send_all(requests, patience_,
+             [&](std::size_t request, const Reply& reply, const std::exception_ptr& error) {
+               if (error) std::rethrow_exception(error);
+               const std::size_t i = asked[request];
+               if (reply.is_ok() && !reply.header("etag").empty()) {
+                 found[i] = object_in(reply, urls[i]);
+               } else if (is_head || !is_absent(urls[i], reply)) {
+                 unknown.push_back(i);
+               }
+             });
+  }
+  for (const std::size_t i : unknown) found[i] = head(urls[i]).value_or(Object());
   std::erase_if(found, [](const Object& object) { return object.url.empty(); });
   return found;
 }
@@ -143,6 +161,7 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
     return !options.last.empty() && object.url > options.last;
   };
   Listing listing;
+  std::set<std::string> tokens{""};  // which would not lead on
   for (std::size_t pages = 1;; ++pages) {
     const Reply reply = send_one(request, patience_);
     if (!reply.is_ok()) refuse(prefix, reply);
@@ -150,7 +169,7 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
     const std::string token = xml_text(reply.body, "NextContinuationToken");
     const bool has_more = xml_text(reply.body, "IsTruncated") != "false";
     if (reply.body.find("</ListBucketResult>") == std::string::npos ||
-        (has_more && token.empty())) {
+        (has_more && !tokens.insert(token).second)) {
       throw Refused(prefix + ": the server does not list objects as S3 does; check the endpoint",
                     reply.status, "");
     }

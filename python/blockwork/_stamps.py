@@ -19,7 +19,7 @@ from typing import Any
 Header = tuple[tuple[int, ...], str]
 
 _VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
-_MAX_WATCHED_CHUNKS = 20_000  # every machine asks for their stamps
+_MAX_UNLISTED_CHUNKS = 2_000_000  # each costs a request, and memory
 _REQUESTS_AT_ONCE = 32
 
 
@@ -155,11 +155,7 @@ async def _listing(store: Any, prefix: str) -> list[tuple[str, str]]:
     return [(path, _stamp_from(about)) for path, about in found.items()]
 
 
-async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[str, str]] | None:
-    """None if there are too many."""
-    counts = [math.ceil(length / size) for length, size in zip(array.shape, array.shards or array.chunks)]
-    if math.prod(counts) > _MAX_WATCHED_CHUNKS:
-        return None
+async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[str, str]]:
     is_on_web = "http" in store.fs.protocol if hasattr(store, "fs") else type(store.store).__name__ == "HTTPStore"
     if not is_on_web:
         try:
@@ -167,17 +163,22 @@ async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[s
         except Exception as error:  # a bucket may be read but not listed; obstore's error for that is its own
             if not type(error).__name__.startswith("Permission"):
                 raise
-    turns = asyncio.Semaphore(_REQUESTS_AT_ONCE)
+    counts = [math.ceil(length / size) for length, size in zip(array.shape, array.shards or array.chunks)]
+    if math.prod(counts) > _MAX_UNLISTED_CHUNKS:
+        raise OSError("it has too many chunks to ask about each; open it from a bucket that can be listed, or "
+                      "load the part that you need")
+    keys = map(array.metadata.encode_chunk_key, itertools.product(*map(range, counts)))
+    found = []
 
-    async def of_chunk(key: str) -> tuple[str, str]:
-        async with turns:
+    async def take_turns() -> None:
+        for key in keys:
             try:
-                return key, await _stamp_of_key(store, prefix + key)
+                found.append((key, await _stamp_of_key(store, prefix + key)))
             except FileNotFoundError:
-                return key, "absent"
+                found.append((key, "absent"))
 
-    positions = itertools.product(*map(range, counts))
-    return await asyncio.gather(*(of_chunk(array.metadata.encode_chunk_key(one)) for one in positions))
+    await asyncio.gather(*(take_turns() for _ in range(_REQUESTS_AT_ONCE)))
+    return found
 
 
 async def _stamp_of_array(array: Any, with_chunks: bool) -> str:
@@ -186,7 +187,7 @@ async def _stamp_of_array(array: Any, with_chunks: bool) -> str:
     if not (stamp and with_chunks) or hasattr(store, "session"):
         return stamp
     chunks = await _stamps_of_chunks(array, store, prefix)
-    return "" if chunks is None else hashlib.sha256(repr((stamp, sorted(chunks))).encode()).hexdigest()
+    return hashlib.sha256(repr((stamp, sorted(chunks))).encode()).hexdigest()
 
 
 def stamp_of(place: Any, with_chunks: bool = False) -> str:

@@ -143,7 +143,8 @@ void bind_dataset(nb::module_& module) {
       .def("stamps", [](const bw::Rereadable& self) {
         Numbers numbers;
         for (const auto& [path, stamp] : self.inspected)
-          numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
+          numbers.insert(numbers.end(),
+                         {stamp.bytes, stamp.modified_ns, std::int64_t(stamp.version)});
         return numbers;
       });
 }

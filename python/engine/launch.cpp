@@ -11,6 +11,7 @@
 #include <sys/prctl.h>
 
 #include <blockwork/detail/command_job.hpp>
+#include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/io/table.hpp>
 #include <csignal>
 
@@ -41,7 +42,11 @@ bw::Result run(Job& job, const bw::RunOptions& options, const std::string& ident
                nb::handle meanwhile, const std::optional<nb::callable>& show_progress) {
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;
-  if (plan.rereadable) plan.rereadable = input;
+  if (plan.rereadable) {
+    plan.rereadable = input;
+  } else {  // Such a job has no last check.
+    bw::detail::check_unchanged(input);
+  }
   plan.around_forks = [meanwhile](const std::function<void()>& fork_nodes) {
     const nb::gil_scoped_acquire gil;
     {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <blockwork/sharing.hpp>
 #include <cmath>
 #include <set>
 
@@ -11,12 +12,15 @@
 #include "launcher/resources.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
+#include "runtime/input.hpp"
 #include "runtime/memory.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
 namespace {
+
+[[maybe_unused]] const auto hook = may_have_copies_of_input = has_several_hosts;
 
 std::uint64_t workers_on_host(const JobFile& file) {
   return std::uint64_t{1} * file.processes * (file.node ? 1 : file.machines);

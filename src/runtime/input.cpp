@@ -3,18 +3,24 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <blockwork/detail/file_stamps.hpp>
 #include <filesystem>
 #include <map>
 
 #include "base/deadline.hpp"
+#include "base/fd.hpp"
 #include "base/threads.hpp"
 #include "core/hash.hpp"
 #include "objects/client.hpp"
+#include "objects/shared.hpp"
 
 namespace bw {
 namespace {
+
+constexpr std::size_t max_threads = 32;
 
 [[noreturn]] void cannot_read(const std::string& path, int error) {
   throw BadInput(fmt::format("{}: cannot be read: {}", path, std::strerror(error)));
@@ -23,77 +29,153 @@ namespace {
 struct Status {
   int error = 0;
   bool is_directory = false;
-  FileStamp stamp;
+  bool is_copy = false;
+  FileStamp stamp{};
 };
 
 // Asks the server, since a client of NFS may remember a file's stamp for a minute.
-Status status_of(const std::string& path) {
-  if (objects::is_url(path)) {
-    const std::optional<objects::Object> object = objects::Client().head(path);
-    return object ? Status{0, false, FileStamp::of_object(object->bytes, object->etag)}
-                  : Status{ENOENT};
-  }
-  constexpr unsigned wanted = STATX_TYPE | STATX_SIZE | STATX_MTIME;
+bool stat_afresh(const std::string& path, struct stat& status) {
+  constexpr unsigned wanted = STATX_TYPE | STATX_SIZE | STATX_MTIME | STATX_CTIME | STATX_INO;
   struct statx about {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, wanted, &about) != 0) {
     // For a kernel without statx the C library stands in, but does not take that flag.
-    if (errno != EINVAL || statx(AT_FDCWD, path.c_str(), 0, wanted, &about) != 0) return {errno};
+    if (errno != EINVAL || statx(AT_FDCWD, path.c_str(), 0, wanted, &about) != 0) return false;
   }
-  return {0,
-          S_ISDIR(about.stx_mode),
-          {static_cast<std::int64_t>(about.stx_size),
-           about.stx_mtime.tv_sec * 1'000'000'000 + about.stx_mtime.tv_nsec}};
+  status.st_dev = makedev(about.stx_dev_major, about.stx_dev_minor);
+  status.st_ino = about.stx_ino;
+  status.st_mode = about.stx_mode;
+  status.st_size = static_cast<off_t>(about.stx_size);
+  status.st_mtim = {about.stx_mtime.tv_sec, about.stx_mtime.tv_nsec};
+  status.st_ctim = {about.stx_ctime.tv_sec, about.stx_ctime.tv_nsec};
+  return true;
 }
 
-std::vector<Status> stat_all(std::span<const std::string> paths) {
-  constexpr std::size_t max_threads = 32;
+// Asks a folder that many files share, unless a link has led out of its file system.
+detail::FileSystem file_system_of(const std::string& path, dev_t device,
+                                  const std::string& folder) {
+  using Known = objects::Shared<std::map<std::pair<dev_t, std::string>, detail::FileSystem>>;
+  const std::pair key(device, folder);
+  const auto known = Known::with([&](const auto& all) {
+    return all.contains(key) ? std::optional(all.at(key)) : std::nullopt;
+  });
+  if (known) return *known;
+  struct stat status {};
+  Fd fd(open(folder.c_str(), O_PATH | O_CLOEXEC));
+  if (fstat(fd.get(), &status) != 0 || status.st_dev != device) {
+    fd = Fd(open(path.c_str(), O_PATH | O_CLOEXEC));
+    if (!fd || fstat(fd.get(), &status) != 0) cannot_read(path, errno);
+  }
+  const detail::FileSystem found = detail::file_system_of(fd.get(), status);
+  return Known::with([&](auto& all) { return all[key] = found; });
+}
+
+Status status_of(const std::string& path, const std::string& root) {
+  if (objects::is_url(path)) {
+    const std::optional<objects::Object> object = objects::Client().head(path);
+    if (!object) return {ENOENT};
+    return {.stamp = FileStamp::of_object(object->bytes, object->etag)};
+  }
+  struct stat status {};
+  if (!stat_afresh(path, status)) return {errno};
+  if (S_ISDIR(status.st_mode)) return {.is_directory = true};
+  const std::string folder = root.empty() ? path.substr(0, path.rfind('/') + 1) + "." : root;
+  const detail::FileSystem system = file_system_of(path, status.st_dev, folder);
+  return {.is_copy = detail::may_be_a_copy(path, system),
+          .stamp = detail::stamp_of_inode(status, system)};
+}
+
+// `root` is the directory that is being listed, if any.
+std::vector<Status> stat_all(std::span<const std::string> paths, const std::string& root = "") {
   const std::size_t in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
   std::vector<Status> all(paths.size());
   in_parallel((paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
     const auto some =
         paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
     const auto found = std::make_shared<std::vector<Status>>();
-    const auto look = [found, own = std::vector(some.begin(), some.end())] {
-      std::ranges::transform(own, std::back_inserter(*found), status_of);
+    const auto look = [found, root, own = std::vector(some.begin(), some.end())] {
+      for (const std::string& path : own) found->push_back(status_of(path, root));
     };
     objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
-    std::ranges::copy(*found, &all[batch * in_batch]);
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      Status& status = all[batch * in_batch + i] = (*found)[i];
+      if (status.is_copy) status.stamp = detail::stamp_of_contents(some[i], status.stamp);
+    }
   });
   return all;
 }
 
-// Goes down one level at a time, so that the many small directories of a store are asked about
-// together.
-FileStamp stamp_of_directory(const std::string& root) {
-  constexpr int max_depth = 16;  // symbolic links can make a cycle
-  std::int64_t bytes = 0;
-  std::uint64_t digest = 0;  // a sum, so that the order of a listing does not matter
-  std::vector<std::string> directories{root};
-  for (int depth = 0; depth < max_depth && !directories.empty(); ++depth) {
-    std::vector<std::string> entries;
-    for (const std::string& directory : std::exchange(directories, {})) {
+// The deadline is for a few entries at a time, since a directory may have millions.
+std::vector<std::string> entries_of(const std::string& directory) {
+  constexpr int entries_in_a_step = 1024;
+  struct Progress {
+    std::optional<std::filesystem::directory_iterator> next;
+    std::vector<std::string> paths;
+  };
+  const std::filesystem::directory_iterator end;
+  const auto progress = std::make_shared<Progress>();
+  while (progress->next != end) {
+    wait_for_storage<JobFailed>(directory, [progress, directory, end] {
       std::error_code error;
-      for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-           entry.increment(error)) {
-        entries.push_back(entry->path());
+      auto& next = progress->next ? *progress->next : progress->next.emplace(directory, error);
+      for (int i = 0; !error && next != end && i < entries_in_a_step; ++i) {
+        progress->paths.push_back(next->path());
+        next.increment(error);
       }
       if (error) cannot_read(directory, error.value());
-    }
-    const std::vector<Status> found = stat_all(entries);
+    });
+  }
+  return std::move(progress->paths);
+}
+
+}  // namespace
+
+// Goes down one level at a time, so that the many small directories of a store are asked about
+// together.
+detail::Listing detail::list_files(const std::string& directory) {
+  constexpr int max_depth = 16;  // symbolic links can make a cycle
+  const std::size_t skipped = directory.size() + (directory.ends_with('/') ? 0 : 1);
+  Listing listing;
+  std::vector<std::string> directories{directory};
+  for (int depth = 0; depth < max_depth && !directories.empty(); ++depth) {
+    std::vector<std::vector<std::string>> of_each(directories.size());
+    in_parallel(directories.size(), max_threads,
+                [&](std::size_t i) { of_each[i] = entries_of(directories[i]); });
+    directories.clear();
+    std::vector<std::string> entries;
+    for (auto& some : of_each) std::ranges::move(some, std::back_inserter(entries));
+    const std::vector<Status> found = stat_all(entries, directory);
     for (std::size_t i = 0; i < entries.size(); ++i) {
       if (found[i].error != 0) cannot_read(entries[i], found[i].error);
       if (found[i].is_directory) {
         directories.push_back(entries[i]);
-        continue;
+      } else {
+        listing.emplace_back(entries[i].substr(skipped), found[i].stamp);
       }
-      bytes += found[i].stamp.bytes;
-      digest += hash_of(to_bytes(entries[i].substr(root.size()), found[i].stamp)).low;
     }
   }
-  return {bytes, static_cast<std::int64_t>(digest)};
+  std::ranges::sort(listing, {}, &Listing::value_type::first);
+  return listing;
 }
 
-}  // namespace
+FileStamp detail::stamp_of_listing(const Listing& listing) {
+  FileStamp stamp{.modified_ns = static_cast<std::int64_t>(digest_of(to_bytes(listing)))};
+  for (const auto& [name, of_file] : listing) stamp.bytes += of_file.bytes;
+  return stamp;
+}
+
+std::vector<std::optional<FileStamp>> detail::find_stamps(std::span<const std::string> paths) {
+  std::vector<std::optional<FileStamp>> stamps;
+  for (const Status& status : stat_all(paths)) {
+    const std::string& path = paths[stamps.size()];
+    if (status.error == ENOENT) {
+      stamps.emplace_back();
+      continue;
+    }
+    if (status.error != 0) cannot_read(path, status.error);
+    stamps.emplace_back(status.is_directory ? stamp_of_listing(list_files(path)) : status.stamp);
+  }
+  return stamps;
+}
 
 FileStamp FileStamp::of_object(std::int64_t bytes, const std::string& etag) {
   return {bytes, static_cast<std::int64_t>(hash_of(to_bytes(etag)).low >> 1)};
@@ -101,31 +183,33 @@ FileStamp FileStamp::of_object(std::int64_t bytes, const std::string& etag) {
 
 std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
   std::vector<FileStamp> stamps;
-  for (const Status& status : stat_all(paths)) {
-    const std::string& path = paths[stamps.size()];
-    if (status.error != 0) cannot_read(path, status.error);
-    stamps.push_back(status.is_directory ? stamp_of_directory(path) : status.stamp);
+  for (const std::optional<FileStamp>& stamp : detail::find_stamps(paths)) {
+    if (!stamp) cannot_read(paths[stamps.size()], ENOENT);
+    stamps.push_back(*stamp);
   }
   return stamps;
 }
 
-void check_inspected_input(const detail::Plan& plan) {
-  if (!plan.rereadable) return;
+void detail::check_unchanged(const Rereadable& input) {
   std::vector<std::function<void()>> checks;
-  for (const auto& [path, check] : plan.rereadable->checks) checks.push_back(check);
+  for (const auto& [path, check] : input.checks) checks.push_back(check);
   in_parallel(checks.size(), 4, [&](std::size_t i) { checks[i](); });
+  // A check vouches for the first stamp of its path. Any others must equal that one.
   std::map<std::string, FileStamp> present;
   std::vector<std::string> paths;
-  for (const auto& [path, stamp] : plan.rereadable->inspected) {
-    if (!plan.rereadable->checks.contains(path) && present.try_emplace(path).second)
-      paths.push_back(path);
+  for (const auto& [path, stamp] : input.inspected) {
+    if (present.emplace(path, stamp).second && !input.checks.contains(path)) paths.push_back(path);
   }
   const std::vector<FileStamp> stamps = FileStamp::of(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
-  for (const auto& [path, stamp] : plan.rereadable->inspected) {
-    if (!present.contains(path) || present[path] == stamp) continue;
+  for (const auto& [path, stamp] : input.inspected) {
+    if (present[path] == stamp) continue;
     throw BadInput(fmt::format("{}: changed while it was being read; start a new job", path));
   }
+}
+
+void check_inspected_input(const detail::Plan& plan) {
+  if (plan.rereadable) detail::check_unchanged(*plan.rereadable);
 }
 
 }  // namespace bw

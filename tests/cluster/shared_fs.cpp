@@ -8,8 +8,11 @@
 //   nocto     The same, but until this process makes any file in the ledger, as on NFS with
 //   `nocto`.
 //   nfs       Every file system says that it is NFS.
+//   served    Only /dev/shm does.
+//   unlisted  Listing a directory named "sst" never returns.
 //   stalls    A read of over 64 KB never returns, as on a hard mount whose server has gone.
 
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -24,6 +27,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
+#include <string>
 
 namespace {
 
@@ -66,6 +70,11 @@ int look_up(const char* path, const auto& call) {
   return result;
 }
 
+std::string path_of(int file) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+}
+
 }  // namespace
 
 extern "C" {
@@ -99,8 +108,14 @@ int open(const char* path, int flags, ...) {
 
 int fstatfs(int file, struct statfs* about) noexcept {
   const int result = original(fstatfs, "fstatfs")(file, about);
-  if (has("nfs")) about->f_type = 0x6969;
+  if (has("nfs") || (has("served") && path_of(file).starts_with("/dev/shm/")))
+    about->f_type = 0x6969;
   return result;
+}
+
+dirent* readdir(DIR* directory) {
+  while (has("unlisted") && path_of(dirfd(directory)).ends_with("/sst")) pause();
+  return original(readdir, "readdir")(directory);
 }
 
 ssize_t preadv(int file, const iovec* buffers, int count, off_t offset) {

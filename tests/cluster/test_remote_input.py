@@ -11,6 +11,7 @@ import pytest
 from harness import BLOCKWORK, blockwork, wait_until, words
 from object_store import KEY_ID, SECRET, ObjectStore
 from oceans import census, check, swirls
+from web_server import serving
 
 pytestmark = pytest.mark.sanitized
 
@@ -340,3 +341,46 @@ def test_keys_come_from_the_machines_role_and_are_renewed(jobs, s3, local, web, 
     for name, value in variables[place].items():
         monkeypatch.setenv(name, str(value))
     assert census(jobs, s3.upload(path)).read_bytes() == expected
+
+
+def test_an_array_that_a_listing_does_not_show_is_refused(jobs, s3):
+    url = s3.upload(write(jobs.folder, "zarr"), "s3://bucket/run/ocean.zarr")
+    assert "ocean.zarr" in refusal(jobs, url.replace("run/", "run//"))
+    for key in s3.list(f"{url}/v/"):
+        s3.request("DELETE", key)
+    assert "ocean.zarr/v: cannot be read" in refusal(jobs, url)
+
+
+@pytest.mark.parametrize("scheme", ["file", "s3"])
+def test_consolidated_metadata_from_before_an_append_is_refused(jobs, s3, scheme):
+    path = write(jobs.folder, "zarr")
+    copy = json.loads((path / ".zmetadata").read_text())
+    for name in "u", "v", "time":
+        copy["metadata"][f"{name}/.zarray"]["shape"][0] = 3
+    (path / ".zmetadata").write_text(json.dumps(copy))
+    assert "zarr.consolidate_metadata" in refusal(jobs, s3.upload(path) if scheme == "s3" else path)
+
+
+def test_a_server_that_answers_no_head_gives_the_same_catalog(jobs, local):
+    path, expected = local("zarr")
+    with serving(jobs.folder, answers_head=False) as url:
+        assert census(jobs, f"{url}/{path.name}").read_bytes() == expected
+
+
+def test_what_a_proxy_has_compressed_is_not_taken_for_cells(jobs):
+    swirls((1, 1, 400, 600), format="NETCDF3_64BIT_OFFSET").write(jobs.folder / "ocean.nc")
+    with serving(jobs.folder, compresses_from_bytes=300_000) as url:
+        job = jobs.start(f"census {url}/ocean.nc -o c.csv --blocks 1,1,1,1 --processes 1")
+        assert job.wait() == 2 and "did not send the range" in job.stderr, job.stderr
+
+
+def test_a_credential_process_that_hangs_is_given_up(jobs, s3, monkeypatch):
+    url = s3.upload(write(jobs.folder, "plain"))
+    keys = json.dumps(dict(Version=1, AccessKeyId=KEY_ID, SecretAccessKey=SECRET))
+    (jobs.folder / "keys.sh").write_text(f"test -e asked && exec sleep 1000; touch asked; echo '{keys}'")
+    (jobs.folder / "config").write_text("[default]\ncredential_process = exec sh keys.sh\n")
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(jobs.folder / "config"))
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "3")
+    job = jobs.start("census", url, "-o c.csv --processes 1")
+    assert job.wait() == 1 and "credential_process of the profile 'default' does not answer" in job.stderr, job.stderr

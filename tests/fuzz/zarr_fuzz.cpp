@@ -70,6 +70,7 @@ bool parse(const Bytes& input) {
     has_array = !index.storage.empty() && index.storage[0].unreadable.empty();
     index.version.stamp.modified_ns =
         ++serial;  // or the last input's shard index would be remembered
+    for (io::Storage& storage : index.storage) storage.document = ".";  // which it has not
     load_some_chunks(std::move(index));
   };
   return is_taken(read) && has_array;

@@ -165,3 +165,20 @@ def test_an_object_that_was_replaced_since_xarray_opened_it_is_refused(ocean, an
         bw.reduce(data.u, "mean", processes=1)
         """)
     assert job.returncode == 2 and "ocean.nc was replaced after xarray had opened it" in job.stderr, job.stderr
+
+
+@pytest.mark.parametrize("how", [{}, dict(zarr_format=2), dict(zarr_format=2, consolidated=False)])
+def test_a_store_that_was_packed_anew_is_not_unpacked_by_its_old_scale(s3, tmp_path, how):
+    def write(scale):
+        xr.Dataset({"v": (DIMS, np.full((2, 4, 4), 119.))}).to_zarr(
+            tmp_path / "packed.zarr", mode="w", encoding={"v": dict(dtype="i2", scale_factor=scale, _FillValue=-1)},
+            **how)
+        return s3.upload(tmp_path / "packed.zarr")
+
+    variable = bw.open(write(0.5), "v")
+    url = write(0.25)
+    with pytest.raises(bw.BadInput, match="changed since it was opened"):
+        variable.values
+    with pytest.raises(bw.BadInput, match="changed"):
+        bw.quantile(variable, 1, processes=1)
+    assert bw.open(url, "v").values.max() == 119

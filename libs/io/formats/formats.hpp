@@ -19,4 +19,7 @@ std::optional<FileIndex> inspect_zarr(const std::string& path);
 // The type that NetCDF gives this number.
 DataType netcdf_type(std::uint64_t number);
 
+// For an array that `is_consolidated`. Throws BadInput if its own documents say something else.
+void check_consolidated(const FileIndex& store, std::size_t variable);
+
 }  // namespace bw::io

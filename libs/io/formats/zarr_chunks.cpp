@@ -1,30 +1,29 @@
 #include "io/formats/zarr_chunks.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 #include <xxhash.h>
 
+#include "base/arithmetic.hpp"
 #include "io/data_type.hpp"
-#include "io/formats/zarr_copies.hpp"
+#include "io/formats/chunk_listing.hpp"
 #include "io/index_cache.hpp"
-#include "io/remote/chunk_listing.hpp"
 #include "io/reorder.hpp"
-#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
 
 constexpr std::int64_t entry_bytes = 16;  // an offset and a size
 
-using Open = std::shared_ptr<const InputFile> (*)(const std::string& path);
-
-// Null if there is no such file. `open` is used unless the array has been listed.
-std::shared_ptr<const InputFile> find_file(const std::string& directory, const std::string& key,
-                                           std::uint64_t opening, Open open) {
-  const std::string path = directory + "/" + key;
-  const auto listing = objects::is_url(path) ? ChunkListing::of(directory, opening) : nullptr;
-  if (!listing) return open(path);
-  const std::optional<FileVersion> version = listing->find(key);
-  return version ? InputFile::open_cached(path, *version) : nullptr;
+// Null if there is no such file. Without a listing, that is believed only if the array's metadata
+// can be seen between two looks.
+std::shared_ptr<const InputFile> find_file(const Storage& storage, const std::string& key,
+                                           const ChunkListing* listing) {
+  if (listing != nullptr) return listing->open(key);
+  const std::string path = storage.directory + "/" + key;
+  if (auto file = InputFile::open_if_present(path)) return file;
+  InputFile::open(storage.directory + "/" + storage.document);
+  return InputFile::open_if_present(path);
 }
 
 struct ShardIndex {
@@ -49,9 +48,10 @@ ShardIndex read_shard_index(const std::shared_ptr<const InputFile>& file,
   return index;
 }
 
-ChunkLocation locate_in_shard(const std::string& directory, const ZarrChunks& chunks,
-                              const Coords& position, std::uint64_t array, std::uint64_t opening) {
+ChunkLocation locate_in_shard(const Storage& storage, const Coords& position, std::uint64_t array,
+                              const ChunkListing* listing) {
   static auto& indexes = *new IndexCache<ShardIndex>(256);
+  const auto& chunks = std::get<ZarrChunks>(storage.chunks);
   const ZarrChunks::Shards& shards = *chunks.shards;
   Coords shard = position;
   Coords within = position;
@@ -60,13 +60,12 @@ ChunkLocation locate_in_shard(const std::string& directory, const ZarrChunks& ch
     within[axis] %= shards.chunks[axis];
   }
   const std::string key = zarr_key(chunks, shard);
-  const std::string path = directory + "/" + key;
+  const std::string path = storage.directory + "/" + key;
+  // What a script saw of a shard before the job must not count in the job, or in its workers.
+  const Bytes place = to_bytes(path, getpid(), listing != nullptr ? listing->stamp() : FileStamp());
   const std::shared_ptr<const ShardIndex> index =
-      indexes.get(array, XXH3_64bits(path.data(), path.size()), [&] {
-        return read_shard_index(find_file(directory, key, opening, InputFile::open_and_cache),
-                                shards);
-      });
-  check_zarr_copy(directory, path);
+      indexes.get(array, XXH3_64bits(place.data(), place.size()),
+                  [&] { return read_shard_index(find_file(storage, key, listing), shards); });
   if (!index->version) return {};
   const std::string_view entry =
       std::string_view(index->entries).substr(index_of(within, shards.chunks) * entry_bytes);
@@ -85,23 +84,28 @@ std::string zarr_key(const ZarrChunks& chunks, const Coords& position) {
   return fmt::format("{}{}", chunks.prefix, fmt::join(position, std::string(1, chunks.separator)));
 }
 
-ChunkLocation locate_zarr_chunk(const std::string& directory, const ZarrChunks& chunks,
-                                const Coords& position, std::uint64_t array,
-                                std::uint64_t opening) {
-  ChunkLocation location;
-  if (chunks.shards) {
-    location = locate_in_shard(directory, chunks, position, array, opening);
-  } else {
-    const std::string key = zarr_key(chunks, position);
-    if (const auto file = find_file(directory, key, opening, InputFile::open_if_present))
-      location = {file, 0, file->size()};
-    check_zarr_copy(directory, directory + "/" + key);
+std::vector<std::string> zarr_keys(const Storage& storage, std::int64_t most) {
+  const auto& chunks = std::get<ZarrChunks>(storage.chunks);
+  Coords counts = storage.shape;
+  for (int axis = 0; axis < counts.size(); ++axis) {
+    counts[axis] = divide_up(counts[axis], storage.chunk_shape[axis] *
+                                               (chunks.shards ? chunks.shards->chunks[axis] : 1));
   }
-  // An absent chunk is the fill value, but not if this machine cannot see the array at all.
-  static auto& directories = *new IndexCache<FileStamp>(256);
-  if (!location.file && !objects::is_url(directory))
-    directories.get(array, 0, [&] { return InputFile::open(directory)->stamp(); });
-  return location;
+  std::vector<std::string> keys;
+  const std::int64_t step = std::max<std::int64_t>(divide_up(counts.product(), most), 1);
+  for (std::int64_t i = 0; i < counts.product(); i += step)
+    keys.push_back(zarr_key(chunks, cell_of(i, counts)));
+  std::ranges::sort(keys);
+  return keys;
+}
+
+ChunkLocation locate_zarr_chunk(const Storage& storage, const Coords& position, std::uint64_t array,
+                                std::uint64_t opening) {
+  const auto& chunks = std::get<ZarrChunks>(storage.chunks);
+  const auto listing = ChunkListing::of(storage.directory, opening);
+  if (chunks.shards) return locate_in_shard(storage, position, array, listing.get());
+  const auto file = find_file(storage, zarr_key(chunks, position), listing.get());
+  return {file, 0, file ? file->size() : 0};
 }
 
 }  // namespace bw::io

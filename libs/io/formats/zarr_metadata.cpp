@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "io/data_type.hpp"
-#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -280,10 +279,7 @@ void add_array(FileIndex& index, VariableInfo variable, const std::string& direc
                const char* document, bool swapped, const Json& array, auto read_storage) {
   Storage storage = storage_for(variable, swapped);
   storage.directory = directory;
-  if (const std::string path = directory + "/" + document; !objects::is_url(path)) {
-    if (const auto file = InputFile::open_if_present(path))
-      storage.metadata = {path, file->stamp()};
-  }
+  storage.document = document;
   try {
     if (storage.unreadable.empty()) {
       ZarrChunks chunks{.is_scalar = variable.shape.empty()};

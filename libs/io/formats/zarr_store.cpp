@@ -10,12 +10,28 @@
 #include "io/formats/formats.hpp"
 #include "io/formats/zarr_metadata.hpp"
 #include "io/remote/patterns.hpp"
+#include "io/rereadable.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* stale_reason =
+    "has other metadata than the store's consolidated copy says, as after an append; call "
+    "zarr.consolidate_metadata on the store";
+
+// Whether the array's own documents say anything else that bears on its cells.
+bool is_stale(const FileIndex& store, std::size_t variable, const FileIndex& own) {
+  const auto meaning = [](const VariableInfo& info, const Storage& storage) {
+    return to_bytes(info.shape, info.dimensions, info.text("units"), info.text("calendar"),
+                    storage.encoding, storage.fill, storage.chunk_shape, storage.codecs,
+                    storage.chunks);
+  };
+  return meaning(store.variables[variable], store.storage[variable]).text() !=
+         meaning(own.variables[0], own.storage[0]).text();
+}
 
 class StoreReader {
  public:
@@ -39,10 +55,58 @@ class StoreReader {
     } catch (const Malformed& error) {
       invalid(error.what());
     }
+    for (std::size_t i = 0; i < index_.storage.size(); ++i) note_documents(i);
     return std::move(index_);
   }
 
+  // Of the one array that is the root, by its own documents. It is empty if they are absent.
+  FileIndex inspect_array(const std::string& document) try {
+    const std::optional<Json> array = read(document);
+    if (array && document == "zarr.json") {
+      add_zarr3_array(index_, own_name(), root_, *array);
+    } else if (array) {
+      add_zarr2_array(index_, own_name(), root_, *array, read(".zattrs").value_or(Json()));
+    }
+    for (Storage& storage : index_.storage) storage.metadata = documents_in(root_);
+    return std::move(index_);
+  } catch (const Json::exception& error) {
+    invalid(error.what());
+  } catch (const Malformed& error) {
+    invalid(error.what());
+  }
+
  private:
+  decltype(Storage::metadata) documents_in(const std::string& folder) const {
+    decltype(Storage::metadata) found;
+    for (const char* name : {"/zarr.json", "/.zarray", "/.zattrs", "/.zmetadata"}) {
+      if (const auto used = used_.find(folder + name); used != used_.end())
+        found.emplace_back(*used);
+    }
+    return found;
+  }
+
+  // A local array is watched by its own documents, which do not change when the store gets another
+  // array. In a remote store they would cost requests for arrays that nobody uses.
+  void note_documents(std::size_t variable) {
+    Storage& storage = index_.storage[variable];
+    storage.metadata = documents_in(storage.directory);
+    if (!storage.metadata.empty()) return;
+    storage.is_consolidated = objects::is_url(root_);
+    if (storage.is_consolidated) {
+      storage.metadata = documents_in(root_);
+      return;
+    }
+    try {
+      const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document);
+      if (own.storage.empty()) return;  // which shows if the array is listed
+      storage.metadata = own.storage[0].metadata;
+      if (storage.unreadable.empty() && is_stale(index_, variable, own))
+        storage.unreadable = stale_reason;
+    } catch (const BadInput&) {  // which is an error only if someone goes on to use it
+      if (storage.unreadable.empty()) storage.unreadable = "has damaged metadata; write it again";
+    }
+  }
+
   [[noreturn]] void invalid(const char* why) const {
     refuse(document_, fmt::format("is not valid Zarr metadata ({}); write the store again", why));
   }
@@ -84,6 +148,7 @@ class StoreReader {
     if (document.error) std::rethrow_exception(document.error);
     if (!document.stamp) return std::nullopt;
     document_ = root_ + "/" + key;
+    used_[document_] = *document.stamp;
     FileStamp& stamp = index_.version.stamp;
     stamp = {stamp.bytes + document.stamp->bytes,
              std::max(stamp.modified_ns, document.stamp->modified_ns)};
@@ -170,6 +235,7 @@ class StoreReader {
   std::string root_;
   std::string document_;  // the one that was read last, which any error is about
   std::map<std::string, Document> fetched_;
+  std::map<std::string, FileStamp> used_;  // the documents that were read, by path
   FileIndex index_;
 };
 
@@ -177,6 +243,14 @@ class StoreReader {
 
 std::optional<FileIndex> inspect_zarr(const std::string& path) {
   return StoreReader(path).inspect();
+}
+
+void check_consolidated(const FileIndex& store, std::size_t variable) {
+  const Storage& storage = store.storage[variable];
+  const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document);
+  if (own.storage.empty() || !is_stale(store, variable, own)) return;
+  check_metadata_unchanged(storage.metadata);  // which would be the better explanation
+  refuse(store.path, fmt::format("'{}' {}", store.variables[variable].name, stale_reason));
 }
 
 }  // namespace bw::io

@@ -1,0 +1,54 @@
+"""A web server with ranges and ETags, and with the bad habits of some."""
+
+import contextlib
+import gzip
+import http.server
+import re
+import threading
+import zlib
+
+
+@contextlib.contextmanager
+def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None):
+    """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version, wbufsize, disable_nagle_algorithm = "HTTP/1.1", -1, True
+
+        def do_GET(self):
+            path = folder / self.path[1:]
+            body = path.read_bytes() if path.is_file() else otherwise if path.name[:1].isdigit() else None
+            if body is None or (self.command == "HEAD" and not answers_head):
+                return self.reply(404, {}, b"")
+            headers = {"ETag": f'"{zlib.crc32(body)}"'}
+            if not (asked := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))):
+                return self.reply(200, headers, body)
+            first, last = int(asked[1]), min(int(asked[2]), len(body) - 1)
+            headers["Content-Range"], body = f"bytes {first}-{last}/{len(body)}", body[first:last + 1]
+            if compresses_from_bytes and len(body) >= compresses_from_bytes:
+                headers["Content-Encoding"], body = "gzip", gzip.compress(body, 1)
+            self.reply(206, headers, body)
+
+        do_HEAD = do_GET
+
+        def reply(self, status, headers, body):
+            self.send_response(status)
+            for name, value in {"Content-Length": len(body), **headers}.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body * (self.command == "GET"))
+
+        def log_message(self, *_):
+            pass
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 512
+
+        def handle_error(self, *_):
+            pass
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()

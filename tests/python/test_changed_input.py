@@ -1,0 +1,112 @@
+"""A store that is written again after it was opened: what is read is what was inspected."""
+
+import operator
+import os
+import subprocess
+import sys
+
+import blockwork as bw
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+from web_server import serving
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def create(shards=None):
+    return zarr.create_array("a.zarr", name="sst", shape=(4, 20, 30), dtype="f4", fill_value=np.nan,
+                             chunks=(1, 10, 10), shards=shards, dimension_names=("time", "y", "x"))
+
+
+def forecast(day):
+    return xr.Dataset({"sst": (("time", "x"), np.repeat(day + np.arange(3.0), 4).reshape(3, 4))},
+                      {"time": pd.date_range(f"2024-01-{day:02}", periods=3)})
+
+
+def test_a_shard_that_was_absent_at_a_glance_is_seen_by_a_later_job(run):
+    stored = create(shards=(1, 20, 30))
+    stored[:2] = 1
+    sst = bw.open("a.zarr", "sst")
+    assert np.isnan(sst[3, 0, 0].values)
+    stored[2:] = 1
+    job = bw.Job.like(sst, blocks={"time": 4})
+    job.load(sst)
+    count = job.merge(lambda tile: int(np.nansum(tile)), operator.add)
+    assert run(job).get(count) == 2400
+
+
+@pytest.mark.parametrize("shards", [None, (1, 20, 30)])
+def test_values_keeps_no_chunk_of_an_earlier_read(shards):
+    stored = create(shards)
+    stored[:] = 1
+    sst = bw.open("a.zarr", "sst")
+    assert (sst[0].values == 1).all()
+    stored[:] = 2
+    assert (sst.values == 2).all()
+
+
+def test_coordinates_that_are_corrected_after_the_opening_are_refused():
+    forecast(1).to_zarr("a.zarr")
+    sst = bw.open("a.zarr", "sst")
+    zarr.open_array("a.zarr/time", mode="r+")[:] += 10
+    with pytest.raises(bw.BadInput, match="time.*changed since it was opened"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
+def test_a_census_is_not_resumed_with_other_depths(jobs):
+    km = {"units": "km"}
+    noise = np.random.default_rng(0).normal(size=(2, 2, 2, 20, 30))
+    xr.Dataset({name: (("time", "depth", "y", "x"), values) for name, values in zip("uv", noise)},
+               {"depth": [5., 15], "y": ("y", np.arange(20), km), "x": ("x", np.arange(30), km)}).to_zarr("a.zarr")
+    job = jobs.start("census a.zarr -o c.csv --processes 1")
+    job.outcome()
+    zarr.open_array("a.zarr/depth", mode="r+")[:] = [500, 1000]
+    assert jobs.resume(job).wait() == 2
+
+
+@pytest.mark.parametrize("decode_times", [True, False])
+@pytest.mark.parametrize("name", ["latest.zarr", "latest.nc"])
+def test_new_cells_do_not_get_the_dates_that_xarray_has_loaded(name, decode_times):
+    def write(day):
+        if name.endswith(".zarr"):
+            return forecast(day).to_zarr(name, mode="w")
+        forecast(day).to_netcdf("new.nc")
+        os.replace("new.nc", name)
+
+    write(1)
+    with xr.open_dataset(name, decode_times=decode_times) as file:
+        sst = file.sst
+    assert list(bw.reduce(sst.assign_coords(time=[7, 8, 9])[1:], "mean", "x", processes=1).values) == [2, 3]
+    write(2)
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("opening", [
+    "bw.open(url, 'sst')", "xr.open_zarr(url, chunks=None, storage_options={'allow_redirects': True}).sst"],
+    ids=["by the engine", "by fsspec"])
+def test_a_large_array_on_a_web_server_is_watched(tmp_path, script, opening):
+    group = zarr.open_group("a.zarr", zarr_format=2)
+    group.create_array("sst", shape=(20_001, 4), chunks=(1, 4), dtype="f8", compressors=None,
+                       attributes={"_ARRAY_DIMENSIONS": ["time", "x"]})
+    zarr.consolidate_metadata("a.zarr")
+    job = script(f"""
+        import sys, numpy as np, xarray as xr, blockwork as bw
+        url = sys.argv[1]
+        sst = {opening}[:2]
+        job = bw.Job.like(sst, blocks={{"time": 1}}, processes=1)
+        job.load(lambda block: np.full(4, 2.).tofile("a.zarr/sst/1.0") or block.read(sst), rereadable=sst)
+        job.run()
+        """)
+    with serving(tmp_path, otherwise=np.ones(4).tobytes()) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.returncode == 2 and "changed" in done.stderr.splitlines()[-1], done.stderr
