@@ -89,6 +89,7 @@ void Attempts::begin(Transfers& transfers, Time now) {
     if (transfer_.is_of_web) transfer_.url = with_signature(request_.url);
     if (const char* bundle = std::getenv("AWS_CA_BUNDLE")) transfer_.ca_bundle = bundle;
   }
+  transfer_.headers["accept-encoding"] = "identity";  // unsigned, since proxies change it
   const std::string host = host_of(transfer_.url);
   transfer_.avoids_proxy =
       request_.is_for_keys || host.starts_with("127.") || host.starts_with("localhost:");
@@ -137,10 +138,15 @@ bool Attempts::take_body(std::string_view bytes) {
   return true;
 }
 
-// The ETag is compared too, since some web servers ignore If-Match.
+// The ETag is compared too, since some web servers ignore If-Match. A body that a proxy has
+// compressed shows by its length, or else by its encoding.
 bool Attempts::is_right_range() const {
   const Reply& reply = transfer_.reply;
-  return reply.status == 206 && reply.header("etag") == request_.etag &&
+  const std::string length = reply.header("content-length");
+  const std::string encoding = reply.header("content-encoding");
+  const bool is_as_stored = length.empty() ? encoding.empty() || encoding == "identity"
+                                           : parse_integer(length) == asked_bytes_;
+  return reply.status == 206 && is_as_stored && reply.header("etag") == request_.etag &&
          reply.header("content-range")
              .starts_with(
                  fmt::format("bytes {}-{}/", next_offset_, next_offset_ + asked_bytes_ - 1));

@@ -1,11 +1,20 @@
 // The places in which AWS's own tools look for keys.
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "base/deadline.hpp"
+#include "base/fd.hpp"
 #include "objects/profile.hpp"
 #include "objects/request.hpp"
 #include "objects/text.hpp"
@@ -41,16 +50,49 @@ Keys keys_in_json(const std::string& text, std::string source) {
                  field("Expiration"));
 }
 
-Keys keys_from_command(const std::string& command, std::string source) {
+// Nothing if it does not end within the input's deadline.
+std::optional<std::string> output_of(std::string command) {
+  constexpr std::size_t max_bytes = 1 << 20;
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return "";
+  const Fd from_child(ends[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  std::string shell = "/bin/sh";
+  std::string option = "-c";
+  const std::array<char*, 4> words{shell.data(), option.data(), command.data(), nullptr};
+  pid_t child = 0;
+  const int error = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  close(ends[1]);
+  if (error != 0) return "";
   std::string output;
-  if (FILE* pipe = popen(command.c_str(), "re")) {  // NOLINT(cert-env33-c): the user's own command
-    std::array<char, 4096> buffer{};
-    while (const std::size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe)) {
+  const bool has_ended = wait_for_input([&](std::chrono::milliseconds time) {
+    keep_parent_waiting();
+    pollfd pipe{from_child.get(), POLLIN, 0};
+    while (output.size() < max_bytes && poll(&pipe, 1, static_cast<int>(time.count())) > 0) {
+      std::array<char, 4096> buffer{};
+      const ssize_t count = read(pipe.fd, buffer.data(), buffer.size());
+      if (count <= 0) return count == 0 || errno != EINTR;
       output.append(buffer.data(), count);
     }
-    pclose(pipe);
+    return output.size() >= max_bytes;
+  });
+  // It may yet be saving what it has learned, so it gets a moment to exit.
+  for (auto pause = std::chrono::milliseconds(1);
+       pause < std::chrono::seconds(4) && waitpid(child, nullptr, WNOHANG) == 0; pause *= 2) {
+    if (!has_ended || pause > std::chrono::seconds(1)) kill(child, SIGKILL);
+    std::this_thread::sleep_for(pause);
   }
-  return keys_in_json(output, std::move(source));
+  return has_ended ? std::optional(output) : std::nullopt;
+}
+
+Keys keys_from_command(const std::string& command, std::string source) {
+  if (const std::optional<std::string> output = output_of(command))
+    return keys_in_json(*output, std::move(source));
+  throw Unreachable(
+      fmt::format("{} does not answer: {}; try again when it does", source, describe_timeout()));
 }
 
 Keys keys_of_web_identity(const std::string& role, const std::string& token_file,
