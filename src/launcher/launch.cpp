@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "launcher/delivery.hpp"
+#include "launcher/objections.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
 #include "launcher/watch.hpp"
@@ -44,7 +45,12 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   }
   LedgerClient ledger(job.setup.ledger, before);
 
-  watch_until_ended(job, machines, ledger, outputs, log);
+  try {
+    watch_until_ended(job, machines, ledger, outputs, log);
+  } catch (const BadInput&) {  // This machine was refused.
+    if (job.file.node) object_to_input(job);
+    throw;
+  }
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
   const Record record = *ledger.latest().record;
