@@ -12,11 +12,13 @@ constexpr double min_closed_share = 0.25;
 // For each entry of `repeated_columns`, the share of some rows whose two ends then meet.
 using SeamShares = std::array<double, repeated_columns.size()>;
 
-void add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,
+// Returns false if a row lacks the positions to tell.
+bool add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,
                      SeamShares& counts) {
   const std::vector<Position> west = points.positions({{south, 0}, {north, 3}});
   const std::vector<Position> east =
       points.positions({{south, points.columns - 2}, {north, points.columns}});
+  bool is_known = true;
   for (std::size_t k = 0; k < counts.size(); ++k) {
     const auto [at_start, at_end] = repeated_columns[k];
     for (std::int64_t j = 0; j < north - south; ++j) {
@@ -24,8 +26,10 @@ void add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64
       const Position step = difference(west[3 * j + at_start + 1], first);
       const Position gap = difference(difference(first, east[2 * j + 1 - at_end]), step);
       counts[k] += 4 * dot(gap, gap) < dot(step, step) ? 1 : 0;
+      is_known &= !std::isnan(dot(gap, gap));
     }
   }
+  return is_known;
 }
 
 // Reading a column costs as much as reading the whole file. So a tall grid is judged by a sample of
@@ -34,13 +38,14 @@ SeamShares seam_shares(const Coordinates2D& points) {
   constexpr std::int64_t sampled_rows = 32;
   SeamShares shares{};
   if (points.rows > 8 * sampled_rows) {
+    bool is_known = true;
     for (std::int64_t i = 0; i < sampled_rows; ++i) {
       const std::int64_t row = (2 * i + 1) * points.rows / (2 * sampled_rows);
-      add_closed_rows(points, row, row + 1, shares);
+      is_known &= add_closed_rows(points, row, row + 1, shares);
     }
     for (double& share : shares) share /= sampled_rows;
     const auto is_clear = [](double share) { return share == 0 || share > 2 * min_closed_share; };
-    if (std::ranges::all_of(shares, is_clear)) return shares;
+    if (is_known && std::ranges::all_of(shares, is_clear)) return shares;
     shares = {};
   }
   add_closed_rows(points, 0, points.rows, shares);

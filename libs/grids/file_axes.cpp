@@ -16,7 +16,9 @@ std::vector<double> read_values(const Variable& variable) {
   const VariableInfo& info = variable.info();
   std::vector<double> values(variable.shape()[0]);
   for (const ChunkView& view : variable.view(variable.box())) {
-    Encoding stored{.missing = view.encoding->missing, .swapped = view.encoding->swapped};
+    Encoding stored{.missing = view.encoding->missing,
+                    .swapped = view.encoding->swapped,
+                    .is_unsigned = view.encoding->is_unsigned};
     std::visit([](auto& missing) { missing.clear(); }, stored.missing);
     stored.unpack(view.first, view.box.cells(), &values[view.box.lower[0]]);
   }

@@ -117,6 +117,9 @@ void check_axes(const FileVariable& field) {
   if (field.rank() == 4 && !field.file->is_time(axes[0]) && field.file->is_time(axes[1])) {
     field.refuse("time comes second among the axes; order them as (time, depth, y, x) (ncpdq -a)");
   }
+  if (field.has_depth() && field.info->shape.end()[-3] == 0)
+    field.refuse(fmt::format("{} has no levels", field.describe()));
+  field.values();  // which refuses coordinates of other lengths than its axes
 }
 
 bool in_centimetres(const FileVariable& field) {

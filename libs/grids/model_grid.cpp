@@ -91,7 +91,7 @@ Stagger choose_stagger(const Dataset& dataset, const FileVariable& u, const File
                        const ModelOptions& options) {
   if (options.ssh) return Stagger::none;
   if (!options.stagger) return find_stagger(u, v, dataset);
-  if (u.columns() != v.columns() && *options.stagger != find_stagger(u, v, dataset)) {
+  if (u.columns() != v.columns() && *options.stagger != stagger_by_shapes(u, v)) {
     u.refuse(fmt::format("the shapes of {} and {} rule out --stagger {}; leave it out",
                          u.describe(), v.describe(), name_of(*options.stagger)));
   }
@@ -203,9 +203,11 @@ Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t r
     }
     Variable values = mask.values().with_axes({Variable::new_axis, level_axis, rank - 2, rank - 1});
     const std::int64_t found = values.shape()[depth_axis];
-    if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
-    if (found == 1 || (found == levels && !mask.file->is_time(mask.info->dimensions[level_axis])))
-      return values;
+    if (found == 1) return values;
+    if (!mask.file->is_time(mask.info->dimensions[level_axis])) {
+      if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
+      if (found == levels) return values;
+    }
   }
   mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
                           mask.describe(), levels, rows, columns));
@@ -271,6 +273,10 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     const Coordinates2D points = cells.pair.points();
     set_curvilinear_axes(cells, points, v.columns(), model.axes);
     if (!options.x) check_same_region(cells.pair, points, u, dataset);
+  }
+  if (!options.x) {
+    check_same_axes(cells.pair, u);
+    check_same_axes(cells.pair, v);
   }
   if (options.ssh && !model.axes.spherical) {
     u.refuse("--ssh needs latitudes, and the grid is a plane; give them with --x and --y");

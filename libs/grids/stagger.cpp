@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/errors.hpp>
 #include <cmath>
 
 namespace bw::grids {
 namespace {
 
 constexpr std::int64_t max_sampled_points = 1 << 17;
+constexpr double max_stagger = 0.6;  // in cells, between faces and centres of the same index
 
 // How far `to` lies beyond `from`, in steps from `from` to `next`.
 double steps_between(const Position& from, const Position& to, const Position& next) {
@@ -39,7 +41,8 @@ double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
   const std::int64_t columns = std::min(points.columns, others.columns);
   std::vector<double> shifts;
   for (Box rows : sample_rows(points)) {
-    rows.upper[1] = columns;
+    rows.upper = {std::min(rows.upper[0], others.rows), columns};
+    if (rows.cells() <= 0) continue;
     const std::vector<Position> p = points.positions(rows);
     const std::vector<Position> q = others.positions(rows);
     for (std::int64_t at = 0; at + columns + 1 < std::ssize(p); ++at) {
@@ -50,6 +53,23 @@ double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
     }
   }
   return shifts.empty() ? 0 : median_of(std::move(shifts));
+}
+
+void refuse_if_apart(double cells, const CoordinatePair& at_u, const CoordinatePair& at_v) {
+  if (cells <= 1) return;
+  at_v.x.refuse(
+      fmt::format("the points of v lie {:.1f} cells from those of u in {}, as if they were cut "
+                  "from different regions; cut both to the same cells, or give --stagger",
+                  cells, at_u.x.file->path()));
+}
+
+// 0 if the two cannot be compared. The cells' coordinates may well be others than these.
+double cells_apart(const CoordinatePair& at_u, const CoordinatePair& at_v) try {
+  const bool are_alike =
+      at_u.is_1d() == at_v.is_1d() && at_u.x.metres().has_value() == at_v.x.metres().has_value();
+  return are_alike ? cells_apart(at_u.points(), at_v.points()) : 0;
+} catch (const BadInput&) {
+  return 0;
 }
 
 // Rule 2: where v's points lie among u's along a row, and u's among v's along a column.
@@ -74,13 +94,7 @@ std::optional<Stagger> from_positions(const CoordinatePair& at_u, const Coordina
   if (along_rows.empty()) return std::nullopt;
   const Stagger of_x = from_median(median_of(std::move(along_rows)));
   const Stagger of_y = from_median(median_of(std::move(along_columns)));
-  if (const double apart = cells_apart(u_points, v_points); apart > 1) {
-    at_v.x.refuse(
-        fmt::format("the points of v lie {:.1f} cells from those of u in {}, as if they were cut "
-                    "from different "
-                    "regions; cut both to the same cells, or give --stagger",
-                    apart, at_u.x.file->path()));
-  }
+  refuse_if_apart(cells_apart(u_points, v_points), at_u, at_v);
   if (of_x != of_y) {
     at_u.x.refuse(fmt::format(
         "the stagger is '{}' along x but '{}' along y, as if an axis was reversed; restore the "
@@ -110,11 +124,17 @@ std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
   return std::nullopt;
 }
 
+Stagger stagger_by_shapes(const FileVariable& u, const FileVariable& v) {
+  return u.columns() > v.columns() ? Stagger::before : Stagger::after;
+}
+
 Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset) {
-  if (u.columns() != v.columns())
-    return u.columns() > v.columns() ? Stagger::before : Stagger::after;
   const std::optional<CoordinatePair> at_u = own_coordinates(u, dataset);
   const std::optional<CoordinatePair> at_v = own_coordinates(v, dataset);
+  if (u.columns() != v.columns()) {
+    if (at_u && at_v) refuse_if_apart(cells_apart(*at_u, *at_v), *at_u, *at_v);
+    return stagger_by_shapes(u, v);
+  }
   if (at_u && at_v) {
     if (const std::optional<Stagger> found = from_positions(*at_u, *at_v)) return *found;
   }
@@ -137,9 +157,34 @@ void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
       cells.x.name(), cells.y.name(), u.name(), u.file->path()));
 }
 
+void check_same_axes(const CoordinatePair& cells, const FileVariable& field) {
+  const std::optional<CoordinatePair> own = own_axes(field);
+  if (!own || field.file == cells.x.file) return;
+  for (const FileVariable& ours : {own->x, own->y}) {
+    const FileVariable theirs{cells.x.file, cells.x.file->find(ours.name())};
+    if (theirs.info == nullptr || theirs.info->shape != ours.info->shape || ours.columns() < 2 ||
+        theirs.metres() != ours.metres() || theirs.in_degrees() != ours.in_degrees()) {
+      continue;
+    }
+    const Array<double> p = ours.values().sample<double>(ours.values().box());
+    const Array<double> q = theirs.values().sample<double>(theirs.values().box());
+    std::vector<double> shifts;  // in steps
+    for (std::size_t i = 1; i < p.values().size(); ++i) {
+      const double apart = p.values()[i] - q.values()[i];
+      const double shift = (ours.in_degrees() ? std::remainder(apart, 360) : apart) /
+                           (p.values()[i] - p.values()[i - 1]);
+      if (std::isfinite(shift)) shifts.push_back(std::abs(shift));
+    }
+    if (shifts.empty() || median_of(std::move(shifts)) <= max_stagger) continue;
+    cells.x.refuse(fmt::format(
+        "its axis '{2}' is of another region than that of '{3}' in {4}; give the grid file of this "
+        "run, or if it is the right one, give --x {0} --y {1}",
+        cells.x.name(), cells.y.name(), ours.name(), field.name(), field.file->path()));
+  }
+}
+
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
                        const Dataset& dataset) {
-  constexpr double max_stagger = 0.6;  // `cells` may be u's faces
   const std::optional<CoordinatePair> own =
       cells.is_1d() ? own_axes(mask) : own_coordinates(mask, dataset);
   if (!own || own->x.file == cells.x.file || own->is_1d() != cells.is_1d() ||

@@ -11,12 +11,19 @@ struct KnownGrid {
 };
 std::optional<KnownGrid> find_known_grid(const Dataset& dataset);
 
+// For u and v that differ in their number of columns.
+Stagger stagger_by_shapes(const FileVariable& u, const FileVariable& v);
+
 // By the four rules of grids.md. Throws BadInput if none applies, or an axis seems reversed.
 Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset);
 
 // Throws BadInput if a grid file's cells, whose points are given, lie far from where u says it is.
 void check_same_region(const CoordinatePair& cells, const Coordinates2D& points,
                        const FileVariable& u, const Dataset& dataset);
+
+// The same for a field with 1-D axes. Those may be only nominal, so they are compared with the axes
+// that the grid file has under their names.
+void check_same_axes(const CoordinatePair& cells, const FileVariable& field);
 
 // The same for a mask of the cells' shape that has coordinates of its own.
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,

@@ -30,6 +30,19 @@ Variable with_time_axis(const Variable& variable, int axis, const std::string& n
   return variable.with_dimensions(dimensions);
 }
 
+// Zarr, unlike NetCDF, does not make the arrays of one dimension agree.
+void check_lengths_of_axes(const DataFile& file, const VariableInfo& variable) {
+  for (std::size_t axis = 0; axis < variable.shape.size(); ++axis) {
+    const VariableInfo* own = file.find(variable.dimensions[axis]);
+    if (own == nullptr || own->dimensions != std::vector{own->name}) continue;
+    if (own->shape[0] == variable.shape[axis]) continue;
+    io::refuse(file.path(),
+               fmt::format("'{}' has {} cells along '{}', but that coordinate has {}, as after an "
+                           "append that was cut short; write the store again",
+                           variable.name, variable.shape[axis], own->name, own->shape[0]));
+  }
+}
+
 }  // namespace
 
 DataFile::DataFile(std::shared_ptr<const io::FileIndex> index) : index_(std::move(index)) {}
@@ -53,6 +66,7 @@ Variable DataFile::variable(const std::string& name) const {
                fmt::format("has no variable '{}'; choose from: {}", name, fmt::join(names, ", ")));
   }
   auto array = std::make_shared<const io::StoredArray>(index_, info - variables().data());
+  check_lengths_of_axes(*this, *info);
   io::ChunkReader::offer(array);
   const Coords shape = array->shape();
   Coords origin = shape;

@@ -18,6 +18,15 @@ constexpr const char* or_ignore_dates =
 
 constexpr double precision_of_arithmetic = 0x1p-50;
 
+// A series has lists with an entry for each step. Writing one record at a wrong index makes an axis
+// of billions in a file of a few kilobytes.
+void check_steps_fit(const io::FileIndex& file, std::int64_t steps) {
+  if (steps <= std::max<std::int64_t>(1 << 24, file.version.stamp.bytes)) return;
+  io::refuse(file.path, fmt::format("has {} time steps, which are too many to be joined; cut out "
+                                    "those that were written (ncks -d)",
+                                    steps));
+}
+
 // The times that one file has for the steps along a dimension, or for itself.
 struct FileTimes {
   io::TimeUnits units;
@@ -29,6 +38,7 @@ struct FileTimes {
     if (info == nullptr) return;
     units = io::units_of(file, *info);
     const Variable time = file.variable(info->name);
+    check_steps_fit(file.index(), time.box().cells());
     std::ranges::copy(time.sample<double>(time.box()).values(), std::back_inserter(values));
     precision = info->type == DataType::float32 ? 0x1p-24 : 0;
   }
@@ -44,6 +54,27 @@ struct FileTimes {
 std::string time_dimension(const DataFile& file, const VariableInfo& variable) {
   const std::optional<int> axis = file.time_axis(variable);
   return axis ? variable.dimensions[*axis] : "";
+}
+
+// NEMO's mesh has a time axis, and may give it a date.
+bool is_grid_file(const DataFile& file) {
+  return file.find("glamt") != nullptr || file.find("tmask") != nullptr ||
+         file.find("e1t") != nullptr || file.find("mbathy") != nullptr;
+}
+
+bool is_coordinate(const DataFile& file, const VariableInfo& variable) {
+  return variable.dimensions == std::vector{variable.name} ||
+         file.index().storage[&variable - file.variables().data()].is_auxiliary_coordinate;
+}
+
+// Whether a variable on other axes could be the sequel of the one that is being joined.
+bool are_fields_alike(const DataFile& file, const VariableInfo& variable,
+                      const DataFile& other_file, const VariableInfo& other) {
+  const bool has_time = file.time_axis(variable).has_value();
+  const std::size_t least_rank = has_time ? 3 : 2;
+  return other_file.time_axis(other).has_value() == has_time && is_number(other.type) &&
+         variable.shape.size() >= least_rank && other.shape.size() >= least_rank &&
+         !is_coordinate(file, variable) && !is_grid_file(file) && !is_grid_file(other_file);
 }
 
 // The steps from each time to the next, the shortest first.
@@ -62,6 +93,7 @@ void Series::read_times(const std::vector<Variable>& parts) {
   std::vector<FileTimes> all;
   all.reserve(parts.size());
   for (const Variable& part : parts) {
+    check_steps_fit(*part.layout().first_file, part.shape()[axis_]);
     const std::string& dimension = part.dimensions()[axis_];
     const bool is_new = part.layout().segments[0].axes[axis_] == Variable::new_axis;
     all.emplace_back(DataFile(part.layout().first_file), is_new ? "" : dimension);
@@ -216,14 +248,14 @@ void check_no_file_lacks(std::span<const DataFile> files, const std::string& nam
   };
   for (const DataFile& file : files) {
     if (has_it(file)) continue;
-    for (std::size_t i = 0; i < file.variables().size(); ++i) {
-      const VariableInfo& other = file.variables()[i];
-      if (other.dimensions != variable.dimensions || other.dimensions == std::vector{other.name} ||
-          file.index().storage[i].is_auxiliary_coordinate) {
+    for (const VariableInfo& other : file.variables()) {
+      const bool has_same_axes = other.dimensions == variable.dimensions;
+      if (is_coordinate(file, other) ||
+          !(has_same_axes || are_fields_alike(*first, variable, file, other))) {
         continue;
       }
       const std::map<double, double> dates = dates_in(file, other);
-      if (dates.empty() ? dimension.empty() || first->find(other.name) == nullptr
+      if (dates.empty() ? !has_same_axes || dimension.empty() || first->find(other.name) == nullptr
                         : std::ranges::all_of(dates, is_covered)) {
         continue;
       }

@@ -113,10 +113,15 @@ class Hdf5Dataset {
     return checked(status, file_.input);
   }
 
+  std::string name_of_file(hid_t object) const {
+    std::string name(check(H5Fget_name(object, nullptr, 0)) + 1, '\0');
+    check(H5Fget_name(object, name.data(), name.size()));
+    return name;
+  }
+
   std::string why_unreadable(const VariableInfo& variable) const {
-    H5L_info_t link{};
-    check(H5Lget_info(file_.id, name_.c_str(), &link, H5P_DEFAULT));
-    if (link.type == H5L_TYPE_EXTERNAL || H5Pget_layout(properties_) == H5D_VIRTUAL ||
+    // Any chain of links may end in another file.
+    if (name_of_file(id_) != name_of_file(file_.id) || H5Pget_layout(properties_) == H5D_VIRTUAL ||
         H5Pget_external_count(properties_) != 0) {
       return "is stored in other files; copy it into one (nccopy)";
     }

@@ -1,0 +1,13 @@
+# Files whose variables and axes had been renamed were left out
+
+Group: input. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** Six daily files gave a catalog of three days.
+
+**Cause.** A file without the variable was refused only if it had a field on axes of the same names.
+
+**Fix.** Any dated field counts, whatever its axes are called. NEMO's mesh, which may have a date, is excepted.
+
+**Test.** `test_contradictions.py::test_later_files_with_other_names_for_their_variables_and_axes_are_not_left_out`
+
+**Cost.** Files of other variables for other dates are refused beside a series, unless dates are ignored.

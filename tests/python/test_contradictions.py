@@ -1,0 +1,141 @@
+"""Every file that is named is used, or refused by name; and what a file says of its grid is heeded."""
+
+import resource
+import subprocess
+import sys
+
+import blockwork as bw
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from harness import BLOCKWORK
+from scipy import ndimage
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+U, V = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(2, 4, 41, 61)), (0, 0, 3, 3))
+EAST, NORTH = {"units": "degrees_east"}, {"units": "degrees_north"}
+TIME = ("time", np.arange(4), {"units": "days since 2000-01-01"})
+OCEAN = xr.Dataset({"u": (("time", "lat", "lon"), U), "v": (("time", "lat", "lon"), V)},
+                   {"time": TIME, "lat": ("lat", 30 + np.arange(41) / 10, NORTH),
+                    "lon": ("lon", np.arange(61) / 10, EAST)})
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def census(files, **options):
+    return bw.census(files, processes=1, **options)
+
+
+def mom6_axes(west, south, extra=0):
+    """With `extra`, there is one more face than there are cells."""
+    x, y = west + np.arange(61) / 10, south + np.arange(41) / 10
+    return {"xh": ("xh", x[:60], EAST), "xq": ("xq", x[:60 + extra] - 0.05, EAST),
+            "yh": ("yh", y[:40], NORTH), "yq": ("yq", y[:40 + extra] - 0.05, NORTH)}
+
+
+def mom6(west, south, extra=0):
+    return xr.Dataset({"uo": (("time", "yh", "xq"), U[:, :40, :60 + extra]),
+                       "vo": (("time", "yq", "xh"), V[:, :40 + extra, :60])},
+                      mom6_axes(west, south, extra) | {"time": TIME})
+
+
+def test_later_files_with_other_names_for_their_variables_and_axes_are_not_left_out():
+    OCEAN.isel(time=[0, 1]).to_netcdf("early.nc")
+    OCEAN.isel(time=[2, 3]).rename(u="ugos", v="vgos", lat="latitude", lon="longitude").to_netcdf("late.nc")
+    for read in census, lambda files: bw.open(files, "u"):
+        with pytest.raises(bw.BadInput, match="late.nc: has no variable 'u'"):
+            read(["early.nc", "late.nc"])
+
+
+def test_u_and_v_of_different_regions_are_refused_whatever_their_shapes():
+    mom6(150, 25, extra=1)[["uo"]].to_netcdf("u.nc")
+    mom6(150, 25, extra=1)[["vo"]].to_netcdf("v.nc")
+    mom6(-30, -50, extra=1)[["vo"]].to_netcdf("atlantic.nc")
+    assert len(census(["u.nc", "v.nc"])) > 0
+    with pytest.raises(bw.BadInput, match="atlantic.nc.*different regions"):
+        census(["u.nc", "atlantic.nc"])
+
+
+def test_so_is_the_grid_file_of_another_region_beside_fields_with_plain_axes():
+    mom6(-70, 35).to_netcdf("ocean.nc")
+    for name, corner in ("own.nc", (290, 35)), ("other.nc", (20, -42)):
+        axes = mom6_axes(*corner)
+        lon, lat = np.meshgrid(axes["xh"][1], axes["yh"][1])
+        xr.Dataset({"geolon": (("yh", "xh"), lon, EAST), "geolat": (("yh", "xh"), lat, NORTH)}, axes).to_netcdf(name)
+    assert len(census(["ocean.nc", "own.nc"])) > 0
+    with pytest.raises(bw.BadInput, match="other.nc.*another region"):
+        census(["ocean.nc", "other.nc"])
+
+
+def test_a_mask_that_changes_with_time_is_refused_with_heights_too():
+    OCEAN.assign(adt=OCEAN.u.assign_attrs(units="m"), ice_free=(OCEAN.v > 0).astype("f4")).to_netcdf("ocean.nc")
+    with pytest.raises(bw.BadInput, match="give another --mask"):
+        census("ocean.nc", ssh="adt", mask="ice_free")
+
+
+@pytest.mark.parametrize("axis", ["time", "lat", "lon"])
+def test_a_coordinate_that_is_shorter_than_its_axis_is_refused(axis):
+    OCEAN.to_zarr("ocean.zarr", consolidated=False)
+    zarr.open_array(f"ocean.zarr/{axis}", mode="r+").resize((OCEAN.sizes[axis] - 2,))
+    with pytest.raises(bw.BadInput, match=f"along '{axis}', but that coordinate has"):
+        census("ocean.zarr")
+
+
+def test_an_unsigned_coordinate_is_not_read_as_signed():
+    stored = (np.arange(61) * 10 + 33_000).astype("u2").view("i2")
+    OCEAN.assign_coords(lon=("lon", stored, EAST | {"_Unsigned": "true", "scale_factor": 0.01})).to_netcdf("ocean.nc")
+    assert census("ocean.nc").x.between(330, 336).all()
+
+
+def test_a_seam_is_found_although_the_sampled_rows_lack_coordinates():
+    lat, lon = np.meshgrid(np.linspace(-40, 40, 320), np.arange(120) * 3.0, indexing="ij")
+    lon[5::10, 0] = np.nan
+    assert bw.CurvilinearGrid(lon + lat / 10, lat).periodic
+
+
+def test_a_dataset_of_files_in_metres_and_in_centimetres_is_refused():
+    for name, times, units in ("a.nc", [0, 1], "m/s"), ("b.nc", [2, 3], "cm/s"):
+        part = OCEAN.isel(time=times)
+        part.assign(u=part.u.assign_attrs(units=units), v=part.v.assign_attrs(units=units)).to_netcdf(name)
+    with pytest.raises(bw.BadInput, match="other units in .*a.nc than in .*b.nc"):
+        census(xr.open_mfdataset(["a.nc", "b.nc"]) * 1)
+
+
+def test_a_variable_behind_a_link_to_a_link_is_not_read_from_the_wrong_file():
+    with h5py.File("other.nc", "w", libver=("earliest", "v110")) as other:
+        other["v"] = np.arange(64, dtype="f4")
+    with h5py.File("linked.nc", "w", libver=("earliest", "v110")) as file:
+        file["temperature"] = np.full(20000, 15, "f4")
+        file.create_group("sources")["v"] = h5py.ExternalLink("other.nc", "/v")
+        file["v"] = h5py.SoftLink("/sources/v")
+    with pytest.raises(bw.BadInput, match="stored in other files"):
+        bw.open("linked.nc", "v")
+
+
+def test_a_field_without_levels_is_refused():
+    OCEAN.expand_dims(depth=1, axis=1).isel(depth=[]).to_netcdf("ocean.nc")
+    with pytest.raises(bw.BadInput, match="has no levels"):
+        census("ocean.nc")
+
+
+@pytest.mark.parametrize("flaw", ["long axis", "cycle of groups"])
+def test_a_small_file_does_not_take_all_memory(flaw):
+    OCEAN.drop_vars("time").to_netcdf("ocean.nc", unlimited_dims=["time"])
+    with h5py.File("ocean.nc", "r+") as file:
+        if flaw == "cycle of groups":
+            file["loop"] = file["/"]
+        for name in "uv" * (flaw == "long axis"):
+            file[name].resize(1 << 32, axis=0)
+    done = subprocess.run(  # The limit only keeps a failure from harming the host.
+        [sys.executable, "-c", "import resource, subprocess, sys; status = subprocess.call(sys.argv[1:]); "
+         "print(status, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)",
+         BLOCKWORK, "census", "ocean.nc", "-o", "c.csv"],
+        capture_output=True, text=True, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (2 << 30,) * 2))
+    status, peak_kb = map(int, done.stdout.split())
+    assert (status, done.stderr.count("\n")) == (2, 1) and peak_kb < 1 << 20, (done.stderr, peak_kb)
