@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "grids/file_axes.hpp"
+#include "grids/lost_in_xarray.hpp"
 #include "grids/model_fields.hpp"
 #include "grids/stagger.hpp"
 
@@ -288,12 +289,18 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
   }
 
   set_fields(dataset, us, vs, cells.pair, options, model);
+  if (!model.is_plain && !options.ssh && !options.stagger && model.stagger == Stagger::none) {
+    check_stagger_not_lost(u, v, cells.pair, model);
+  }
   if (options.mask) {
     const FileVariable mask = required_variables(dataset, *options.mask, "--mask")[0];
     model.mask = find_mask(mask, std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
     check_mask(mask, u, cells.pair, dataset, options);
     used.push_back(*model.mask);
+  } else {
+    check_land_not_lost(u, cells.pair);
+    check_land_not_lost(v, cells.pair);
   }
   for (const ModelField& field : model.fields) used.push_back(field.values);
   model.rereadable = Variable::rereadable_of(used);

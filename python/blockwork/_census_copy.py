@@ -161,7 +161,8 @@ class Description:
         axes = {name: _as_axis(variable) for name, variable in variables.items()
                 if variable.dims == (name,) or (variable.ndim == 1 and _holds_dates(variable))}
         dates = " ".join(str(name) for name, variable in axes.items() if variable.dims != (name,))
-        source = {"source": str(self._dataset.attrs.get("source", ""))}  # which marks a made-up ocean
+        # These mark a made-up ocean, and NEMO's files.
+        source = {key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")}
         xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
         with netCDF4.Dataset(path, "a") as file:
             for name, variable in variables.items():
@@ -169,6 +170,8 @@ class Description:
                     continue
                 form = StoredForm(name, variable, is_changed=name in changed)
                 stored = form.create_in(file)
+                if name in self._fields and "dtype" not in variable.encoding:
+                    stored.blockwork_computed = "yes"  # so the census looks for land that has become a value
                 if dates and name in self._fields:
                     stored.coordinates = f"{getattr(stored, 'coordinates', '')} {dates}"
                 if with_fields or name not in self._fields:

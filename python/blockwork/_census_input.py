@@ -8,6 +8,7 @@ that hold just this Dataset and are recognised in the same way.
 
 import contextlib
 import os
+import re
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -26,7 +27,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
-    Files().inspect([dataset.variables[name] for name in _census_copy.used_names(dataset, named)])
+    Files().inspect([dataset[name] for name in _census_copy.used_names(dataset, named)])
     description = _census_copy.Description(dataset, options, named)
     try:
         model, files_suffice = _recognise(description, options), True
@@ -48,8 +49,9 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
             _refuse_other_directions(dataset, u, model)
         if not options.get("stagger") and u.name != v.name and may_share_coordinates:
             _refuse_merged_stores(dataset, u, v, model)
-        _refuse_lost_land(dataset, u)
-        _refuse_lost_land(dataset, v)
+        for field in u, v:
+            _refuse_mixed_units(dataset, field)
+            _refuse_lost_land(dataset, field)
         _versions.warn_if_untested()
         return description.write(folder_for_copy())
     return paths
@@ -60,7 +62,9 @@ def _recognise(description: _census_copy.Description, options: Mapping[str, Any]
         try:
             return _model_grids.recognise(description.write(folder, with_fields=False), options)
         except BadInput as error:
-            raise BadInput(str(error).replace(folder + os.sep, "")) from None
+            raise BadInput(re.sub(r"--stagger after \(NEMO\), before \(MITgcm\) or none",
+                                  'give stagger="after" (NEMO), "before" (MITgcm) or "none"',
+                                  str(error).replace(folder + os.sep, ""))) from None
 
 
 def _unread_files(dataset: Any, name: str) -> list[str]:
@@ -104,6 +108,23 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
             raise BadInput(f"the Dataset was reversed or transposed, so {u.name} may no longer point toward rising "
                            f"columns as in {path}. Leave the axes in that order; or if you have turned the velocities "
                            'too, give components="grid"')
+
+
+def _refuse_mixed_units(dataset: Any, field: Any) -> None:
+    """xarray joins files whatever their units, and keeps those of the first."""
+    paths_by_unit: dict[str, str] = {}
+    if len(paths := _unread_files(dataset, field.name)) < 2:
+        return
+    with contextlib.suppress(BadInput):  # the engine cannot read them
+        files = _datasets.Dataset(paths)
+        for number, path in enumerate(files.paths):
+            with contextlib.suppress(BadInput):  # it has other variables
+                if units := str(files.in_file(field.name, number).attrs.get("units", "")).lower():
+                    paths_by_unit.setdefault(re.sub("entim|illim", "m", units)[:2] if re.match(
+                        "cm|centim|mm|millim", units) else "m", path)
+    if len(paths_by_unit) > 1:
+        raise BadInput(f"{field.name} has other units in {' than in '.join(list(paths_by_unit.values())[:2])}. Convert "
+                       "one of the files; or if you have converted it in the script, call .load() first")
 
 
 def _refuse_lost_land(dataset: Any, field: Any) -> None:

@@ -361,3 +361,100 @@ def test_a_fill_value_shows_in_a_dataset_that_has_lost_all_its_sources(tmp_path)
                       {"x": ("x", I[0], {"units": "km"}), "y": ("y", J[:, 0], {"units": "km"})})
     with pytest.raises(bw.BadInput, match="holds a fill value"):
         census(data)
+
+
+def nemo_on_common_axes(folder):
+    """The real files as NEMO wrote them before 4.2, when u and v had the same names for their axes."""
+    model = MODELS["real-nemo"](folder)
+    paths = []
+    for path, name, grid in zip(model.paths, ("uoce", "voce"), "UV"):
+        names = {f"{stem}_grid_{grid}": stem for stem in ("x", "y", "nav_lon", "nav_lat")}
+        data = xr.open_dataset(path)[[name]].rename(names | {f"depth{grid.lower()}": "depth"})
+        data.drop_encoding().to_netcdf(folder / path.name)
+        paths.append(folder / path.name)
+    return Model(paths, "uoce")
+
+
+def c_grid_with_coasts(folder, step=1):
+    """Each face is dry if a cell on either side of it is."""
+    model = two_files(folder, "2-D")
+    for path, name, axis in zip(model.paths, ("uo", "vo"), (1, 0)):
+        data = xr.load_dataset(path)
+        data[name].values[..., np.roll(LAND, -step, axis)] = 0
+        data.to_netcdf(path)
+    return model
+
+
+def without_sources(data):
+    return data.load().drop_encoding()
+
+
+def under_other_names(data):
+    """No name is NEMO's any more."""
+    u, v = (name for name in data.data_vars if name[0] in "uv")
+    return data.drop_attrs(deep=False).rename({u: "u", v: "v", "nav_lon": "lon", "nav_lat": "lat"})
+
+
+@pytest.mark.parametrize("make", [nemo_on_common_axes, c_grid_with_coasts])
+@pytest.mark.parametrize("disguise", [lambda data: data, under_other_names], ids=["as named", "renamed"])
+def test_a_lost_stagger_is_refused_in_memory_and_in_a_file_that_xarray_wrote(tmp_path, make, disguise):
+    model = make(tmp_path)
+    data = disguise(without_sources(model.open()))
+    data.to_netcdf(tmp_path / "merged.nc")
+    data.to_zarr(tmp_path / "merged.zarr")
+    expected = census(model.paths)
+    for form in data, tmp_path / "merged.nc", tmp_path / "merged.zarr", xr.open_dataset(tmp_path / "merged.nc"):
+        with pytest.raises(bw.BadInput, match="stagger.*after"):
+            census(form)
+        assert_same(census(form, stagger="after"), expected, "merged")
+
+
+def test_nemos_names_are_trace_enough_in_open_water(tmp_path):
+    data = without_sources(MERGED["nemo-v-first"](tmp_path).open().isel(x=slice(40, None)))
+    data.assign_attrs(title="ocean V grid variables").to_netcdf(tmp_path / "titled.nc")
+    data.rename(uo="uoce", vo="voce").to_netcdf(tmp_path / "named.nc")
+    data.assign_coords(depthu=5, depthv=5).to_netcdf(tmp_path / "levels.nc")
+    for form in data, *(tmp_path / f"{name}.nc" for name in ("titled", "named", "levels")):
+        with pytest.raises(bw.BadInput, match="NEMO's names"):
+            census(form)
+    census(data, components="east")  # velocities that were turned were first put on the cells
+
+
+def test_coasts_show_a_stagger_on_the_faces_before_too(tmp_path):
+    with pytest.raises(bw.BadInput, match="coasts lie on different faces"):
+        census(under_other_names(without_sources(c_grid_with_coasts(tmp_path, step=-1).open())))
+
+
+@pytest.mark.parametrize("name", [name for name in MODELS if name not in ("packed-roms", "default-fill")])
+def test_a_dataset_that_has_lost_only_its_sources_keeps_its_eddies(tmp_path, name):
+    model = MODELS[name](tmp_path)
+    options = model.options | {"real-pop": dict(x="lon2d", y="lat2d")}.get(name, {})
+    expected = census(model.paths, **options)
+    found = census(without_sources(model.open()), **options)
+    assert len(expected) > 0 and list(found["cells"]) == list(expected["cells"])
+
+
+@pytest.mark.parametrize("name", ["packed-roms", "default-fill"])
+def test_packed_land_shows_in_a_dataset_that_has_lost_all_its_sources(tmp_path, name):
+    data = without_sources(MODELS[name](tmp_path).open())
+    for form in data, data.mean("time", keep_attrs=True) * 100:
+        with pytest.raises(bw.BadInput, match="patch with a sharp edge"):
+            census(form)
+    assert len(census(data.where(xr.DataArray(~LAND, dims=("y", "x"))))) > 0
+
+
+def test_so_it_does_in_a_file_of_roms_that_xarray_wrote(tmp_path):
+    data = without_sources(MODELS["roms"](tmp_path).open())
+    data.to_netcdf(tmp_path / "masked.nc")
+    assert len(census(tmp_path / "masked.nc")) > 0
+    data.assign(u=data.u.where(data.u.x_u > 9, 0.4)).to_netcdf(tmp_path / "unmasked.nc")
+    with pytest.raises(bw.BadInput, match="'u' is 0.4 all over a patch"):
+        census(tmp_path / "unmasked.nc")
+
+
+def test_water_that_flows_evenly_is_not_taken_for_land():
+    swirl = np.exp(-((I - 30) ** 2 + (J - 20) ** 2) / 18)
+    fields = {"u": 0.1 - (J - 20) * swirl, "v": 0.05 + (I - 30) * swirl}
+    data = xr.Dataset({name: (("y", "x"), values.astype("f4")) for name, values in fields.items()},
+                      {"x": ("x", I[0], {"units": "km"}), "y": ("y", J[:, 0], {"units": "km"})})
+    assert len(census(data)) == 1

@@ -1,0 +1,142 @@
+#include "grids/lost_in_xarray.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace bw::grids {
+namespace {
+
+// Fewer cells than this may fit a pattern by chance.
+constexpr std::int64_t min_telling_cells = 8;
+
+// The field's first plane. Every machine reads it, so of a large one it is only the middle rows.
+class Plane {
+ public:
+  explicit Plane(const FileVariable& field) : columns(field.columns()) {
+    constexpr std::int64_t max_cells = 1 << 20;
+    rows = std::clamp<std::int64_t>(max_cells / columns, 1, field.rows());
+    const Variable all = field.values();
+    Box box = all.box();
+    for (int axis = 0; axis < field.rank() - 2; ++axis) box.upper[axis] = 1;
+    box.lower[field.rank() - 2] = (field.rows() - rows) / 2;
+    box.upper[field.rank() - 2] = box.lower[field.rank() - 2] + rows;
+    std::ranges::copy(all.sample<double>(box).values(), std::back_inserter(values_));
+  }
+
+  double at(std::int64_t j, std::int64_t i) const { return values_[j * columns + i]; }
+  bool is_wet(std::int64_t j, std::int64_t i) const {
+    return std::isfinite(at(j, i)) && at(j, i) != 0;
+  }
+
+  std::int64_t rows;
+  std::int64_t columns;
+
+ private:
+  std::vector<double> values_;
+};
+
+// On the same points u and v have the same land. On a C-grid each is dry wherever one of the two
+// cells beside its face is. `step` leads from a face's own cell to the other.
+bool has_land_of_faces(const Plane& u, const Plane& v, int step) {
+  const auto is_sea = [&](std::int64_t j, std::int64_t i) {
+    return u.is_wet(j, i) || u.is_wet(j, i - step) || v.is_wet(j, i) || v.is_wet(j - step, i);
+  };
+  std::int64_t differing = 0;
+  std::int64_t unexplained = 0;
+  for (std::int64_t j = 1; j + 1 < u.rows; ++j) {
+    for (std::int64_t i = 1; i + 1 < u.columns; ++i) {
+      if (u.is_wet(j, i) == v.is_wet(j, i)) continue;
+      ++differing;
+      unexplained += (u.is_wet(j, i) ? is_sea(j + step, i) : is_sea(j, i + step)) ? 1 : 0;
+    }
+  }
+  // A field that is 0 by design, as v of a zonal jet is, has sea on both sides of its dry faces.
+  return differing >= min_telling_cells && unexplained * 10 <= differing;
+}
+
+// bw.census marks the copy of a field that has forgotten how it was stored.
+bool is_computed(const FileVariable& field) {
+  return !field.info->text("blockwork_computed").empty();
+}
+
+// NEMO alone gives the files of u and v the same names for their axes and coordinates. Other models
+// keep theirs apart in a merge, so their velocities share points only if someone has put them
+// there.
+bool is_merged_nemo(const FileVariable& u, const FileVariable& v, const CoordinatePair& cells) {
+  if (u.file->find("depthu") != nullptr && v.file->find("depthv") != nullptr) return true;
+  if (u.file != v.file) return false;
+  const auto title = u.file->attributes().find("title");
+  if (title != u.file->attributes().end() && (title->second.text == "ocean U grid variables" ||
+                                              title->second.text == "ocean V grid variables")) {
+    return true;
+  }
+  // Products on the cells have NEMO's coordinates too, so a file that has only those is believed.
+  return u.name() == "uoce" || u.name() == "vozocrtx" ||
+         (is_computed(u) && (cells.x.name().starts_with("nav_lon") || cells.x.name() == "glamt"));
+}
+
+// A value other than 0 that fills a patch, and from which the field jumps at the patch's edge.
+// Water that flows evenly joins the rest smoothly.
+std::optional<double> value_of_land(const Plane& field) {
+  std::map<double, std::int64_t> flat;
+  std::vector<double> steps;
+  const auto for_each_pair = [&](auto visit) {
+    for (std::int64_t j = 0; j + 1 < field.rows; ++j) {
+      for (std::int64_t i = 0; i + 1 < field.columns; ++i) {
+        const double here = field.at(j, i);
+        visit(here, field.at(j, i + 1), here == field.at(j + 1, i + 1));
+        visit(here, field.at(j + 1, i), here == field.at(j + 1, i + 1));
+      }
+    }
+  };
+  for_each_pair([&](double a, double b, bool is_like_diagonal) {
+    if (a == b && is_like_diagonal && a != 0) ++flat[a];
+    if (a != b && std::isfinite(a - b)) steps.push_back(std::abs(a - b));
+  });
+  const auto commonest = std::ranges::max_element(flat, {}, [](auto& one) { return one.second; });
+  if (flat.empty() || commonest->second < 2 * min_telling_cells) return std::nullopt;
+  std::vector<double> jumps;
+  for_each_pair([&, land = commonest->first](double a, double b, bool) {
+    if ((a == land) != (b == land) && std::isfinite(a - b)) jumps.push_back(std::abs(a - b));
+  });
+  const auto median = [](std::vector<double>& values) {
+    std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
+    return values[values.size() / 2];
+  };
+  if (jumps.empty() || median(jumps) <= 2 * median(steps)) return std::nullopt;
+  return commonest->first;
+}
+
+}  // namespace
+
+void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
+                            const CoordinatePair& cells, const ModelGrid& model) {
+  if (cells.x.name() == "ULONG") return;  // POP's B-grid, which need not be read for this
+  const auto refuse = [&](const char* trace) {
+    u.refuse(fmt::format(
+        "'{}' and '{}' have the same coordinates, but {}, as if a C-grid's files had been merged; "
+        "give the model's own files, or --stagger after (NEMO), before (MITgcm) or none",
+        u.name(), v.name(), trace));
+  };
+  if (model.components == Orientation::grid && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
+  const Plane us(u);
+  const Plane vs(v);
+  if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) {
+    refuse("their coasts lie on different faces");
+  }
+}
+
+void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells) {
+  const bool is_from_xarray = std::isnan(field.info->number_or("_FillValue", 0));
+  if (!is_computed(field) && !(is_from_xarray && cells.x.name().ends_with("_rho"))) return;
+  if (const std::optional<double> land = value_of_land(Plane(field))) {
+    field.refuse(fmt::format(
+        "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
+        "masked; give the model's own files, mask the land with .where(), or give --mask",
+        field.name(), *land));
+  }
+}
+
+}  // namespace bw::grids

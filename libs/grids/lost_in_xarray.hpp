@@ -1,0 +1,19 @@
+#pragma once
+
+// Looks for the traces of what a model's files said, and a Dataset of xarray has forgotten. They
+// show that something was lost, but not for certain what, so each is refused with BadInput.
+
+#include <blockwork/grids/model_grid.hpp>
+
+#include "grids/file_variable.hpp"
+
+namespace bw::grids {
+
+// For u and v that seem to lie on the same points. Merging a C-grid's files makes them seem so.
+void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
+                            const CoordinatePair& cells, const ModelGrid& model);
+
+// xarray does not mask the land of packed ROMS output, and arithmetic then makes it a value.
+void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells);
+
+}  // namespace bw::grids
