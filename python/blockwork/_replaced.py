@@ -9,13 +9,13 @@ import functools
 import os
 import pathlib
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from ._errors import BadInput
-from ._lazy import NOT_RECOGNISED, View
+from ._lazy import NOT_RECOGNISED, Picked, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
 
@@ -105,6 +105,67 @@ def _has_other_cells(leaf: Any, stored: Any, boxes: Iterator[tuple[slice, ...]])
         if not np.array_equal(ours, theirs.astype(ours.dtype), equal_nan=True):
             return True
     return False
+
+
+def _decoded_like(ours: Any, stored: Any) -> np.ndarray:
+    import xarray
+
+    cells = View(stored, ((),)).read([0], stored.shape())
+    attributes = {name: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
+                  for name, (kind, value) in stored.attributes().items()}
+    times = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O")
+    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", cells, attributes), decode_times=times,
+                                                 decode_timedelta=ours.dtype.kind == "m").values
+
+
+def _places_in_files(array: Any, view: Any, name: str) -> Iterator[tuple[str, Any, Any]]:
+    """For each file that is known to hold them: its path, some values of a coordinate, and their indexes there."""
+    is_picked = isinstance(view, Picked)
+    if not is_picked and not isinstance(view, View):
+        return
+    ours = array.coords[name]
+    for path, dimensions, lower, upper, origin, axes in (view.view if is_picked else view).stored.segments():
+        if name not in dimensions:
+            continue
+        stored_axis = dimensions.index(name)
+        if stored_axis not in axes and ours.ndim == 0:
+            yield path, ours.values, origin[stored_axis]
+        elif stored_axis in axes and ours.dims == (array.dims[axis := axes.index(stored_axis)],):
+            along = view.positions[axis] if is_picked else np.arange(ours.size)
+            is_here = (lower[axis] <= along) & (along < upper[axis])
+            yield path, ours.values[is_here], along[is_here] - lower[axis] + origin[stored_axis]
+
+
+def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any]) -> bool:
+    ours = array.coords[name]
+    units = {one.attributes().get("units", (None, None))[1] for one in stored.values()}
+    if " since " in ours.attrs.get("units", "") and ours.attrs["units"] not in units:
+        return True
+    theirs = {path: _decoded_like(ours, one) for path, one in stored.items()}
+    if any(values.dtype.kind != ours.dtype.kind for values in theirs.values()) or ours.isnull().any():
+        return False
+    theirs = {path: values.astype(ours.dtype) for path, values in theirs.items()}
+    if not set(ours.values.ravel().tolist()) <= set(np.concatenate(list(theirs.values())).tolist()):
+        return True
+    is_equal = np.allclose if ours.dtype.kind == "f" else np.array_equal  # files of a series may differ by rounding
+    return not all(is_equal(values, theirs[path][indexes])
+                   for path, values, indexes in _places_in_files(array, view, name))
+
+
+def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Callable[[], Any]]) -> str | None:
+    """One of the files beneath a DataArray, if they are recent and no longer have its coordinates.
+
+    `files` gives the engine's file, or store, for each path. A coordinate that the script has computed has no encoding.
+    """
+    if not (recent := list(filter(_is_recent, files))):
+        return None
+    for name, ours in array.coords.items():
+        if ours.ndim > 1 or "dtype" not in ours.encoding or ours.encoding.get("source", recent[0]) not in files:
+            continue
+        with contextlib.suppress(*NOT_RECOGNISED):
+            if _has_other_values(array, view, name, {path: file().variable(name) for path, file in files.items()}):
+                return recent[0]
+    return None
 
 
 class ReplacementCheck:

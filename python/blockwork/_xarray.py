@@ -23,7 +23,7 @@ from ._dask import Translator
 from ._errors import BadInput
 from ._identity import is_url, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
-from ._replaced import ReplacementCheck
+from ._replaced import ReplacementCheck, path_with_other_coordinates
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
@@ -109,8 +109,8 @@ class Files:
 
     def add(self, sources: Sequence[Any]) -> None:
         """Also forgets all views, since a variable may have been loaded and changed."""
-        self.inspect(sources)
         self._views.clear()
+        self.inspect(sources)
         if any(any(self._arrays_under(source)) for source in sources):
             _versions.warn_if_untested()
         for source in sources:  # once, and not in every worker
@@ -129,6 +129,19 @@ class Files:
                     raise BadInput(f"{path} was replaced after xarray had opened it: open it again. (If you have "
                                    "only changed its scale or fill value in the script, call .drop_encoding())")
                 self._checked[id(stack[-1])] = stack[-1]
+        file_of = functools.cache(self._file_with_coordinates)
+        for source in filter(_variables_of, sources):
+            for array in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
+                if not getattr(array, "coords", None) or not (view := self.view_of(array)):
+                    continue
+                files = {path: functools.partial(file_of, path, name) for path, name in self._arrays_under(array)}
+                if path := path_with_other_coordinates(array, view, files):
+                    raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinates show: open it "
+                                   "again. (If you have only changed those in the script, call .drop_encoding())")
+
+    def _file_with_coordinates(self, path: str, name: str | None) -> Any:
+        """Those of a Zarr array are in the store around it."""
+        return self._files[path] if name else _engine.Dataset([os.path.dirname(path)]).files()[0]
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         with contextlib.suppress(*NOT_RECOGNISED):

@@ -10,6 +10,8 @@
 
 #include "base/deadline.hpp"
 #include "engine.hpp"
+#include "io/file_index.hpp"
+#include "io/variable_layout.hpp"
 
 namespace engine {
 namespace {
@@ -53,6 +55,18 @@ bw::detail::Cells cells_of(const Target& array, const Numbers& first) {
   return {box_of(first, end), array.itemsize(), static_cast<std::byte*>(array.data())};
 }
 
+// For each file: its path and the dimensions there, and the members of its Segment.
+nb::list segments_of(const bw::Variable& variable) {
+  nb::list all;
+  for (const bw::io::Segment& segment : variable.layout().segments) {
+    const bw::io::FileIndex& file = segment.array->file();
+    all.append(nb::make_tuple(file.path, file.variables[segment.array->variable()].dimensions,
+                              numbers_of(segment.box.lower), numbers_of(segment.box.upper),
+                              numbers_of(segment.origin), numbers_of(segment.axes)));
+  }
+  return all;
+}
+
 void bind_variable(nb::module_& module) {
   using Self = bw::Variable;
   const auto without_gil = nb::call_guard<nb::gil_scoped_release>();
@@ -78,6 +92,7 @@ void bind_variable(nb::module_& module) {
                files.append(nb::make_tuple(path, stamp.bytes, stamp.modified_ns));
              return files;
            })
+      .def("segments", segments_of)
       .def("rereadable", &Self::rereadable, without_gil)
       .def("prefetch", [](const Self& self, const Numbers& lower,
                           const Numbers& upper) { self.prefetch(box_of(lower, upper)); })

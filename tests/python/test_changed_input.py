@@ -90,6 +90,18 @@ def test_new_cells_do_not_get_the_dates_that_xarray_has_loaded(name, decode_time
         bw.reduce(sst, "mean", "x", processes=1)
 
 
+@pytest.mark.parametrize("key", [-1, slice(1, None), [2, 1]])
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast(key, chunks):
+    forecast(1).to_zarr("latest.zarr")
+    sst = xr.open_zarr("latest.zarr", chunks=chunks).sst.isel(time=key)
+    assert (bw.reduce(sst, "mean", "x", processes=1) == sst.time.dt.day).all()
+    sst = xr.open_zarr("latest.zarr", chunks=chunks).sst.isel(time=key)
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("opening", [
     "bw.open(url, 'sst')", "xr.open_zarr(url, chunks=None, storage_options={'allow_redirects': True}).sst"],

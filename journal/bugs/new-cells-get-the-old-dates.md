@@ -1,0 +1,13 @@
+# A replaced store was read under the dates that xarray had loaded
+
+Group: input. Kind: wrong answer. Rank: 2. State: fixed.
+
+**How it showed.** Today's forecast got yesterday's dates.
+
+**Cause.** Only the shape and the packing were compared.
+
+**Fix.** If a file is newer than the process, the coordinates that came from it are compared with those that it has now.
+
+**Test.** `test_changed_input.py::test_new_cells_do_not_get_the_dates_that_xarray_has_loaded`
+
+**Cost.** A coordinate that the script changed and that kept its encoding needs `drop_encoding()`, if the file is that new or remote.
