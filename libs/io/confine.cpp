@@ -21,7 +21,7 @@ namespace bw::io {
 namespace {
 
 void limit_memory() {
-  constexpr rlim_t max_more_bytes = rlim_t{4} << 30;
+  constexpr rlim_t max_more_bytes = 768 << 20;  // The library follows a cycle of groups for ever.
   constexpr int data_field = 6;
   std::ifstream sizes("/proc/self/statm");
   rlim_t pages = 0;

@@ -1,7 +1,6 @@
 #include "io/inspection.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 #include <unistd.h>
 #include <zstd.h>
 
@@ -10,7 +9,6 @@
 #include <blockwork/sharing.hpp>
 #include <deque>
 #include <filesystem>
-#include <fstream>
 #include <unordered_map>
 
 #include "base/arithmetic.hpp"
@@ -41,32 +39,9 @@ std::size_t count_processes(std::span<const std::string> paths) {
                                 std::clamp(usable_cores(), 8, max_processes));
 }
 
-// Bounds the growth of this process for as long as it lives. The NetCDF library follows a cycle of
-// groups for ever.
-class MemoryLimit {
- public:
-  MemoryLimit() {
-    constexpr rlim_t max_growth_bytes = 768 << 20;
-    getrlimit(RLIMIT_DATA, &before_);
-    std::ifstream sizes("/proc/self/statm");
-    rlim_t data_pages = 0;
-    for (int column = 0; column < 6; ++column) sizes >> data_pages;
-    const rlim_t bytes = data_pages * sysconf(_SC_PAGESIZE) + max_growth_bytes;
-    const rlimit limit{std::min(bytes, before_.rlim_cur), before_.rlim_max};
-    if (sizes) setrlimit(RLIMIT_DATA, &limit);
-  }
-  MemoryLimit(const MemoryLimit&) = delete;
-  ~MemoryLimit() { setrlimit(RLIMIT_DATA, &before_); }
-
- private:
-  rlimit before_{};
-};
-
 FileIndex inspect_netcdf(const InputFile& file) try {
   if (file.size() < 4) refuse(file.path(), "is empty or truncated; copy it again");
-  if (file.read(0, 3) == "CDF") return inspect_netcdf_classic(file);
-  const MemoryLimit limit;
-  return inspect_netcdf4(file);
+  return file.read(0, 3) == "CDF" ? inspect_netcdf_classic(file) : inspect_netcdf4(file);
 } catch (const BadInput&) {
   file.check_not_being_written();
   throw;

@@ -150,6 +150,8 @@ def test_a_copy_beside_a_shared_store_is_listed_by_its_own_machine(jobs, mount):
         shutil.copytree(homes[0] / "late.zarr", home / "late.zarr")
     for chunk in (homes[2] / "late.zarr/sst").glob("*.0"):
         chunk.unlink()
+    shutil.copystat(homes[0] / "late.zarr/sst", homes[2] / "late.zarr/sst")
+    shutil.copystat(homes[0] / "late.zarr", homes[2] / "late.zarr")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as server:
         write_store(Path(server, "early.zarr"), VALUES, rows=16)
         mount("served")
