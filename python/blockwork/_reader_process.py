@@ -19,7 +19,7 @@ from typing import Any
 
 from . import _engine
 from ._node import HANDOVER_VARIABLE
-from ._stamps import Header, header_of, stamp_of
+from ._stamps import Chunks, Header, header_of, noting_chunks, stamp_of
 
 # If a batch system's SIGTERM ended it, its worker would end too, and the job could not save first.
 _START = ("import signal, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN); sys.path[:] = sys.argv[2:]; "
@@ -100,18 +100,21 @@ def open_array(array: bytes) -> Header | None:
     return header_of(opened)
 
 
-def stamps(places: list[bytes], with_chunks: bool) -> list[str]:
+def stamps(places: list[bytes], with_chunks: bool) -> list[tuple[str, Chunks | None]]:
     with concurrent.futures.ThreadPoolExecutor(16) as pool:
         return list(pool.map(lambda place: stamp_of(place, with_chunks), [_opened(place) for place in places]))
 
 
-def read(array: bytes, place: bytes, stamp: str, method: str, arguments: tuple, keywords: dict) -> Any:
-    """If the stamp is the same after a read, then the read saw the version that the job began with."""
+def read(array: bytes, place: bytes, stamp: str, has_chunks: bool, method: str, arguments: tuple,
+         keywords: dict) -> tuple[Any, list]:
+    """If the stamp is the same after a read, then the read saw the version that the job began with. That does not hold
+    for chunks of Zarr, so their versions are returned with the cells."""
     try:
-        cells = getattr(_opened(array), method)(*arguments, **keywords)
-        return cells.get_duck_array() if hasattr(cells, "get_duck_array") else cells  # xarray's may still be lazy
+        with noting_chunks(_opened(array)) if has_chunks else contextlib.nullcontext([]) as seen:
+            cells = getattr(_opened(array), method)(*arguments, **keywords)
+        return cells.get_duck_array() if hasattr(cells, "get_duck_array") else cells, seen  # xarray's may still be lazy
     finally:  # a change also explains why a read failed
-        if stamp and stamp_of(_opened(place)) != stamp:
+        if stamp and stamp_of(_opened(place))[0] != stamp:
             raise Changed
 
 

@@ -12,7 +12,7 @@ from typing import Any
 
 from . import _reader_process
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import header_of, is_other_header, place_of, without_secrets
+from ._stamps import Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
@@ -27,6 +27,11 @@ class _Place:
     is_watched_by_engine: bool
     stamp: str = ""  # by one request
     whole_stamp: str = ""
+    chunks: Chunks | None = None  # of a Zarr array, as the job began
+
+    def had(self, key: str, version: Version | None) -> bool:
+        listed = self.chunks.get(key)
+        return listed.is_same(version) if listed and version else listed is version
 
 
 def _pickled(value: Any) -> bytes:
@@ -84,7 +89,7 @@ class RemoteInput(contextlib.AbstractContextManager):
             for entry in {type(entry[0]): entry for entry in unwatched_by_engine}.values():  # to refuse at once
                 self._check_header(*entry)
             for place, stamp, whole in zip(self._places.values(), self._stamps(False), self._stamps(True)):
-                place.stamp, place.whole_stamp = stamp, whole
+                place.stamp, (place.whole_stamp, place.chunks) = stamp[0], whole
             for entry in {id(entry[2]): entry for entry in unwatched_by_engine}.values():
                 self._check_header(*entry)
             if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
@@ -109,12 +114,12 @@ class RemoteInput(contextlib.AbstractContextManager):
 
     @property
     def can_change_unseen(self) -> bool:
-        """Whether a change can escape the check after each read, as a chunk of Zarr that is written in place does."""
+        """Whether a change can escape the check after each read, as one of a chunk that was read earlier does."""
         is_read_by_us = {id(place) for *_, place in self._arrays}
         return any(place.whole_stamp not in ("", place.stamp) or id(place) not in is_read_by_us
                    for place in self._places.values())
 
-    def _stamps(self, with_chunks: bool) -> list[str]:
+    def _stamps(self, with_chunks: bool) -> list[tuple[str, Chunks | None]]:
         places = list(self._places.values())
         if not places:
             return []
@@ -126,7 +131,7 @@ class RemoteInput(contextlib.AbstractContextManager):
 
     def check_unchanged(self) -> None:
         """Call before an output is published, and before the result is used."""
-        for place, now in zip(self._places.values(), self._stamps(True)):
+        for place, (now, _) in zip(self._places.values(), self._stamps(True)):
             if place.whole_stamp not in ("", now):
                 raise _changed(place)
 
@@ -149,10 +154,13 @@ class RemoteInput(contextlib.AbstractContextManager):
             if keywords.get("out") is not None:
                 raise BadInput(f"{place.name} is remote, and cannot be read with `out`: use what the call returns")
             try:
-                return self._reader.call(place.name, _reader_process.read, pickled, place.pickled, place.stamp,
-                                         method, arguments, keywords)
+                cells, seen = self._reader.call(place.name, _reader_process.read, pickled, place.pickled, place.stamp,
+                                                place.chunks is not None, method, arguments, keywords)
             except _reader_process.Changed:
                 raise _changed(place) from None
+            if not all(place.had(key, version) for key, version in seen):
+                raise _changed(place)
+            return cells
 
         return read
 

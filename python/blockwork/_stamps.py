@@ -5,6 +5,7 @@ empty if the store says nothing that would change.
 """
 
 import asyncio
+import contextlib
 import email.utils
 import hashlib
 import io
@@ -13,8 +14,8 @@ import math
 import re
 import urllib.error
 import urllib.request
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 Header = tuple[tuple[int, ...], str]
 
@@ -135,31 +136,65 @@ def name_if_remote(array: Any) -> str | None:
     return (place := place_of(array)) and without_secrets(place[0])
 
 
-async def _stamp_of_key(store: Any, key: str) -> str:
+class Version(NamedTuple):
+    """Of one object of a store."""
+
+    stamp: str
+    etag: str = ""
+
+    @staticmethod
+    def of(about: Mapping[str, Any]) -> "Version":
+        etags = [str(value).strip('"') for key, value in about.items() if key.lower() in ("etag", "e_tag") and value]
+        return Version(_stamp_from(about), *etags[:1])
+
+    def is_same(self, other: "Version") -> bool:
+        """A listing may give times more exactly than a request for one object does."""
+        return self.etag == other.etag if self.etag and other.etag else self.stamp == other.stamp
+
+
+Chunks = dict[str, Version]  # by key in the store. One that is absent has no entry.
+
+
+async def _version_of_key(store: Any, key: str) -> Version:
     """Raises FileNotFoundError."""
     if hasattr(store, "fs"):
         store.fs.invalidate_cache()
-        return _stamp_from(await store.fs._info(f"{store.path.rstrip('/')}/{key}" if store.path else key))
+        return Version.of(await store.fs._info(f"{store.path.rstrip('/')}/{key}" if store.path else key))
     if type(store).__name__ == "ObjectStore":
-        return _stamp_from(await store.store.head_async(key))
+        return Version.of(await store.store.head_async(key))
     if not await store.exists(key):
         raise FileNotFoundError(key)
-    return getattr(getattr(store, "session", None), "snapshot_id", "")  # one of Icechunk never changes
+    return Version(getattr(getattr(store, "session", None), "snapshot_id", ""))  # one of Icechunk never changes
 
 
-async def _listing(store: Any, prefix: str) -> list[tuple[str, str]]:
+async def _ask_about(store: Any, keys: Iterable[str]) -> Chunks:
+    waiting, found = iter(keys), {}
+
+    async def take_turns() -> None:
+        for key in waiting:
+            with contextlib.suppress(FileNotFoundError):
+                found[key] = await _version_of_key(store, key)
+
+    await asyncio.gather(*(take_turns() for _ in range(_REQUESTS_AT_ONCE)))
+    return found
+
+
+async def _listing(store: Any, prefix: str) -> Chunks:
     if not hasattr(store, "fs"):
-        return [(one["path"], _stamp_from(one)) for one in await store.store.list(prefix or None).collect_async()]
+        return {one["path"]: Version.of(one) for one in await store.store.list(prefix or None).collect_async()}
     store.fs.invalidate_cache()
     found = await store.fs._find(f"{store.path.rstrip('/')}/{prefix}", detail=True)
-    return [(path, _stamp_from(about)) for path, about in found.items()]
+    root = getattr(store.fs, "sync_fs", store.fs)._strip_protocol(store.path).strip("/") if store.path else ""
+    return {path.lstrip("/").removeprefix(root).lstrip("/"): Version.of(about) for path, about in found.items()}
 
 
-async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[str, str]]:
+async def _chunks_of(array: Any, store: Any, prefix: str, document: str) -> Chunks:
+    """A listing counts only if it has the array's own `document`."""
     is_on_web = "http" in store.fs.protocol if hasattr(store, "fs") else type(store.store).__name__ == "HTTPStore"
     if not is_on_web:
         try:
-            return await _listing(store, prefix)
+            if document in (listing := await _listing(store, prefix)):
+                return listing
         except Exception as error:  # a bucket may be read but not listed; obstore's error for that is its own
             if not type(error).__name__.startswith("Permission"):
                 raise
@@ -167,39 +202,53 @@ async def _stamps_of_chunks(array: Any, store: Any, prefix: str) -> list[tuple[s
     if math.prod(counts) > _MAX_UNLISTED_CHUNKS:
         raise OSError("it has too many chunks to ask about each; open it from a bucket that can be listed, or "
                       "load the part that you need")
-    keys = map(array.metadata.encode_chunk_key, itertools.product(*map(range, counts)))
-    found = []
-
-    async def take_turns() -> None:
-        for key in keys:
-            try:
-                found.append((key, await _stamp_of_key(store, prefix + key)))
-            except FileNotFoundError:
-                found.append((key, "absent"))
-
-    await asyncio.gather(*(take_turns() for _ in range(_REQUESTS_AT_ONCE)))
-    return found
+    positions = itertools.product(*map(range, counts))
+    return await _ask_about(store, (prefix + array.metadata.encode_chunk_key(one) for one in positions))
 
 
-async def _stamp_of_array(array: Any, with_chunks: bool) -> str:
+async def _stamp_of_array(array: Any, with_chunks: bool) -> tuple[str, Chunks | None]:
     store, prefix = unwrapped(array.store), f"{array.path}/" if array.path else ""
-    stamp = await _stamp_of_key(store, prefix + ("zarr.json" if array.metadata.zarr_format == 3 else ".zarray"))
+    document = prefix + ("zarr.json" if array.metadata.zarr_format == 3 else ".zarray")
+    stamp = (await _version_of_key(store, document)).stamp
     if not (stamp and with_chunks) or hasattr(store, "session"):
-        return stamp
-    chunks = await _stamps_of_chunks(array, store, prefix)
-    return hashlib.sha256(repr((stamp, sorted(chunks))).encode()).hexdigest()
+        return stamp, None
+    chunks = await _chunks_of(array, store, prefix, document)
+    return hashlib.sha256(repr((stamp, sorted(chunks.items()))).encode()).hexdigest(), chunks
 
 
-def stamp_of(place: Any, with_chunks: bool = False) -> str:
-    """One request, which for a Zarr array sees only the metadata. `with_chunks` may take many."""
+def stamp_of(place: Any, with_chunks: bool = False) -> tuple[str, Chunks | None]:
+    """One request, which for a Zarr array sees only the metadata. `with_chunks` may take many, and also gives the
+    chunks of an array in which they can change."""
     if place is None:
-        return ""
+        return "", None
     if isinstance(place, str):
-        return _stamp_of_url(place)
+        return _stamp_of_url(place), None
     if isinstance(place, tuple):
         file_system, path = place
         file_system.invalidate_cache()
-        return _stamp_from(file_system.info(path))
+        return _stamp_from(file_system.info(path)), None
     from zarr.core.sync import sync  # a store's connections belong to Zarr's event loop
 
     return sync(_stamp_of_array(place, with_chunks))
+
+
+@contextlib.contextmanager
+def noting_chunks(array: Any) -> Iterator[list[tuple[str, Version | None]]]:
+    """Gives the keys that the Zarr array fetches meanwhile, each with the version that it had just afterwards, or
+    None if it was not found. Zarr itself takes that for the fill value."""
+    store, seen = unwrapped(array.store), []
+    plain_get = store.get
+
+    async def get(key: str, *arguments: Any, **keywords: Any) -> Any:
+        value = await plain_get(key, *arguments, **keywords)
+        try:
+            seen.append((key, None if value is None else await _version_of_key(store, key)))
+        except FileNotFoundError:
+            seen.append((key, Version("gone")))
+        return value
+
+    store.get = get
+    try:
+        yield seen
+    finally:
+        del store.get

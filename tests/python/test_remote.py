@@ -239,6 +239,8 @@ def test_each_worker_has_its_own_offset_in_a_file_that_is_also_open_for_writing(
 
 # The engine does not know this option, so it leaves the reading to fsspec.
 HEADERS = "headers={'Agent': 'analyst'}"
+READ_BY_ZARR = {"fsspec": "import dask.array\n" + ZARR.format(f"url + '/u.zarr', storage_options=dict({HEADERS})"),
+                "obstore": SOURCES["obstore"]}
 
 
 def test_a_chunk_that_is_written_in_place_is_noticed_before_the_output_appears(analyse, tmp_path):
@@ -252,6 +254,36 @@ def test_a_chunk_that_is_written_in_place_is_noticed_before_the_output_appears(a
         """)
     assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
     assert not (tmp_path / "out.zarr").exists()
+
+
+@pytest.mark.parametrize("change", ["absent", "written again"])
+@pytest.mark.parametrize("source", READ_BY_ZARR)
+def test_a_chunk_that_is_back_before_the_last_check_is_not_taken_for_data(analyse, tmp_path, source, change):
+    if change == "absent":
+        (tmp_path / "new/u.zarr/u/c/9/0/0").unlink()
+    job = analyse(READ_BY_ZARR[source], """
+        import os
+
+        def read_at_a_bad_moment():
+            open("replace", "w").close()
+            try:
+                return u[9].values
+            finally:
+                os.remove("replace")
+
+        job = bw.Job(cells=1, blocks=1)
+        job.load(read_at_a_bad_moment)
+        job.run(processes=1)
+        """)
+    assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
+
+
+@pytest.mark.parametrize("source", READ_BY_ZARR)
+def test_a_chunk_that_was_never_written_is_still_the_fill_value(analyse, tmp_path, source):
+    (tmp_path / "old/u.zarr/u/c/9/0/0").unlink()
+    job = analyse(READ_BY_ZARR[source],
+                  f"assert bw.reduce(u, 'count', processes=1) == {(STEPS - 1) * 64}")
+    assert job.returncode == 0, job.stderr
 
 
 @pytest.mark.parametrize("source", [
