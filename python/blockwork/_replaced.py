@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from ._errors import BadInput
-from ._lazy import NOT_RECOGNISED, Picked, View
+from ._lazy import NOT_RECOGNISED, Expression, Indexed, Picked, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
 
@@ -118,13 +118,13 @@ def _decoded_like(ours: Any, stored: Any) -> np.ndarray:
                                                  decode_timedelta=ours.dtype.kind == "m").values
 
 
-def _places_in_files(array: Any, view: Any, name: str) -> Iterator[tuple[str, Any, Any]]:
+def _places_in_files(array: Any, view: View | Picked, name: str) -> Iterator[tuple[str, Any, Any]]:
     """For each file that is known to hold them: its path, some values of a coordinate, and their indexes there."""
-    is_picked = isinstance(view, Picked)
-    if not is_picked and not isinstance(view, View):
+    ours, is_picked = array.coords[name], isinstance(view, Picked)
+    segments = (view.view if is_picked else view).stored.segments()
+    if len({path for path, *_ in segments}) < len(segments):  # `roll` moves the cells, and not their coordinates
         return
-    ours = array.coords[name]
-    for path, dimensions, lower, upper, origin, axes in (view.view if is_picked else view).stored.segments():
+    for path, dimensions, lower, upper, origin, axes in segments:
         if name not in dimensions:
             continue
         stored_axis = dimensions.index(name)
@@ -148,8 +148,12 @@ def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any
     if not set(ours.values.ravel().tolist()) <= set(np.concatenate(list(theirs.values())).tolist()):
         return True
     is_equal = np.allclose if ours.dtype.kind == "f" else np.array_equal  # files of a series may differ by rounding
-    return not all(is_equal(values, theirs[path][indexes])
-                   for path, values, indexes in _places_in_files(array, view, name))
+    # The coordinates of a formula are those of one of its operands, as in `diff`.
+    parts = view.nodes() if isinstance(view, Expression) else [view]
+    parts = [part for part in parts if not isinstance(part, (Expression, Indexed)) and part.shape == array.shape]
+    return bool(parts) and all(isinstance(part, (View, Picked)) and not all(
+        is_equal(values, theirs[path][indexes]) for path, values, indexes in _places_in_files(array, part, name))
+        for part in parts)
 
 
 def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Callable[[], Any]]) -> str | None:
