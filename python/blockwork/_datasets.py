@@ -105,19 +105,9 @@ class Variable:
     @property
     def values(self) -> np.ndarray:
         """Reads all of it."""
-        self._refuse_rewritten_store()
         array = np.empty(self._raw.shape(), self.dtype)
         self._read_into(array, [0] * array.ndim, [0] * array.ndim, array.shape)
         return array.reshape(self.shape)
-
-    def _refuse_rewritten_store(self) -> None:
-        """Its new chunks would be unpacked by the old attributes. The engine notices a new file by itself."""
-        for path, *stamp in self._raw.files():
-            documents = (os.path.join(path, *inner) for name in ("zarr.json", ".zarray")
-                         for inner in ([self.name, name], [name]))
-            now = [[about.st_size, about.st_mtime_ns] for about in map(os.stat, filter(os.path.isfile, documents))]
-            if now and stamp not in now:
-                raise BadInput(f"{path} has changed since it was opened: open it again")
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         return np.asarray(self.values, dtype)
