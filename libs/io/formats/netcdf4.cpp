@@ -1,5 +1,6 @@
 // The NetCDF library says what the variables are, and HDF5 how they are stored.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netcdf.h>
 #include <netcdf_mem.h>
@@ -8,6 +9,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "base/fd.hpp"
 #include "io/confined_inspection.hpp"
 #include "io/coordinates.hpp"
 #include "io/formats/formats.hpp"
@@ -25,10 +27,16 @@ using Name = std::array<char, (1 << 16) + 1>;
 class NetcdfHeader {
  public:
   NetcdfHeader(const InputFile& file, void* image) : path_(file.path()) {
-    // The library would take a relative path that looks like a URL for one.
-    const int status = image != nullptr
-                           ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_)
-                           : nc_open(std::filesystem::absolute(path_).c_str(), NC_NOWRITE, &id_);
+    // The library would take a relative path that looks like a URL for one, and a backslash for a
+    // slash.
+    std::string name = std::filesystem::absolute(path_);
+    Fd own;
+    if (image == nullptr && name.find('\\') != std::string::npos) {
+      own = Fd(::open(name.c_str(), O_RDONLY | O_CLOEXEC));
+      name = fmt::format("/proc/self/fd/{}", own.get());
+    }
+    const int status = image != nullptr ? nc_open_mem("image", NC_NOWRITE, file.size(), image, &id_)
+                                        : nc_open(name.c_str(), NC_NOWRITE, &id_);
     if (status == NC_NOERR) return;
     refuse_newer_hdf5(file, image);
     refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
