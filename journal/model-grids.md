@@ -23,7 +23,7 @@ its holder could be killed or stopped: a worker claims a tile, and one that has 
 **Large grids are classified from a sample.** The *seam* is where the rows of a global grid close into a ring, and the *stagger* says whether
 u and v lie on the cells or on their faces. These two and the check of latitudes are defined over all rows, which every machine
 would read before any worker starts. The seam is taken from 32 rows unless between none and half of them close, and then from all. The
-stagger's median is taken over 16 pairs of rows if the grid has more than 131,072 points. A grid could be contrived on which that differs
+stagger's median is taken over 16 pairs of rows if the grid has more than 131,072 points, unless half of those points lack a position or disagree. A grid could be contrived on which that differs
 from the definition. A bad latitude outside the sample is found when its tile is computed.
 
 ## The options for speed

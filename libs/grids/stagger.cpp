@@ -32,6 +32,36 @@ Stagger from_median(double median) {
   return median < -0.25 ? Stagger::after : median > 0.25 ? Stagger::before : Stagger::none;
 }
 
+// Bands that cover all pairs of adjacent rows. They are read if a sample leaves doubt.
+std::vector<Box> all_rows(const Coordinates2D& points) {
+  const std::int64_t step = std::max<std::int64_t>(max_sampled_points / points.columns, 1);
+  std::vector<Box> boxes;
+  for (std::int64_t row = 0; row + 1 < points.rows; row += step)
+    boxes.push_back({{row, 0}, {std::min(row + step + 1, points.rows), points.columns}});
+  return boxes;
+}
+
+// Of the shifts that `add_shifts` finds in some rows. A sample counts only if `is_like` holds
+// between its median and half of its points. One without a position gives no shift.
+std::optional<double> median_shift(const Coordinates2D& points, auto add_shifts, auto is_like) {
+  std::vector<double> shifts;
+  std::int64_t sampled = 0;
+  const std::vector<Box> sample = sample_rows(points);
+  for (const Box& rows : sample) {
+    add_shifts(rows, shifts);
+    sampled += (rows.upper[0] - rows.lower[0] - 1) * (points.columns - 1);
+  }
+  const auto median = [&] {
+    return shifts.empty() ? std::nullopt : std::optional(median_of(shifts));
+  };
+  const std::optional<double> of_sample = median();
+  const auto agrees = [&](double shift) { return is_like(shift, *of_sample); };
+  if (sample.size() == 1 || 2 * std::ranges::count_if(shifts, agrees) > sampled) return of_sample;
+  shifts.clear();
+  for (const Box& rows : all_rows(points)) add_shifts(rows, shifts);
+  return median();
+}
+
 // The median distance between two grids' points of the same index. It counts in a cell's longer
 // diagonal, so that staggering gives about a half at most, however thin or skewed the cells are.
 double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
@@ -39,10 +69,9 @@ double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
     return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
   };
   const std::int64_t columns = std::min(points.columns, others.columns);
-  std::vector<double> shifts;
-  for (Box rows : sample_rows(points)) {
+  const auto add_shifts = [&](Box rows, std::vector<double>& shifts) {
     rows.upper = {std::min(rows.upper[0], others.rows), columns};
-    if (rows.cells() <= 0) continue;
+    if (rows.cells() <= 0) return;
     const std::vector<Position> p = points.positions(rows);
     const std::vector<Position> q = others.positions(rows);
     for (std::int64_t at = 0; at + columns + 1 < std::ssize(p); ++at) {
@@ -51,8 +80,9 @@ double cells_apart(const Coordinates2D& points, const Coordinates2D& others) {
       const double shift = distance(p[at], q[at]) / diagonal;
       if ((at + 1) % columns != 0 && std::isfinite(shift)) shifts.push_back(shift);
     }
-  }
-  return shifts.empty() ? 0 : median_of(std::move(shifts));
+  };
+  const auto is_like = [](double a, double b) { return (a > 1) == (b > 1); };
+  return median_shift(points, add_shifts, is_like).value_or(0);
 }
 
 void refuse_if_apart(double cells, const CoordinatePair& at_u, const CoordinatePair& at_v) {
@@ -76,24 +106,27 @@ double cells_apart(const CoordinatePair& at_u, const CoordinatePair& at_v) try {
 std::optional<Stagger> from_positions(const CoordinatePair& at_u, const CoordinatePair& at_v) {
   const Coordinates2D u_points = at_u.points();
   const Coordinates2D v_points = at_v.points();
-  std::vector<double> along_rows;
-  std::vector<double> along_columns;
-  for (const Box& rows : sample_rows(u_points)) {
-    const std::vector<Position> u = u_points.positions(rows);
-    const std::vector<Position> v = v_points.positions(rows);
-    const std::int64_t columns = u_points.columns;
-    for (std::int64_t at = 0; at + columns < std::ssize(u); ++at) {
-      if ((at + 1) % columns == 0) continue;
-      const double along_row = steps_between(u[at], v[at], u[at + 1]);
-      const double along_column = steps_between(v[at], u[at], v[at + columns]);
-      if (!std::isfinite(along_row) || !std::isfinite(along_column)) continue;
-      along_rows.push_back(along_row);
-      along_columns.push_back(along_column);
-    }
-  }
-  if (along_rows.empty()) return std::nullopt;
-  const Stagger of_x = from_median(median_of(std::move(along_rows)));
-  const Stagger of_y = from_median(median_of(std::move(along_columns)));
+  const std::int64_t columns = u_points.columns;
+  const auto median_along = [&](bool is_row) {
+    const auto add_shifts = [&](const Box& rows, std::vector<double>& shifts) {
+      const std::vector<Position> u = u_points.positions(rows);
+      const std::vector<Position> v = v_points.positions(rows);
+      for (std::int64_t at = 0; at + columns < std::ssize(u); ++at) {
+        if ((at + 1) % columns == 0) continue;
+        const double along_row = steps_between(u[at], v[at], u[at + 1]);
+        const double along_column = steps_between(v[at], u[at], v[at + columns]);
+        if (std::isfinite(along_row) && std::isfinite(along_column))
+          shifts.push_back(is_row ? along_row : along_column);
+      }
+    };
+    const auto is_like = [](double a, double b) { return from_median(a) == from_median(b); };
+    return median_shift(u_points, add_shifts, is_like);
+  };
+  const std::optional<double> along_rows = median_along(/*is_row=*/true);
+  const std::optional<double> along_columns = median_along(/*is_row=*/false);
+  if (!along_rows || !along_columns) return std::nullopt;
+  const Stagger of_x = from_median(*along_rows);
+  const Stagger of_y = from_median(*along_columns);
   refuse_if_apart(cells_apart(u_points, v_points), at_u, at_v);
   if (of_x != of_y) {
     at_u.x.refuse(fmt::format(

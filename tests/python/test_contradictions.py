@@ -99,6 +99,31 @@ def test_a_seam_is_found_although_the_sampled_rows_lack_coordinates():
     assert bw.CurvilinearGrid(lon + lat / 10, lat).periodic
 
 
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_so_are_a_stagger_and_another_region(is_elsewhere):
+    j, i = np.mgrid[0:400, 0:400].astype(float)
+    for pair in range(16):
+        j[(2 * pair + 1) * 399 // 32] = np.nan
+    noise = ndimage.gaussian_filter(np.random.default_rng(0).normal(size=(2, 400, 400)), (0, 3, 3))
+    positions = {"u": (i + 0.5, j), "v": (i + 100 * is_elsewhere, j + 0.5)}
+    ocean = xr.Dataset({name: (("y", "x"), values, {"coordinates": f"lon_{name} lat_{name}"})
+                        for name, values in zip("uv", noise)})
+    for name, (x, y) in positions.items():
+        ocean[f"lon_{name}"], ocean[f"lat_{name}"] = (("y", "x"), (x + y / 9) / 10, EAST), (("y", "x"), y / 10, NORTH)
+    ocean.to_netcdf("ocean.nc")
+    if is_elsewhere:
+        with pytest.raises(bw.BadInput, match="different regions"):
+            census("ocean.nc")
+    else:
+        assert census("ocean.nc").equals(census("ocean.nc", stagger="after"))
+
+
+def test_a_backslash_in_a_path_does_not_make_the_file_damaged(tmp_path):
+    OCEAN.to_netcdf("ocean.nc")
+    (tmp_path / "ocean.nc").rename("run\\1.nc")
+    assert (bw.open(tmp_path / "run\\1.nc", "u").values == U).all()
+
+
 def test_a_dataset_of_files_in_metres_and_in_centimetres_is_refused():
     for name, times, units in ("a.nc", [0, 1], "m/s"), ("b.nc", [2, 3], "cm/s"):
         part = OCEAN.isel(time=times)
