@@ -10,7 +10,7 @@ import pickle
 from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
-from . import _reader_process
+from . import _reader_process, _state
 from ._errors import BadInput, JobFailed, warn
 from ._stamps import Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
@@ -67,6 +67,7 @@ class RemoteInput(contextlib.AbstractContextManager):
         self._reader = _reader_process.ReaderProcess()
         self._places: dict[Any, _Place] = {}
         self._arrays: list[tuple[Any, bytes, _Place]] = []
+        self._read_unseen: dict[Any, _Place] = {}
         for array in arrays:
             close_at_exit(array)
             if found := place_of(array):
@@ -78,9 +79,11 @@ class RemoteInput(contextlib.AbstractContextManager):
             place = self._places.get(key) or _Place(name, _pickled(where), is_watched)
             if not is_watched:
                 self._places[key] = place
-            # netCDF4's own variables have no pickle. Its library connects again, and they are checked at the end.
+            # netCDF4's own variables have no pickle. Its library connects again, and their reads pass us by.
             if not type(array).__module__.startswith("netCDF4"):
                 self._arrays.append((array, _pickled(array), place))
+            elif not is_watched:
+                self._read_unseen[key] = place
 
     def __enter__(self) -> "RemoteInput":
         with contextlib.ExitStack() as on_failure:
@@ -115,12 +118,11 @@ class RemoteInput(contextlib.AbstractContextManager):
     @property
     def can_change_unseen(self) -> bool:
         """Whether a change can escape the check after each read, as one of a chunk that was read earlier does."""
-        is_read_by_us = {id(place) for *_, place in self._arrays}
-        return any(place.whole_stamp not in ("", place.stamp) or id(place) not in is_read_by_us
-                   for place in self._places.values())
+        return bool(self._read_unseen) or any(place.whole_stamp not in ("", place.stamp)
+                                              for place in self._places.values())
 
-    def _stamps(self, with_chunks: bool) -> list[tuple[str, Chunks | None]]:
-        places = list(self._places.values())
+    def _stamps(self, with_chunks: bool, places: list[_Place] | None = None) -> list[tuple[str, Chunks | None]]:
+        places = places or list(self._places.values())
         if not places:
             return []
         name = places[0].name + (" or another remote input" if len(places) > 1 else "")
@@ -135,9 +137,17 @@ class RemoteInput(contextlib.AbstractContextManager):
             if place.whole_stamp not in ("", now):
                 raise _changed(place)
 
+    def _check_unseen_reads(self) -> None:
+        """The file may be put back before a resume, so what was read from another must not be saved."""
+        places = [place for place in self._read_unseen.values() if place.stamp]
+        for place, (now, _) in zip(places, self._stamps(False, places) if places else ()):
+            if now != place.stamp:
+                raise _changed(place)
+
     def start_worker(self) -> None:
         """Changes the class of the worker's copy of each array, so that all routes to its cells are covered."""
         self._reader = _reader_process.ReaderProcess()
+        _state.check_before_saving(self._check_unseen_reads)
         for array, pickled, place in self._arrays:
             kind = type(array)
             selections = _SELECTIONS_OF_ZARR if kind.__module__.startswith("zarr") else []

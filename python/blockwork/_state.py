@@ -5,13 +5,14 @@ worker that only restores blocks must know them too, so they are saved with each
 """
 
 import pickle
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any
 
 from . import _pickling
 from ._dimensions import joined_lessons
 
 _axis_of: dict[Hashable, int] = {}
+_before_saving: list[Callable[[], None]] = []
 
 
 def save_with_states(axis_of: dict[Hashable, int]) -> None:
@@ -21,9 +22,16 @@ def save_with_states(axis_of: dict[Hashable, int]) -> None:
 
 
 def pack(state: Any) -> list[Any]:
+    for call in _before_saving:
+        call()
     return [*_pickling.pack(state, keep_views=True), pickle.dumps(_axis_of)]
 
 
 def unpack(parts: list[Any]) -> Any:
     _axis_of.update(joined_lessons((_axis_of, {}), (pickle.loads(parts[-1]), {}))[0])
     return _pickling.unpack(parts[:-1])
+
+
+def check_before_saving(check: Callable[[], None]) -> None:
+    """If it raises, the state is not saved."""
+    _before_saving.append(check)

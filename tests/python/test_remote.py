@@ -19,6 +19,7 @@ from urllib.parse import unquote
 import numpy as np
 import pytest
 import xarray as xr
+from harness import BLOCKWORK
 
 import blockwork as bw
 
@@ -150,6 +151,28 @@ def test_a_remote_array_that_changes_during_the_job_is_refused(analyse, source):
     job = analyse(SOURCES[source], REPLACING)
     assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
     assert "finished" not in job.stdout
+
+
+def test_what_netcdf4_read_from_another_version_is_not_saved_for_a_resume(analyse, tmp_path):
+    script = """
+        import netCDF4, subprocess
+        u = netCDF4.Dataset(url + "/u.nc#mode=bytes")["u"]
+
+        def load():
+            subprocess.run(["mv", "replace_later", "replace"], capture_output=True)  # only in the first run
+            return float(u[9].mean())
+
+        job = bw.Job(cells=1, blocks=1)
+        job.load(load)
+        total = job.merge(lambda state: state, np.add)
+        print(job.run(processes=1, dir="job", commit="every").get(total))
+        """
+    (tmp_path / "replace_later").touch()
+    job = analyse(script)
+    assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
+    (tmp_path / "replace").unlink()
+    job = subprocess.run([BLOCKWORK, "resume", "job"], cwd=tmp_path, capture_output=True, text=True)
+    assert job.stdout == "9.0\n", job.stderr
 
 
 def test_a_server_that_stops_answering_is_named(analyse, tmp_path):
