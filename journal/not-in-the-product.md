@@ -30,7 +30,7 @@ The whole of it is in the history as the one commit ab4366e7, which was merged w
 | [a worker that outlived its launcher](bugs/worker-outlives-its-launcher.md), [a spill file that was reopened](bugs/own-file-is-reopened-as-the-programs.md), [a stranded machine](bugs/holder-is-evicted-for-a-stranded-machine.md), [`--check` after `merge_along`](bugs/check-fails-a-merge-after-a-merge-along.md) | brought over, with their tests |
 | [broken uploads](bugs/broken-upload-overwrites-its-repeat.md), [a bucket's refusal](bugs/machines-that-start-together-are-refused-by-the-bucket.md), [slow joining of parts](bugs/slow-joining-of-parts-costs-the-writer-its-role.md) | brought over, with their tests |
 | the tests' S3 server, which could take another test's port for its own; the stages of `make test` side by side | brought over |
-| signed URLs, a remote store that was packed anew, and a Dataset that has lost its stagger or its land | The search proved these too. Their fixes are kept, and their pages say so. |
+| signed URLs, [a remote store that was packed anew](bugs/remote-store-rewritten-after-open-uses-old-scale.md), and [a Dataset that has lost its stagger or its land](bugs/census-of-a-dataset-guesses-what-it-has-lost.md) | The search proved these too. Their fixes are kept, and their pages say so. |
 | seals in an output's time of modification | Not kept. [Seals](seals.md) were written afresh, as a hash of the contents. The tests of edited, derived and moved outputs are kept. Those of times are not, nor the refusal of the user's own link, which is still followed. |
 | drafts without names (`O_TMPFILE`) | Not kept, since NFS has none. A draft has a name, and [is read back](bugs/a-damaged-draft-is-published.md) before it is published. So its test expects a refusal, where that one expected an unharmed file. |
 | the seeds and orders that a fingerprint missed | The search proved wider bugs of this kind, which need another rule: no guess in the fingerprint. So this was written afresh, and its tests kept. |

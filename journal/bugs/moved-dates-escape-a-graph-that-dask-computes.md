@@ -9,7 +9,7 @@ The job gave the cells of the 4th and the 3rd under the dates of the 3rd and the
 
 **Cause.** Every date that the script has kept is still in the store, so only their positions could show the change. Those are known for slices and formulas, but not for a graph that is left to Dask.
 
-**Attempts.** Comparing positions caught every form but this one. Nothing tells when xarray opened the store, so refusing whenever the positions are unknown would refuse every script that writes a store and then picks from it, and every remote one.
+**Attempts.** Comparing positions caught every form but this one. Nothing tells when xarray opened the store, so refusing whenever the positions are unknown would refuse every script that writes a store and then picks from it, and every remote one. Not tried: running the graph on an array of positions, which would cost a pass over chunks of full size before each job.
 
 **To avoid it.** Open the store again after it has been replaced, or select with slices, or open it with `chunks=None`.
 

@@ -6,7 +6,7 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** A machine that was refused told nobody.
 
-**Fix.** It leaves an objection in a register. If some machines never joined, the writer reads those, and writes nothing if one has more files or chunks, or if they are as many as the members.
+**Fix.** It leaves an objection in a register. If some machines never joined, the writer reads those, and writes nothing if one has more files or chunks, or if they are as many as the members. A machine that starts only after the output is written cannot object: the job then knows of no other copy, and a chunk that was lost beforehand looks like one that was never written.
 
 **Test.** `test_missing_input.py::test_an_incomplete_copy_does_not_outvote_a_whole_one`
 

@@ -6,7 +6,7 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** No version of a remote store's metadata was kept.
 
-**Fix.** `Storage::metadata` has the stamps of all documents and coordinate chunks that the inspection read. A job compares them with its listing or before its output, and a read outside a job asks again.
+**Fix.** `Storage::metadata` has the stamps of all documents and coordinate chunks that the inspection read. A job compares them with its listing or before its output, and a read outside a job asks again. [The work that was set aside](../not-in-the-product.md) had fixed this too, and its test is kept.
 
 **Test.** `test_object_stores.py::test_a_store_that_was_packed_anew_is_not_unpacked_by_its_old_scale`
 

@@ -302,6 +302,23 @@ def test_a_listing_of_keys_that_were_not_asked_for_is_refused(jobs, web, monkeyp
     assert "not asked for" in refusal(jobs, "s3://bucket/long/folder/*.nc")
 
 
+@pytest.mark.parametrize("url, status, page", [
+    ("s3://bucket/*.nc", 200, "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                              "<NextContinuationToken>same</NextContinuationToken></ListBucketResult>"),
+    ("s3://bucket/a.nc", 416, "")], ids=["the same token", "no range fits"])
+def test_a_server_that_leads_nowhere_is_refused(jobs, web, monkeypatch, url, status, page):
+    class AnyPath(dict):
+        def __contains__(self, path):
+            return True
+
+        def __missing__(self, path):
+            return lambda _: (status, {}, page)
+
+    web.answers = AnyPath()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    assert "s3://bucket/" in refusal(jobs, url)
+
+
 def test_expired_keys_are_called_so(jobs, s3, web, monkeypatch):
     web.answers["/bucket/a.nc"] = lambda request: (400, {}, (
         f"<Error><Code>ExpiredToken</Code><Token-0>{request.headers['x-amz-security-token']}</Token-0></Error>"))
