@@ -65,7 +65,7 @@ JobSequence::JobSequence(Handover handover)
 bool JobSequence::is_running() const {
   LedgerClient ledger(dir_.ledger_of(dir_.latest_job(), first_.node->ledger));
   return ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
-         is_status_changing(ledger, Clock::now() + Timeouts::default_failure);
+         is_status_changing(ledger, Clock::now() + Timeouts::default_failure).value_or(true);
 }
 
 // Every machine may be given --from-start, some of them late. So it begins a new start only on a

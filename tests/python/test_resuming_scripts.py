@@ -255,3 +255,18 @@ def test_ctrl_c_ends_a_wait_for_an_object_store(jobs, monkeypatch):
             launcher.process.send_signal(signal.SIGINT)
             launcher.process.wait(5)
         assert launcher.process.poll() is not None
+
+
+def stop_nodes(jobs, nodes, name="hold"):
+    wait_until_reached(jobs, nodes[0], name)
+    for node in nodes:
+        node.process.terminate()
+    assert [node.wait() for node in nodes] == [1] * len(nodes), [node.stderr for node in nodes]
+    (jobs.folder / name).unlink()
+    (jobs.folder / f"{name}-reached").unlink()
+
+
+def test_from_start_drops_the_commit_of_nodes_that_were_stopped(jobs):
+    write(jobs, 'print(held("hold"))')
+    stop_nodes(jobs, start_nodes(jobs))
+    assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "began anew\n"
