@@ -15,8 +15,8 @@ The opposite mistake is as bad in practice. Each of 1,000 machines runs the scri
 | only numbers and texts that a callback names | Not built. It misses a mask, a table, `args.limit` and every graph. |
 | **a walk of our own, by value** | `tests/python/test_fingerprint.py` has over 50 kinds of value. Each gives one hash in two interpreters, and another when a setting changes. |
 
-The walk follows the analyst's own code wherever it leads, but not the globals of installed libraries. It looks inside the objects of packages that are known to hold
-values, and takes only the type of any other. In a graph, the name of a layer stands for the hash of that layer, so `a - b` differs from `b - a` whatever their names are.
+The walk follows the analyst's own code wherever it leads, but not the globals of installed libraries. It looks inside every object, but for those
+that are known to hold no value. In a graph, the name of a layer stands for the hash of that layer, so `a - b` differs from `b - a` whatever their names are.
 A graph that [we translate](xarray-variables.md) is still hashed by its translation, which does not grow with the number of chunks.
 
 | processor time on a busy shared host, one run | the walk | Dask's optimization, which the job needs anyway |
@@ -30,10 +30,26 @@ A variable that does differ between machines now gets the job refused. That is r
 `leave_out_of_fingerprint` names those. The documents invite conditions that look at a clock, so a start time is left out too. Our first rule for that was any time within a month of the present,
 in a function that used a name such as `time`. A reviewer saw that it would drop a cutoff date beside `ds.time`. Now the function must call the clock itself, and the value must lie within the life of the process.
 
+## Turning the rule around
+Every search found new gaps, because what the walk could not see was taken to be equal. Now everything counts unless it is shown not to matter, in one of three grades.
+
+| grade | what | if it differs |
+| --- | --- | --- |
+| the fingerprint | all that is known at the launch and is the same on every machine | machines and resumes are refused |
+| a dependency | what shows only as the job runs, or may differ between machines: files that callbacks open, packages that the walk does not meet, generators of unknown origin, samples of what C++ callbacks do | each host compares its own; a resume is refused, and `--unchanged` overrules that |
+| uncompared | an object whose contents cannot be seen | it is named at the start, and every resume needs `--unchanged` |
+
+| where to keep dependencies | outcome |
+| --- | --- |
+| in each block's saved state | Not built. A module is imported once for all of a worker's blocks, and a rollback would forget it. |
+| in registers of the ledger | Not built. Workers have no connection to it, and a job may open a file for each block. |
+| **in a file of each host** | It allows for copies and environments that differ between machines. A machine with an empty disk has nothing to compare. The launcher syncs the file as it sees commits, so a loss of power just after one may lose the last entries. |
+
+NumPy's seeds from 2<sup>64</sup> up were once taken for the system's. Blockwork now wraps the function by which NumPy asks the system, and so knows. Python's seeding can be undone: a script's key is a few words that repeat, and the system's is 624 words.
+
 ## What it cannot see
-- Files that a callback opens itself and that are not declared re-readable, arrays that are open for writing, and the environment.
-- The contents of another library's objects, such as a fitted model; and the attributes of a DataArray that are not numbers.
-- The variables that a C++ lambda captures.
+- [What another program or compiled code reads for a callback](bugs/resume-mixes-what-a-callback-looks-up.md).
+- [What a C++ lambda captures, if no sample shows it](bugs/resume-mixes-two-values-captured-in-cpp.md).
 
 ## Warnings
 `map_overlap` returned an answer that its own check had found to depend on the blocks: `a - a.mean(0)` was off by 1.8 m/s, under one line of warning.

@@ -34,5 +34,6 @@ The whole of it is in the history as the one commit ab4366e7, which was merged w
 | seals in an output's time of modification | Not kept. [Seals](seals.md) were written afresh, as a hash of the contents. The tests of edited, derived and moved outputs are kept. Those of times are not, nor the refusal of the user's own link, which is still followed. |
 | drafts without names (`O_TMPFILE`) | Not kept, since NFS has none. A draft has a name, and [is read back](bugs/a-damaged-draft-is-published.md) before it is published. So its test expects a refusal, where that one expected an unharmed file. |
 | the seeds and orders that a fingerprint missed | The search proved wider bugs of this kind, which need another rule: no guess in the fingerprint. So this was written afresh, and its tests kept. |
+| in detail: [the seeds of `random` and of NumPy](bugs/resume-mixes-two-seeds.md), [arrays that are open for writing](bugs/changed-input-that-is-open-for-writing-is-mixed.md), and [the order of dicts and Datasets](bugs/resume-mixes-two-values-of-a-variable.md) | All are in the product, and every case of that work is in `test_fingerprint.py`. Two things that it put in the fingerprint are now [dependencies](fingerprint.md#turning-the-rule-around), which a resume compares but machines do not: NumPy's global generator if no callback is seen to draw from it, and the order in which Zarr happened to list a store. |
 
 The limits that it wrote into the guides are not kept as limits. Each that holds for the product is one of the bugs.

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "commands.hpp"
+#include "launcher/dependencies.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/status.hpp"
 #include "storage/permissions.hpp"
@@ -53,6 +54,9 @@ int resume(const Words& words) {
   app.add_option("DIR", path, "the job's directory, or a node's --store")->required();
   app.add_flag("--json", json, "the outcome as one JSON object");
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
+  app.add_flag_callback(
+      "--unchanged", [] { setenv(bw::unchanged_variable, "1", 1); },
+      "nothing that bears on the answer has changed, whatever the job suspects");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);

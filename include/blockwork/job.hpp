@@ -54,7 +54,7 @@ class Job {
 
   // Adds to the job's fingerprint, which already covers the program, its arguments and the plan.
   // Machines and resumes that differ in it are refused.
-  void add_to_fingerprint(std::string_view text) { plan_.identity += text; }
+  void add_to_fingerprint(std::string_view text) { plan_.describe("text", std::string(text)); }
 
   // Every NetCDF and Zarr output records the command, the version, the job's settings and its
   // inputs. These add a setting, and a file that load() does not declare. No output may replace an
@@ -114,6 +114,9 @@ class Job {
   // windows.
   void swap_ghosts(auto members, Neighbors neighbors = Neighbors::all) {
     const auto swap = std::make_shared<const detail::GhostSwap>(decomposition(), neighbors);
+    std::apply(
+        [&](auto... each) { plan_.describe("swap_ghosts", neighbors, detail::offset_of(each)...); },
+        as_tuple(members));
     const auto arrays = [all = as_tuple(members)](void* held) {
       return std::apply(
           [&](auto... member) { return std::array{cells_of(state(held).*member)...}; }, all);
@@ -159,6 +162,7 @@ class Job {
   template <class ValueOf, class T = detail::ValueOf<ValueOf, State>>
   Merged<T> scan(ValueOf value_of, const std::type_identity_t<T>& initial, auto combine,
                  auto receive, MergeHints hints = {}) {
+    plan_.describe("scan", initial);
     detail::Merge step = plain_merge<T>(value_of, combine);
     step.scan = {to_bytes(initial), [receive](void* held, const Bytes& bytes, const Block& block) {
                    T before = from_bytes<T>(bytes);
@@ -235,6 +239,7 @@ class Job {
   void write_field(const auto& field, auto cells_of) {
     const std::shared_ptr<Output> output = field.output();
     const std::uint32_t index = plan_.add_output(output);
+    plan_.describe("write_field", index);
     const auto send = [=](void* held, Outbox<Bytes>* outbox, const Block& block) {
       if (block.bounds().cells() == 0) return;
       const auto& arrays = detail::call(cells_of, block, state(held));

@@ -100,6 +100,9 @@ class Output {
   virtual ~Output() = default;
 
   virtual const std::string& path() const = 0;
+  // For the job's fingerprint: all that says what its pieces mean. That leaves out its folder,
+  // which may differ between machines.
+  virtual Bytes description() const = 0;
   virtual const RowChunker* row_chunker() const { return nullptr; }  // it lives as long as this
 
   // Called before the job has left any trace. Throws BadInput if it may not write this output.

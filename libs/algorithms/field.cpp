@@ -50,11 +50,16 @@ void Values::check_contains(const Box& part) const {
 }
 
 Field::Field(const Coords& shape, DataType type, Reader reader)
-    : shape_(shape), type_(type), reader_(std::make_shared<const Reader>(std::move(reader))) {}
+    : shape_(shape),
+      type_(type),
+      reader_(std::make_shared<const Reader>(std::move(reader))),
+      origin_(reader_->read.target_type().name()) {}
 
 Field::Field(const Variable& variable)
     : Field(fits_float(variable.info().type) ? field_of<float>(variable)
-                                             : field_of<double>(variable)) {}
+                                             : field_of<double>(variable)) {
+  origin_ = variable.info().name;
+}
 
 Values Field::read(const Box& box) const {
   const Box whole{Coords(std::vector<std::int64_t>(shape_.size())), shape_};

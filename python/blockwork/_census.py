@@ -63,7 +63,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
     def identity() -> str:
         paths = _identity.input_files(_paths_of(files, options, is_node=True, cleanup=contextlib.ExitStack()))
-        stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, filter(os.path.exists, paths))]
+        stamps = [_engine.stamps_of(list(filter(os.path.exists, paths))),
+                  [_engine.Dataset([url]).rereadable().stamps() for url in filter(_identity.is_url, paths)]]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
     written = [os.path.expanduser(path) for path in (options.get("labels"), output) if path]

@@ -2,89 +2,65 @@
 
 Every machine and every resume builds these objects anew, so the hash must depend on their values, and
 on nothing else: not on addresses, the order of a set, or the random names in a graph of Dask. That rules
-out pickle and `dask.tokenize`. Of an object that is not known to be a value, such as a logger or a
-lock, only the type counts.
+out `pickle.dumps` and `dask.tokenize`. Every object counts by its contents, unless it is known to hold no value,
+as a logger or a lock does. One whose contents cannot be seen is named, and never taken to be unchanged.
 """
 
 import contextlib
+import dataclasses
 import datetime
-import dis
 import enum
 import functools
 import hashlib
+import io
+import itertools
 import os
+import random
 import re
 import sys
-import sysconfig
 import time
-from collections.abc import Container, Iterable, Iterator, Mapping
-from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
+import weakref
+from collections.abc import Container, Iterable, Iterator, Mapping, MappingView
+from types import BuiltinFunctionType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from . import _identity
+from . import _code, _engine, _identity, _seeds
+from ._code import is_analysts, names_in_code, variables_of
 from ._datasets import Dataset, Variable
+from ._dependencies import checksum_of_file
 from ._errors import BadInput
 from ._model_grids import CurvilinearGrid, ModelGrid
 from ._stamps import is_remote, name_if_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
-# The objects of these packages are values, which their pickles describe.
-_PACKAGES_OF_VALUES = {"argparse", "array", "builtins", "cftime", "collections", "dask", "datetime", "decimal",
-                       "fractions", "functools", "numpy", "operator", "pandas", "pathlib", "re", "scipy", "shapely",
-                       "toolz", "types", "xarray"}
+# The objects of these packages and classes are means of doing something, and hold no value that decides an answer.
+_PACKAGES_OF_MEANS = {
+    "aiohttp", "asyncio", "botocore", "concurrent", "contextvars", "distributed", "fsspec", "icechunk", "ipykernel",
+    "locket", "logging", "multiprocessing", "obstore", "psutil", "queue", "requests", "s3fs", "selectors", "socket",
+    "ssl", "subprocess", "tempfile", "thread", "threading", "threadpoolctl", "tqdm", "urllib3"}
+_MEANS = {
+    "_abc._abc_data", "_weakrefset.WeakSet", "dask.SerializableLock", "matplotlib.CallbackRegistry",
+    "matplotlib.FigureCanvasBase", "os._Environ", "weakref.WeakKeyDictionary", "weakref.WeakValueDictionary",
+    "weakref.finalize", "xarray.CombinedLock", "xarray.SerializableLock", "zarr.Store", "zarr.StorePath"}
+_NAMESPACES = {"argparse", "types"}  # the packages in whose objects the attributes are the analyst's
+_COMPILED_FUNCTIONS = {"builtins.fortran", "nanobind.nb_func", "_ctypes.CFuncPtr"}  # their libraries count
 # What Dask's layers and tasks compute. Their other attributes are names and caches.
 _PARTS_OF_DASK = {"Blockwise": ("task", "indices", "output_indices", "new_axes", "concatenate", "numblocks", "io_deps"),
                   "GraphNode": ("func", "args", "kwargs", "target", "value"), "TaskRef": ("key",)}
 # What lists the variables of a Dataset, in their order.
 _LISTINGS = {"data_vars", "items", "keys", "to_array", "to_dataarray", "to_dataframe", "to_stacked_array", "variables"}
+_LOOPS = {"dict", "enumerate", "filter", "iter", "join", "list", "map", "product", "reversed", "tuple", "zip"}
+_GENERATORS = {"numpy.BitGenerator", "numpy.Generator", "numpy.RandomState", "numpy.SeedSequence", "random.Random"}
+_DRAWS = re.compile(r"\.random \.(?!default_rng|[A-Z])|\.rvs\b")  # from NumPy's global generator
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
-
-
-def _instructions(code: CodeType) -> Iterator[dis.Instruction]:
-    yield from dis.get_instructions(code)
-    for inner in code.co_consts:
-        if isinstance(inner, CodeType):
-            yield from _instructions(inner)
-
-
-def names_in_code(code: CodeType) -> set[str]:
-    """Of the globals, attributes and modules that it uses."""
-    return {step.argval for step in _instructions(code) if step.opcode in dis.hasname}
-
-
-@functools.lru_cache(maxsize=1024)
-def _uses(code: CodeType) -> dict[str, list[str]]:
-    """For each use of a variable, what is done with it: "[] .get" for `a[i].get`, "[]=" for `a[i] = b`, "in" or
-    "for". The steps of one expression are those that begin where the variable does."""
-    signs = {"BINARY_SUBSCR": "[]", "BINARY_SLICE": "[]", "STORE_SUBSCR": "[]=", "STORE_SLICE": "[]="}
-    found: dict[str, list[str]] = {}
-    steps = list(_instructions(code))
-    chains: dict[Any, list[str]] = {}
-    for step in steps:
-        sign = f".{step.argval}" if step.opname in ("LOAD_ATTR", "LOAD_METHOD") else signs.get(step.opname)
-        if sign or (step.opname == "BINARY_OP" and (sign := "[]") == step.argrepr):
-            chains.setdefault((step.positions.lineno, step.positions.col_offset), []).append(sign)
-    for step, following in zip(steps, steps[1:]):
-        if step.opname.startswith(("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")) and isinstance(step.argval, str):
-            chain = " ".join(chains.get((step.positions.lineno, step.positions.col_offset), ()))
-            found.setdefault(step.argval, []).append(
-                chain or {"CONTAINS_OP": "in", "GET_ITER": "for"}.get(following.opname, ""))
-    return found
-
-
-def _texts_in_code(code: CodeType) -> set[str]:
-    return {step.argval for step in _instructions(code) if step.opname == "LOAD_CONST" and type(step.argval) is str}
-
-
-def variables_of(function: Any) -> Iterator[tuple[str, Any, Any]]:
-    """Those from outside that it names: each one's name, what holds it, and its present value."""
-    for name in (step.argval for step in _instructions(function.__code__) if step.opname == "LOAD_GLOBAL"):
-        yield name, function.__globals__, function.__globals__.get(name, function.__builtins__.get(name))
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
-        with contextlib.suppress(ValueError):  # not set yet
-            yield name, cell, cell.cell_contents
+# The names and texts of attributes that say when and where an array was made.
+_NAME_OF_REMARK = re.compile(r"history|creat|modif|process|generat|host|machine|user|author|uuid|tracking|command|"
+                             r"source|file|path|^date$|stamp", re.I)
+_TEXT_OF_REMARK = re.compile(r"\d\d:\d\d|^/")
+_ORDER_OF_STORE = "the order of the variables in a Dataset from Zarr (which is chance, unless you use ds[sorted(ds)])"
+_MAX_HASHED_FILE_BYTES = 64 << 20
 
 
 def cells_of(source: Any) -> Any:
@@ -92,25 +68,40 @@ def cells_of(source: Any) -> Any:
     return getattr(getattr(source, "variable", source), "_data", source) if _package(source) == "xarray" else source
 
 
+def as_input(source: Any) -> Any:
+    """What counts of a source that a job declares. Nothing loops over it, and Zarr may list its arrays in any order."""
+    if hasattr(type(source), "data_vars"):
+        return Lookup((name, cells_of(one)) for name, one in source.variables.items())
+    return cells_of(source)
+
+
 def _package(value: Any) -> str:
     return str(type(value).__module__).partition(".")[0].lstrip("_")
 
 
-@functools.cache
-def _is_analysts(module: str) -> bool:
-    """As opposed to an installed library, whose globals are caches and settings of the machine."""
-    file = getattr(sys.modules.get(module), "__dict__", {}).get("__file__")
-    own_package = (getattr(sys.modules["__main__"], "__package__", None) or "").partition(".")[0]
-    if module == "__main__" or module not in sys.modules or module.partition(".")[0] == own_package:
-        return True
-    return isinstance(file, str) and module.partition(".")[0] != __package__ and not (
-        file.startswith(sysconfig.get_path("stdlib") + os.sep) or re.search("/(site|dist)-packages/", file))
+def _is_remark(name: Any, value: Any) -> bool:
+    is_dated = isinstance(value, (datetime.date, np.datetime64))
+    return name != "units" and (is_dated or isinstance(value, str)) and bool(
+        is_dated or _NAME_OF_REMARK.search(str(name)) or _TEXT_OF_REMARK.search(value))
 
 
-def _age_of_process_seconds() -> float:
-    with open("/proc/self/stat", "rb") as stat:
-        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+def without_remarks(attrs: Mapping[Any, Any]) -> "Lookup":
+    return Lookup((name, value) for name, value in attrs.items() if not _is_remark(name, value))
+
+
+def labels_of(source: Any) -> Any:
+    """All that counts of an array or a Dataset but its cells."""
+    if hasattr(type(source), "data_vars"):
+        return Lookup((name, labels_of(one)) for name, one in source.data_vars.items()), without_remarks(source.attrs)
+    if _package(source) != "xarray":
+        return getattr(source, "shape", None)
+    indexes = Lookup((name, source.coords.variables[name]) for name in getattr(source, "xindexes", ()))
+    return _name_of(source), source.dims, source.shape, indexes, without_remarks(source.attrs)
+
+
+def _name_of(array: Any) -> str:
+    """xarray names an array after the graph of Dask that it is made from."""
+    return _RANDOM_NAME.sub("", str(getattr(array, "name", None)))
 
 
 def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
@@ -123,7 +114,7 @@ def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
                    for value in variables.values())
 
     def is_reading(value: Any, now: float) -> bool:
-        return type(value) is float and 0 <= now - value <= _age_of_process_seconds()
+        return type(value) is float and 0 <= now - value <= _identity.age_of_process_seconds()
 
     found = {name for clock in (time.time, time.monotonic, time.perf_counter) if calls(clock, time)
              for name, value in variables.items()
@@ -148,25 +139,100 @@ def _any_array_in(file: Any) -> Any:
     return next((one for one in arrays if one is not None), None)
 
 
-def _folder_of(value: Any) -> str | None:
-    """Of a local Zarr array or group."""
+def _place_to_write(value: Any) -> str | None:
+    """The path of a memory map, or of a local Zarr array or group, if it is open for writing."""
+    if isinstance(value, np.ndarray):
+        is_shared = value.flags.writeable and getattr(value, "mode", None) != "c"
+        return min(_identity.paths_of(value), default=None) if is_shared else None
     root = getattr(value.store, "root", None) if _kinds(type(value)) & {"zarr.Array", "zarr.Group"} else None
-    return root and os.path.join(os.path.abspath(root), value.path, "")
+    return os.path.abspath(os.path.join(root, value.path)) if root and not value.read_only else None
 
 
-def _holds_own_values(value: Any, is_own: bool) -> bool:
-    """Libraries build dicts from sets and share generators, so in their objects neither order nor state counts."""
-    if isinstance(value, functools.partial):
-        value = value.func
-    if isinstance(value, FunctionType):
-        return _is_analysts(value.__globals__.get("__name__", ""))
-    if _package(value) in ("argparse", "builtins", "collections", "configparser", "types", "blockwork"):
-        return is_own
-    return _is_analysts(type(value).__module__) or (is_own and "numpy.RandomState" in _kinds(type(value)))
+def _effect(use: str, is_group: bool) -> str:
+    """Whether a use of an array "reads" its cells, "writes" them, or does both, as `a[i] += b` does."""
+    use = use.removeprefix("[] ") if is_group else use
+    if re.match(r"\.(chunks|dtype|flush|ndim|shape|shards|size)\b", use):
+        return ""
+    if re.fullmatch(r"(\.(blocks|oindex|vindex) )?\[\]=|\.set_\w+_selection", use):
+        return "writes"
+    return "reads, writes" if "[]=" in use and ".attrs" not in use else "reads"
 
 
-class _Lookup(dict):
+def _only_looks_up(dataset: Any, uses: list[str], code: CodeType) -> bool:
+    """Whether a function only takes variables from a Dataset by their names, and so cannot see their order."""
+    names = {"[]", ".attrs", ".dims", ".sizes", *(f".{name}" for name in dataset.variables)}
+    return all(use == "in" or names & set(use.split()) for use in uses) and not _LISTINGS & names_in_code(code)
+
+
+def _texts_in(value: Any) -> list[str]:
+    """Those by which a function might take an attribute."""
+    members = [*value, *value.values()] if isinstance(value, dict) else value
+    return [one for one in (members if isinstance(value, (dict, list, set, tuple)) else [value]) if type(one) is str]
+
+
+def _modules_passed_on(variables: Mapping[str, Any], code: CodeType) -> set[int]:
+    """The ids of those that a function may use otherwise than by taking a member, as in `settings.limit`."""
+    found = {id(value) for name, value in variables.items() if name.startswith(("import ", "own."))}
+    for name, uses in _code.uses_in_code(code).items():
+        for use in uses:
+            value = variables.get(name)
+            for sign in use.split():
+                if isinstance(value, ModuleType):
+                    value = vars(value).get(sign.removeprefix("."), value)
+            found.add(id(value))
+    return found
+
+
+def _layers_of(graph: Any) -> Mapping[str, Any]:
+    """Dask's `einsum`, as beneath xarray's `weighted` and `dot`, takes its letters and the order of its sums from
+    sets. So what it was asked for stands in for the layers that it made."""
+    layers = dict(graph.layers)
+    for last in [name for name in layers if name.startswith("sum-aggregate-")]:
+        name = last
+        while name.startswith("sum-") and len(graph.dependencies[name]) == 1 and (
+                name == last or not name.startswith("sum-aggregate-")):
+            [name] = graph.dependencies[name]
+        asked = getattr(getattr(graph.layers.get(name), "task", None), "kwargs", {})
+        if name.startswith("chunk_einsum-") and asked.get("ncontract_inds"):
+            letters = [asked["subscripts"].index(letter) if letter.isalpha() else letter
+                       for letter in asked["subscripts"]]
+            operands = [operand for operand, _ in graph.layers[name].indices]
+            layers[last] = ["einsum", operands, Lookup(asked, subscripts=letters)]
+    return layers
+
+
+def _may_be_in_any_order(dataset: Any) -> bool:
+    """Zarr lists the arrays of a store as their documents arrive, unless its metadata are consolidated."""
+    def is_consolidated(store: str) -> bool:
+        with contextlib.suppress(OSError), open(f"{store}/zarr.json", "rb") as document:
+            return re.search(rb'"consolidated_metadata":\s*{', document.read()) is not None
+        return os.path.exists(f"{store}/.zmetadata")
+
+    stores = {os.path.dirname(next(_identity.paths_of_leaf(leaf), "")) for one in dataset.variables.values()
+              for *_, leaf in _identity.stacks_under(one._data) if type(leaf).__name__ == "ZarrArrayWrapper"}
+    if not stores and any("chunks" in one.encoding for one in dataset.variables.values()):  # it was loaded from one
+        stores = {str(dataset.encoding.get("source"))}
+    return not all(map(is_consolidated, stores))
+
+
+def _may_list(code: CodeType) -> bool:
+    """Whether a function could see the order of a Dataset that it is given."""
+    return bool(names_in_code(code) & (_LISTINGS | _LOOPS)) or any(
+        step.opname in ("UNPACK_SEQUENCE", "UNPACK_EX", "LIST_EXTEND", "CALL_FUNCTION_EX", "DICT_UPDATE") or (
+            step.opname == "GET_ITER" and not before.opname.startswith("CALL"))
+        for before, step in itertools.pairwise(_code.instructions(code)) if before.opname != "LOAD_CONST")
+
+
+class Lookup(dict):
     """A dict whose order no function can see. It may have been built from a set, in another order on each machine."""
+
+
+@dataclasses.dataclass
+class _Named:
+    """A variable of the analyst's, so that a message can say where an object was met."""
+
+    name: str
+    value: Any
 
 
 class Digest:
@@ -175,20 +241,32 @@ class Digest:
     Attributes:
         arrays: those of `bw.open`, Zarr, netCDF4, h5py and xarray's backends, and mapped ones. Their files count
             by name, size and time, and not by folder, since each machine may have a copy.
-        others: the objects of which only the type counts.
+        others: the objects of libraries, some of which may not work in a worker.
+        imported: the modules that the analyst's functions import.
+        unshared: by a name for messages, the digests of what a resume must match, but machines need not.
+        uncompared: names the objects whose contents cannot be seen.
         left_out: the names of variables to pass over.
-        written: the folders of the Zarr arrays and groups that a function assigns to, which are not input.
     """
 
     def __init__(self, left_out: Container[str] = ()) -> None:
         self.arrays: list[Any] = []
         self.others: list[Any] = []
+        self.imported: set[str] = set()
+        self.unshared: dict[str, str] = {}
+        self.uncompared: dict[str, None] = {}
         self.left_out = left_out
-        self.written: set[str] = set()
-        self._is_own = False  # whether the analyst's code holds the value itself, and not by way of a library's object
+        self._variable = ""  # the analyst's, in which the walk is
+        self._words: set[str] = set()  # the names and texts that the analyst's code has at hand
+        self._holders: dict[int, tuple[str, Mapping[str, Any]]] = {}  # their entries count if that code may name them
+        self._taken: set[tuple[int, str]] = set()  # of those entries
+        self._written: dict[str, str] = {}  # for each path that a function assigns to, the variable's name
+        self._rows: dict[str, tuple[str, Any, list]] = {}  # the Zarr arrays that are used by rows: how each row is
+        self._filled: list[Any] = []  # the memory maps that count by their cells
+        self._listed: list[list[Any]] = []  # the order of each Dataset in which that may be chance
+        self._may_list = False  # whether the analyst's code could see those
         self._known: dict[int, tuple[Any, str]] = {}  # holds each value, so that its id is not reused
         self._assumed: dict[int, Any] = {}  # those that it has not met yet
-        self._lookups: dict[int, tuple[dict, _Lookup]] = {}  # one for each dict, which may hold the function
+        self._lookups: dict[int, tuple[dict, Lookup]] = {}  # one for each dict, which may hold the function
         self._layers: Mapping[str, Any] = {}  # of the graph that is being hashed
 
     def assume(self, value: Any, fingerprint: int) -> None:
@@ -199,11 +277,13 @@ class Digest:
         limit = sys.getrecursionlimit()
         sys.setrecursionlimit(limit + 100_000)  # a graph is as deep as the loop that built it was long
         try:
-            assumed = dict(self._known)
             digest = self._hash(values)
-            if self.written:  # it may have met one of them before the function that assigns to it
-                self._known = assumed
-                digest = self._hash(values)
+            while entries := self._entries_at_hand():
+                digest = self._joined(digest, self._unordered(entries))
+            digest = self._joined(digest, self._arrays_read_by_rows())
+            self._refuse_updates_in_place()
+            if self._listed and self._may_list:
+                self.unshared[_ORDER_OF_STORE] = self._joined("", self._unordered(self._listed))
             return digest
         except RecursionError:
             raise BadInput("a variable that a callback uses is nested too deeply for the job's fingerprint: make it "
@@ -211,17 +291,40 @@ class Digest:
         finally:
             sys.setrecursionlimit(limit)
 
-    def is_input(self, array: Any) -> bool:
-        """As opposed to one that callbacks write their results to. `zarr.open` allows writing unless told not to."""
-        if _identity.is_read_only(array):
-            return True
-        folder = _folder_of(array)
-        return folder is not None and not any(folder.startswith(written) for written in self.written)
+    def _entries_at_hand(self) -> list[Any]:
+        """A module may be passed to a function that takes `.limit` from it, or `getattr(module, name)`."""
+        entries = []
+        for owner, holder in list(self._holders.values()):
+            takes_all = owner and self._words & {"vars", "__dict__", "dir"}
+            for name in sorted(holder.keys() if takes_all else holder.keys() & self._words, key=str):
+                if (id(holder), name) not in self._taken and name not in self.left_out and str(name)[:2] != "__":
+                    self._taken.add((id(holder), name))
+                    entries.append(_Named(f"{owner}.{name}", holder[name]))
+        return entries
+
+    def _refuse_updates_in_place(self) -> None:
+        """The job's own writes could not be told from a change to its input, and a replay would apply them twice."""
+        for array in [*self.arrays, *self._filled] if self._written else ():
+            if isinstance(array, (Variable, Dataset)):
+                continue
+            for read, (written, name) in itertools.product(_identity.paths_of(array), self._written.items()):
+                if (read := os.path.abspath(read)) == written or (
+                        _place_to_write(array) and read.startswith(written + os.sep)):
+                    raise BadInput(
+                        f"the job both reads and assigns to `{name}` ({read}), but after a failure a callback runs "
+                        "again, and would read what it had written. Write to another array, in a variable of its "
+                        f'own, or use write_field. If no cell is read after it is written, call '
+                        f'job.leave_out_of_fingerprint("{name}")')
 
     def _hash(self, value: Any) -> str:
         kind = type(value)
         if kind in _ATOMS:
             return repr(value) if kind is not int else hex(value)
+        if kind is _Named:
+            self._words.update(_texts_in(value.value))
+            outer, self._variable = self._variable, value.name
+            digest, self._variable = self._joined(value.name, [value.value]), outer
+            return digest
         if kind is str and not self._layers:
             return repr(value)
         if kind is str:
@@ -233,9 +336,8 @@ class Digest:
                             for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
-            outer, self._is_own = self._is_own, _holds_own_values(value, self._is_own)
-            self._known[id(value)] = value, self._joined(kind.__name__, self._parts(value))
-            self._is_own = outer
+            name = kind.__name__ + _code.version_of(kind.__module__)
+            self._known[id(value)] = value, self._joined(name, self._parts(value))
         return self._known[id(value)][1]
 
     def _joined(self, name: str, parts: Iterable[Any]) -> str:
@@ -252,10 +354,16 @@ class Digest:
             return value
         if kind is bytes:
             return [int.from_bytes(hashlib.blake2b(value, digest_size=12).digest())]
-        if kind is dict and self._is_own:
+        if kind is dict:
             return [part for item in value.items() for part in item]
-        if kind in (dict, set, frozenset) or kind is _Lookup:
+        if kind in (set, frozenset, Lookup):
             return self._unordered(value.items() if isinstance(value, dict) else value)
+        if kind is MappingProxyType:
+            return [dict(value)]
+        if issubclass(kind, MappingView):
+            return list(value)
+        if kind is memoryview:
+            return [np.asarray(value)]
         if kind is slice:
             return value.start, value.stop, value.step
         if issubclass(kind, (np.ndarray, np.generic)):
@@ -270,15 +378,20 @@ class Digest:
 
     def _parts_of_array(self, array: Any) -> Iterable[Any]:
         if isinstance(array, np.ma.MaskedArray):
-            return [np.ma.getmask(array), array.compressed(), array.shape]
+            return [np.ma.getmask(array), array.compressed(), array.shape, array.fill_value]
         about = [str(array.dtype), array.shape]
-        if _identity.paths_of(array):  # it is mapped, and may be larger than memory
+        if not isinstance(array, (np.memmap, np.generic)) and _package(array) != "numpy":  # as with a unit
+            about += [type(array), Lookup(getattr(array, "__dict__", {}))]
+        # A mapped file may be larger than memory. But the time of one that the script has filled says nothing.
+        if (paths := _identity.paths_of(array)) and not (array.flags.writeable and (
+                not _place_to_write(array) or _identity.is_recent(min(paths)))):
             self.arrays.append(array)
             owner = array
             while isinstance(owner.base, np.ndarray):
                 owner = owner.base
             return [*about, array.strides, array.ctypes.data - owner.ctypes.data, getattr(owner, "offset", 0),
-                    _identity.origin_of(array) if self.is_input(array) else []]
+                    _identity.origin_of(array)]
+        self._filled += [array] if paths else []
         if array.dtype.names:  # the bytes between fields are not set
             return [*about, *(array[name] for name in array.dtype.names)]
         if array.dtype.hasobject or array.dtype.char in "gG" or array.nbytes == 0:  # nor are all of a long double's
@@ -293,60 +406,119 @@ class Digest:
         if isinstance(value, MethodType):
             return [value.__func__, value.__self__]
         if isinstance(value, BuiltinFunctionType):
-            return [value.__qualname__, value.__self__]
+            return [value.__qualname__, value.__self__, _code.version_of(value.__module__)]
         if isinstance(value, FunctionType):
             return self._parts_of_function(value)
-        if isinstance(value, type) and _is_analysts(value.__module__):
-            return [value.__bases__, {name: one for name, one in vars(value).items()
-                                      if name not in self.left_out and (name[:2] != "__" or callable(one))}]
-        return [value.__name__]
+        if value is random:
+            return [random.seed.__self__]
+        if isinstance(value, type) and is_analysts(value.__module__):
+            return [value.__bases__, [_Named(name, one) for name, one in vars(value).items()
+                                      if name not in self.left_out and (name[:2] != "__" or callable(one))]]
+        if isinstance(value, ModuleType) and is_analysts(value.__name__):
+            self._holders[id(vars(value))] = value.__name__, vars(value)
+        module = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
+        return [value.__name__, _code.version_of(module)]
 
     def _parts_of_function(self, function: FunctionType) -> Iterable[Any]:
-        is_analysts, names = _is_analysts(function.__globals__.get("__name__", "")), names_in_code(function.__code__)
-        variables = {name: value for name, holder, value in variables_of(function)
-                     if is_analysts or holder is not function.__globals__}
-        if is_analysts:
-            variables |= {f"import {step.argval}": sys.modules[step.argval] for step in _instructions(function.__code__)
-                          if step.opname == "IMPORT_NAME" and step.argval in sys.modules and _is_analysts(step.argval)}
-            variables |= {f"own.{name}": value for name, value in vars(function).items()}
-        for name, value in list(variables.items()):
-            if isinstance(value, ModuleType) and _is_analysts(value.__name__):  # as in `settings.threshold`
-                used = (names | _texts_in_code(function.__code__)) & vars(value).keys()
-                variables |= {f"{name}.{inner}": vars(value)[inner] for inner in used}
-        starts = _start_times(variables, names)
+        module, code = function.__globals__.get("__name__", ""), function.__code__
+        about = [function.__qualname__, code, function.__defaults__, function.__kwdefaults__, _code.version_of(module)]
+        if not is_analysts(module):
+            return [*about, Lookup((name, value) for name, holder, value in variables_of(function)
+                                   if holder is not function.__globals__ and name not in self.left_out)]
+        variables = self._variables_of_analysts(function)
+        starts = _start_times(variables, names_in_code(code))
         kept = {name: value for name, value in variables.items()
-                if name.rpartition(".")[2] not in self.left_out and name not in starts}
-        if is_analysts:
-            kept = self._as_used(kept, function.__code__)
-        return [function.__qualname__, function.__code__, function.__defaults__, function.__kwdefaults__,
-                sorted(kept.items())]
+                if name.rpartition(".")[2] not in self.left_out and name not in self.left_out and name not in starts}
+        return [*about, [_Named(*item) for item in sorted(self._as_used(kept, code).items())]]
+
+    def _variables_of_analysts(self, function: FunctionType) -> dict[str, Any]:
+        code = function.__code__
+        self._may_list |= _may_list(code)
+        words = names_in_code(code) | _code.texts_in_code(code)
+        variables = {name: value for name, _, value in variables_of(function)}
+        if any(value is eval or value is exec or value is globals for value in variables.values()):
+            self._holders[id(function.__globals__)] = "globals()", function.__globals__
+            texts = [*words, *(one for one in variables.values() if type(one) is str)]
+            words |= set(re.findall(r"\w+", " ".join(texts)))
+        self._words |= {*words, *_texts_in(function.__defaults__), *_texts_in(function.__kwdefaults__)}
+        for name in _code.imports_of(function):
+            self.imported.add(name)
+            is_loaded = name in sys.modules and is_analysts(name)
+            variables[f"import {name}"] = sys.modules[name] if is_loaded else _code.version_of_unloaded(name)
+        variables |= {f"own.{name}": value for name, value in vars(function).items()}
+        modules = {id(value): (name, value) for name, value in variables.items() if isinstance(value, ModuleType)}
+        for name, module in (waiting := list(modules.values())):  # as in `model.settings.threshold`
+            for inner, value in self._members(module, words):
+                variables[f"{name}.{inner}"] = value
+                if isinstance(value, ModuleType) and id(value) not in modules:
+                    waiting.append(modules.setdefault(id(value), (f"{name}.{inner}", value)))
+        if _DRAWS.search(" ".join(use for uses in _code.uses_in_code(code).values() for use in uses)):
+            variables["np.random"] = np.random.rand.__self__
+        passed_on = _modules_passed_on(variables, code)
+        return {name: value.__name__ if isinstance(value, ModuleType) and is_analysts(value.__name__) and (
+            id(value) not in passed_on) else value for name, value in variables.items()}
+
+    def _members(self, module: ModuleType, words: set[str]) -> Iterator[tuple[str, Any]]:
+        """Those that a function names. Of an installed package only plain settings count, since the rest is code."""
+        members, is_own = vars(module), is_analysts(module.__name__)
+        for name in sorted(words & members.keys()) if is_own or _code.version_of(module.__name__) else ():
+            self._taken.add((id(members), name))
+            if name[:2] != "__" and (is_own or type(members[name]) in (bool, int, float, str)):
+                yield name, members[name]
 
     def _as_used(self, variables: dict[str, Any], code: CodeType) -> dict[str, Any]:
         """What counts of a variable can depend on what the function does with it."""
         used = dict(variables)
         for name, value in variables.items():
-            uses = _uses(code).get(name, [""])
+            uses = _code.uses_in_code(code).get(name, [""])
             if type(value) is dict and all(re.match(r"\[\]|\.get\b|in$", use) for use in uses):
-                used[name] = self._lookups.setdefault(id(value), (value, _Lookup(value)))[1]
-            elif "xarray.Dataset" in _kinds(type(value)) and ("for" in uses or _LISTINGS & names_in_code(code)):
-                used[f"order of {name}"] = list(value.data_vars)
-            elif any(re.search(r"\[\]=|\.set_\w+_selection", use) for use in uses) and (folder := _folder_of(value)):
-                self.written.add(folder)
-            elif value is np and re.search(r"\.random \.(?!default_rng|[A-Z])", " ".join(uses)):
-                used["np.random"] = np.random.rand.__self__
+                used[name] = self._lookups.setdefault(id(value), (value, Lookup(value)))[1]
+            elif "xarray.Dataset" in _kinds(type(value)) and _only_looks_up(value, uses, code):
+                used[name] = self._parts_of_xarray(value, is_ordered=False)
+            elif place := _place_to_write(value):
+                used[name] = self._as_read(name, value, place, code)
         return used
+
+    def _as_read(self, name: str, array: Any, place: str, code: CodeType) -> Any:
+        """An array or a group that is open for writing is input only as far as a function reads it."""
+        is_group = "zarr.Group" in _kinds(type(array))
+        effects = [_effect(use, is_group) for use in _code.uses_in_code(code).get(name, [""])]
+        parts = [(key, effect) for key, effect in zip(_code.leading_keys(code, name), effects) if effect]
+        self.others.append(array)
+        if is_group and parts and all(type(key) is str for key, _ in parts):
+            self._written |= {os.path.join(place, key): name for key, effect in parts if "writes" in effect}
+            return [array.get(key) for key, effect in parts if "reads" in effect]
+        if parts and getattr(array, "chunks", ())[:1] == (1,) and not getattr(array, "shards", None) and all(
+                type(key) is int and key >= 0 for key, _ in parts):
+            self._rows.setdefault(place, (name, array, []))[2].extend(parts)
+        else:
+            if any("writes" in effect for effect in effects):
+                self._written[place] = name
+            if any("reads" in effect for effect in effects):
+                return array
+        return getattr(array, "shape", None), str(getattr(array, "dtype", ""))
+
+    def _arrays_read_by_rows(self) -> list[Any]:
+        """Of one whose rows are either read or written, the workers note the chunks that they read."""
+        inputs = []
+        for place, (name, array, parts) in sorted(self._rows.items(), key=lambda item: item[1][0]):
+            read, written = ({row for row, effect in parts if one in effect} for one in ("reads", "writes"))
+            inputs += [array] if read and (read & written or not written or place in self._written) else []
+            self._written |= {place: name} if written else {}
+        return inputs
 
     def _parts_of_dask(self, value: Any) -> Iterable[Any] | None:
         """The name of a layer stands for the layer, so that it counts by what it computes."""
         kinds = _kinds(type(value))
         if "dask.Array" in kinds:
-            outer, self._layers = self._layers, value.dask.layers
+            outer, self._layers = self._layers, _layers_of(value.dask)
             top = self._hash(value.name)
             self._layers = outer
             return [top, value.chunks, str(value.dtype)]
         for kind, names in _PARTS_OF_DASK.items():
             if f"dask.{kind}" in kinds:
-                return [getattr(value, name, None) for name in names]
+                return [Lookup(value.numblocks) if name == "numblocks" else getattr(value, name, None)
+                        for name in names]
         return self._unordered(value.items()) if "dask.Layer" in kinds else None
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
@@ -358,7 +530,8 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
-            origin = _identity.origin_of(value) if self.is_input(value) else []
+            is_in_memory = "zarr.MemoryStore" in _kinds(type(getattr(value, "store", None)))
+            origin = np.asarray(value[...]) if is_in_memory else _identity.origin_of(value)
             return [names, value.shape, str(value.dtype), origin, name_if_remote(value)]
         if kinds & {"netCDF4.Dataset", "h5py.Group"}:
             self.others.append(value)
@@ -378,48 +551,117 @@ class Digest:
             if isinstance(value, Dataset):
                 return _identity.origin(value._files())
             return [value.name, value.shape, str(value.dtype), value._selections, _identity.origin(value._raw.files())]
-        if "numpy.Generator" in kinds:  # a seed that the system drew has 128 bits, and differs between machines
-            seed = getattr(value.bit_generator.seed_seq, "entropy", None)
-            return [seed] if isinstance(seed, int) and seed < 2**64 else []
-        if "numpy.RandomState" in kinds and self._is_own:  # seeding it drops the sequence that the system drew
-            seed = value._bit_generator.seed_seq
-            entropy = getattr(seed, "entropy", None)
-            return [value.get_state(legacy=False)] if not (isinstance(entropy, int) and entropy >= 2**64) else []
+        if kinds & _GENERATORS:
+            return self._parts_of_generator(value)
         if "scipy.cKDTree" in kinds:  # its pickle holds addresses
             return [value.data, value.boxsize]
+        if "scipy.UnivariateSpline" in kinds:  # and this one's a workspace that is not all set
+            return [value.get_knots(), value.get_coeffs(), value.ext]
         if isinstance(value, (property, staticmethod, classmethod)):
             return [value.fget if isinstance(value, property) else value.__func__]
-        if not _is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()):
+        if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()):
             return [value.__wrapped__]  # as by Numba or functools.cache
-        is_value = _package(value) in _PACKAGES_OF_VALUES and not kinds & {
-            "numpy.RandomState", "numpy.BitGenerator", "numpy.SeedSequence", "dask.SerializableLock",
-            "xarray.SerializableLock"}
-        if is_value or _is_analysts(type(value).__module__):
-            return self._parts_of_pickle(value)
-        self.others.append(value)
+        if _package(value) == __package__ or "blockwork.Job" in kinds:
+            return self._parts_of_our_own(value)
+        if not is_analysts(type(value).__module__):
+            self.others.append(value)
+        return self._parts_of_any(value, kinds)
+
+    def _parts_of_any(self, value: Any, kinds: frozenset[str]) -> Iterable[Any]:
+        if "zarr.MemoryStore" in kinds or "zarr.Group" in kinds:
+            return self._cannot_compare(value)
+        if "multiprocessing.SynchronizedBase" not in kinds and (
+                kinds & _MEANS or {kind.partition(".")[0].lstrip("_") for kind in kinds} & _PACKAGES_OF_MEANS):
+            return []
+        if kinds & _COMPILED_FUNCTIONS or "ctypes.CDLL" in kinds:
+            return [getattr(value, "__name__", None) if callable(value) else None]
+        if "multiprocessing.SynchronizedBase" in kinds:
+            return [value.get_obj()]
+        if "zipfile.ZipFile" in kinds:  # as beneath np.load
+            return [(entry.filename, entry.CRC, entry.file_size) for entry in value.filelist]
+        if "numpy.NpzFile" in kinds:
+            return [value.zip]
+        if isinstance(value, io.IOBase) and not isinstance(value, (io.BytesIO, io.StringIO)):
+            return self._parts_of_file(value)
+        if isinstance(value, weakref.ref):
+            return [value()]
+        return self._parts_of_pickle(value)
+
+    def _cannot_compare(self, value: Any) -> Iterable[Any]:
+        what = f"a {_package(value)}.{type(value).__name__}".replace("builtins.", "")
+        self.uncompared[f"{what} in `{self._variable}`" if self._variable else what] = None
         return []
 
-    @staticmethod
-    def _parts_of_xarray(value: Any) -> Iterable[Any]:
-        """Attributes of text, but for the units, are left out, since they often say when and where it was made."""
-        numbers = {name: one for name, one in value.attrs.items()
-                   if name == "units" or isinstance(one, (int, float, np.number, np.ndarray))}
-        if hasattr(type(value), "data_vars"):
-            return [dict(value.variables), numbers]
-        return [value.dims, cells_of(value), dict(value.coords.variables) if hasattr(type(value), "coords") else None,
-                getattr(value, "name", None), numbers]
+    def _parts_of_file(self, file: Any) -> Iterable[Any]:
+        """One that can be written is a log."""
+        if file.closed or file.writable() or file is sys.stdin:
+            return []
+        if not isinstance(path := getattr(file, "name", None), (str, os.PathLike)) or not os.path.isfile(path):
+            return self._cannot_compare(file)
+        about = os.stat(path)
+        is_small = about.st_size <= _MAX_HASHED_FILE_BYTES
+        return [about.st_size, checksum_of_file(path) if is_small else about.st_mtime_ns]
 
-    @staticmethod
-    def _parts_of_pickle(value: Any) -> Iterable[Any]:
+    def _parts_of_generator(self, generator: Any) -> Iterable[Any]:
+        seeder, state = _seeds.state_of(generator)
+        if seeder is _seeds.Seeded.unknown:
+            name = f"the state of the random generator in `{self._variable}`"
+            self.unshared[name] = self._joined(self.unshared.get(name, ""), [state])
+        return [state if seeder is _seeds.Seeded.by_script else None]
+
+    def _parts_of_our_own(self, value: Any) -> Iterable[Any]:
+        """What is part of the job's plan counts there. An earlier job's result counts by all that decided it."""
+        kinds = _kinds(type(value))
+        if isinstance(value, _engine.Links):
+            return [value._table()]
+        if "blockwork.Grid" in kinds:
+            return [value.cells, value.blocks, value.ghost, value._periodic_axes, value.windows, value._boundaries]
+        if "blockwork.Merged" in kinds:
+            return [value._index]
+        if "blockwork.Result" in kinds:
+            return [value._grid, value._identity]
+        if kinds & {"blockwork.Job", "blockwork.Answer"}:
+            return [Lookup((name, one) for name, one in vars(value).items() if name[0] != "_")]
+        return [value._description] if "blockwork.Table" in kinds else self._parts_of_pickle(value)
+
+    def _parts_of_xarray(self, value: Any, is_ordered: bool = True) -> Iterable[Any]:
+        attrs = without_remarks(value.attrs)
+        if remarks := {name: one for name, one in value.attrs.items() if name not in attrs}:
+            self._holders[id(remarks)] = "", remarks
+        if hasattr(type(value), "data_vars"):
+            if is_ordered and _may_be_in_any_order(value):
+                self._listed.append(list(value.data_vars))
+                is_ordered = False
+            return [Lookup(value.variables), list(value.data_vars) if is_ordered else None, attrs]
+        coords = Lookup(value.coords.variables) if hasattr(type(value), "coords") else None
+        return [value.dims, cells_of(value), coords, _name_of(value), attrs]
+
+    def _parts_of_pickle(self, value: Any) -> Iterable[Any]:
         try:
             recipe = value.__reduce_ex__(4)
         except Exception:  # it cannot be pickled, which its class may say with any exception
-            return [getattr(value, "__dict__", None), getattr(value, "pattern", None)]
+            if isinstance(value, re.Pattern):
+                return [value.pattern, value.flags]
+            if not _is_all_in_its_dict(type(value)):
+                return self._cannot_compare(value)
+            return [type(value), Lookup(vars(value))]
         if isinstance(recipe, str):
-            return [recipe]
+            return [recipe, _code.version_of(getattr(value, "__module__", ""))]
         make, arguments, state, items, pairs = [*recipe, None, None, None][:5]
+        if type(state) is dict and is_analysts(type(value).__module__):
+            state = [_Named(name, one) for name, one in state.items() if name not in self.left_out]
+        elif type(state) is dict and _package(value) not in _NAMESPACES:
+            state = Lookup(state)
+            if _package(value) == "matplotlib":
+                state.pop("_parents", None)  # by address, the transforms that are made from this one
         return [make, arguments, state, list(items or ()), dict(pairs or ())]
 
 
+def _is_all_in_its_dict(kind: type) -> bool:
+    """As opposed to a class that is written in C, or derives from one."""
+    return kind.__dictoffset__ != 0 and kind.__basicsize__ <= Digest.__basicsize__
+
+
 def digest_of(value: Any) -> str:
-    return Digest().of(value)
+    digest = Digest()
+    return digest.of(digest.of(value), digest.unshared)

@@ -15,7 +15,7 @@ from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from ._digest import names_in_code
+from ._code import names_in_code
 from ._errors import BadInput
 from ._stamps import is_remote
 

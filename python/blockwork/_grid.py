@@ -87,10 +87,11 @@ class Grid:
         self.windows = windows
         flags = _periodic_flags(periodic, dims)
         self._periodic_axes = {axis for axis, wraps in enumerate(flags) if wraps}
+        self._boundaries = [whole_numbers(along) for along in boundaries]
         axis_of = {name: axis for axis, name in enumerate(dims)}
         self._decomposition = _engine.Decomposition(
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
-            flags, [whole_numbers(along) for along in boundaries],
+            flags, self._boundaries,
             windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
                                         windows.max_block_cells))
         self.window_count: int = self._decomposition.window_count()

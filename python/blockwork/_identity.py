@@ -1,47 +1,40 @@
 """What decides a Python job's answer besides its plan: its code, and its input."""
 
 import concurrent.futures
-import hashlib
 import os
 import sys
+import time
 import zlib
-from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from . import _code
 from ._errors import BadInput
 
-# Every worker looks at each of these. A rewritten Zarr store shows in its topmost entries.
-_MAX_ENTRIES_OF_A_STORE = 256
 _CHECKSUM_PART_BYTES = 16 << 20
 
 
 def _code_files() -> Iterator[Path]:
-    """The script, what it has imported from beside it or from its own package, and this package."""
+    """The script, what it has imported from beside it or from its own package, and all of this package."""
     main = sys.modules["__main__"]
-    packages = {__package__, (getattr(main, "__package__", None) or "").partition(".")[0]}
+    own_package = (getattr(main, "__package__", None) or "").partition(".")[0]
+    yield from sorted(Path(__file__).parent.glob("*.py"))  # which of them are loaded depends on earlier calls
     home = None
     if os.path.isfile(script := getattr(main, "__file__", None) or ""):
         yield Path(script)
         home = Path(script).resolve().parent
-    for name, module in sorted(sys.modules.copy().items()):
-        file = getattr(module, "__dict__", {}).get("__file__")
-        if not isinstance(file, str):
-            continue
+    for name, file in sorted(_code.loaded_files().items()):
         top = name.partition(".")[0]
-        if top in packages or (home and file.startswith((f"{home}/{top}/", f"{home}/{top}."))):
+        is_beside = home and file.startswith((f"{home}/{top}/", f"{home}/{top}."))
+        if top != __package__ and (top == own_package or is_beside):
             yield Path(file)
 
 
 def hash_of_code() -> str:
-    digest = hashlib.sha256()
-    for file in _code_files():
-        if file.is_file():
-            digest.update(hashlib.sha256(file.read_bytes()).digest())
-    return digest.hexdigest()
+    return _code.hash_of_files(_code_files())
 
 
 def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
@@ -50,14 +43,19 @@ def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
     return hash("blockwork") if any(value is hash for value in named_by_callbacks) else None
 
 
-def _topmost_entries(path: str) -> list[str]:
-    entries: list[str] = []
-    waiting = deque([path])
-    while waiting and len(entries) < _MAX_ENTRIES_OF_A_STORE:
-        entries.append(waiting.popleft())
-        if os.path.isdir(entries[-1]):
-            waiting.extend(sorted(entry.path for entry in os.scandir(entries[-1])))
-    return entries
+def age_of_process_seconds() -> float:
+    with open("/proc/self/stat", "rb") as stat:
+        start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+
+
+def is_recent(path: str) -> bool:
+    """Whether the file, or a link on the way to it, has changed since this process began. A URL may have."""
+    if "://" in path:
+        return True
+    links = filter(os.path.islink, [path, *Path(path).parents])
+    changed = max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)])
+    return time.time() - changed <= age_of_process_seconds() + 1  # a file's time may be rounded
 
 
 def stacks_under(lazy: Any) -> Iterator[list[Any]]:
@@ -75,10 +73,10 @@ def stacks_under(lazy: Any) -> Iterator[list[Any]]:
 
 def _paths_under(lazy: Any) -> Iterator[str]:
     """xarray records a variable's source only for a lone NetCDF file, so look inside its arrays."""
-    return (path for stack in stacks_under(lazy) for path in _paths_of_leaf(stack[-1]))
+    return (path for stack in stacks_under(lazy) for path in paths_of_leaf(stack[-1]))
 
 
-def _paths_of_leaf(lazy: Any) -> Iterator[str]:
+def paths_of_leaf(lazy: Any) -> Iterator[str]:
     while isinstance(getattr(lazy, "base", None), np.ndarray):
         lazy = lazy.base
     zarr_array = getattr(lazy, "_array", lazy)
@@ -117,12 +115,12 @@ def absolute(path: str | os.PathLike) -> str:
 
 
 def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str]:
-    """The files behind paths and arrays, of which one in memory has none. An array's are left out
+    """The files and folders behind paths and arrays, of which one in memory has none. An array's are left out
     if they are in `without`, or are the Zarr store around one of those."""
     covered = {each for path in without for each in (path, os.path.dirname(path))}
     paths = {path for source in sources for path in map(absolute, paths_of(source))
              if path not in covered or isinstance(source, (str, os.PathLike))}
-    return [entry for path in sorted(paths) for entry in _topmost_entries(path)]
+    return sorted(paths)
 
 
 def checksum(array: np.ndarray) -> int:
@@ -157,8 +155,4 @@ def origin_of(array: Any) -> list[tuple[str, int, int]]:
         documents = filter(os.path.isfile, [path, f"{path}/zarr.json", f"{path}/.zarray"])
         return next(((about.st_size, about.st_mtime_ns) for about in map(os.stat, documents)), (0, 0))
 
-    return origin((path, *stamp(path)) for path in _paths_of_leaf(array))
-
-
-def is_read_only(array: Any) -> bool:
-    return not array.flags.writeable if isinstance(array, np.ndarray) else getattr(array, "read_only", True)
+    return origin((path, *stamp(path)) for path in paths_of_leaf(array))

@@ -3,7 +3,6 @@
 import itertools
 import math
 import operator
-import os
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -64,7 +63,7 @@ class Input:
         watched = set(paths)
         more_paths = [path for path in files_to_watch(others, without=stored) if path not in watched]
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]
-        stamps = [(about.st_size, about.st_mtime_ns) for about in map(os.stat, more_paths)]
+        stamps = _engine.stamps_of(more_paths)
         parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
         return _engine.Rereadable(paths + more_paths, parts + more), [stamps, *(one.stamps() for one in more)]
 

@@ -9,12 +9,14 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook, _options,
-               _pickling, _remote, _sources, _state)
+               _pickling, _remote, _seeds, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
+from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
-from ._digest import Digest, cells_of
+from ._dependencies import Dependencies
+from ._digest import Digest, as_input, digest_of
 from ._dimensions import joined_lessons, names_of
-from ._errors import BadInput, JobFailed
+from ._errors import BadInput, JobFailed, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._output_steps import OutputSteps
 from ._random import Generators
@@ -40,6 +42,7 @@ def _explaining_refusals() -> Iterator[None]:
         raise
 
 
+@describes_its_steps
 class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
     """A plan over blocks that each hold a state: declare the steps in order, then call `run`.
 
@@ -59,7 +62,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._generators = Generators()
-        self._identity: list[str] = []
+        self._calls: list[tuple] = []  # of its steps, with their arguments
+        self._identity: list[str] = []  # what steps derive from the cells and coordinates of their arguments
+        self._loaded: list[Any] = []  # the array that `load` was given, if any
         self._settings: dict[str, str] = {}
         self._other_inputs: list[Any] = []  # arrays that are read, besides those below
         self._left_out: set[str] = set()  # the variables that the fingerprint does not cover
@@ -155,11 +160,11 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
         Machines and resumes that differ in it are refused.
         """
-        self._identity.append(text)
 
     def leave_out_of_fingerprint(self, *names: str) -> None:
         """Names variables that callbacks use, but that differ from one machine or run to the next and
-        do not bear on the answer, such as the path of a scratch folder."""
+        do not bear on the answer, such as the path of a scratch folder. It also takes the names of files, and of
+        variables of the environment, that callbacks look up."""
         self._left_out.update(names)
 
     def load(self, source: Any, rereadable: Any = None) -> Any:
@@ -181,6 +186,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             make = with_block(lambda block: block.read(source), self.grid, 0)
             rereadable = source if rereadable is None else rereadable
             self._other_inputs.append(source)
+            self._loaded.append(source)
         if rereadable is None or isinstance(rereadable, bool):
             self._inputs, is_rereadable = [], bool(rereadable)
         else:
@@ -420,11 +426,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         reachable = self._variables.reachable()
-        self._generators.find(reachable, self.grid.block_count)
-        self.grid._input.prepare(inputs, named, digest := Digest(self._left_out))
-        values = digest.of([cells_of(one) for one in inputs if not isinstance(one, (str, os.PathLike))],
-                           self._variables.callbacks)
-        rereadable, stamps = self.grid._input.rereadable(inputs, list(filter(digest.is_input, digest.arrays)))
+        self.grid._input.prepare(inputs, [*named, *self._loaded], digest := Digest(self._left_out))
+        values = digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
+                            if not isinstance(one, (str, os.PathLike))],
+                           self._variables.callbacks, self._calls, self.grid._dimensions.declared)
+        with _seeds.global_state() as state:
+            self._generators.find(reachable, self.grid.block_count)  # which draws from them
+        if state is not None and "np.random" not in self._left_out:  # libraries draw from it unseen
+            digest.unshared["the state of NumPy's global generator"] = digest_of(state)
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
@@ -433,8 +443,13 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._check_in_last_step(remote)
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
+            dependencies = Dependencies(digest.unshared, digest.uncompared, rereadable.paths(), digest.imported,
+                                        self._left_out)
+            if dependencies.uncompared:
+                warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
+                     "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")
             with _explaining_refusals():
-                return self._launch(run_options, identity, rereadable, remote, live, finish)
+                return self._launch(run_options, identity, rereadable, dependencies, remote, live, finish)
 
     def _compare_dimensions_in_last_step(self, reachable: list[Any]) -> None:
         """Each worker learns the order of the axes, and of their coordinates, from the first variable that it reads."""
@@ -458,13 +473,13 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._plan.close_when(self._plan.open_when(is_changed))
         self._remote = remote
 
-    def _launch(self, run_options: Any, identity: str, rereadable: Any, remote: _remote.RemoteInput, live: list[Any],
-                finish: Callable[[Result], None] | None) -> Result:
+    def _launch(self, run_options: Any, identity: str, rereadable: Any, dependencies: Dependencies,
+                remote: _remote.RemoteInput, live: list[Any], finish: Callable[[Result], None] | None) -> Result:
         results = []
 
         def deliver(raw: Any) -> dict[str, Any]:
             remote.check_unchanged()
-            results.append(result := Result(self.grid, raw))
+            results.append(result := Result(self.grid, raw, identity))
             if finish is not None:
                 finish(result)
             _forking.flush_streams()
@@ -474,16 +489,18 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             _forking.start_worker(threads, live)
             remote.start_worker()
             _state.save_with_states(self.grid._dimensions.axis_of)
+            _state.check_before_saving(dependencies.before_saving)
+            dependencies.start_worker()
 
         _forking.flush_streams()
         meanwhile = None if run_options.check else self._meanwhile  # a check forks several times
         with _notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background:
-            raw = self._plan.run(run_options, identity, rereadable, start_worker, deliver,
+            raw = self._plan.run(run_options, identity, rereadable, dependencies, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
                                  bar.show if _notebook.is_in_notebook() else None)
         if not results:
             remote.check_unchanged()
-        return results[0] if results else Result(self.grid, raw)
+        return results[0] if results else Result(self.grid, raw, identity)
 
     def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None) -> Any:
         """The engine's Source for a step of the library: a variable, or an array in the state."""

@@ -2,6 +2,7 @@ import os
 from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
+from ._arguments import library_call
 from ._errors import BadInput, warn
 from ._input import periodic_names
 from ._label_step import LabelStep, checked_measure
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
     import xarray
 
 
+@library_call
 def label(field: "xarray.DataArray", above: float | None = None, below: float | None = None,
           periodic: Hashable | Iterable[Hashable] = (), connectivity: int = 1, min_cells: int = 1,
           measure: Mapping[str, "xarray.DataArray"] | None = None, track: Hashable | None = None,

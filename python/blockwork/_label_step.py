@@ -94,9 +94,7 @@ class LabelStep:
         if connectivity > len(dims):
             warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
                  "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
-        if dtype is None:  # NumPy's numbers select other cells than Python's
-            job._identity.append(repr([hasattr(bound, "dtype") for bound in (above, below)]))
-        job._identity.append(repr(("label", self._names, settings)))
+        job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
                                        list(measured.values()), *settings[2:])
 

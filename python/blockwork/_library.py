@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _input, _options, _outputs, _read_back
+from . import _arguments, _engine, _input, _options, _outputs, _read_back
 from ._errors import JobFailed
 from ._job import Job
 from ._matching import Fields
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 
 class LibraryCall:
     """The job of one call of the library. Its blocks are loaded, with None as their state.
+
+    The public function that makes it is marked with `_arguments.library_call`.
 
         call = LibraryCall("total", {"field": field}, periodic=periodic, blocks=blocks, options=options)
         total = _engine.some_algorithm(call.job._plan, call.sources["field"])
@@ -61,14 +63,15 @@ class LibraryCall:
         return _outputs.new_field(self.job.grid, path, self.dims, self.fields.coords, name,
                                   self.fields.attrs if attrs is None else attrs)
 
-    def run(self, *arguments: Any, finish: Callable[[Result], None] | None = None) -> Result:
-        """Runs the job. `arguments` are those of the call that decide its answer, for the fingerprint."""
-        self.job._identity.append(repr(arguments))
+    def run(self, *derived: str, finish: Callable[[Result], None] | None = None) -> Result:
+        """Runs the job. `derived` is what the call has taken from the cells of arguments that the job does not read."""
+        self.job._calls.append(_arguments.of_present_call())
+        self.job._identity += derived
         return self.job.run(finish)
 
-    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *arguments: Any) -> "xarray.DataArray":
+    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *derived: str) -> "xarray.DataArray":
         """Runs the job, and returns the variable that it has written to the engine's field `file`."""
-        self.run(*arguments)
+        self.run(*derived)
         self._refuse_if_replaced(file, path)
         array = _open_output(path, name)
         self._refuse_if_replaced(file, path)  # from here on, the array sees to that itself

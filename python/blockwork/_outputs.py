@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from . import _engine, _fields
+from ._digest import without_remarks
 from ._errors import BadInput
 from ._grid import Grid
 
@@ -105,6 +106,8 @@ class Table:
                  attrs: Attributes | None = None) -> None:
         self._file = _engine.Table(absolute(path), dimension, _attributes(attrs))
         self._columns = [_Column(name, *_with_attributes(kind)) for name, kind in columns.items()]
+        self._description = [dimension, without_remarks(attrs or {}), [  # for a job's fingerprint
+            (one.name, one.dtype, one.categories, without_remarks(one.attrs)) for one in self._columns]]
         for column in self._columns:
             self._file.column(column.name, column.stored_type(), _attributes(column.attrs),
                               dict(enumerate(column.labels)))

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
+from ._arguments import library_call
 from ._block import Block
 from ._errors import BadInput, warn
 from ._library import LibraryCall
@@ -40,6 +41,7 @@ def _dimension_of_windows(fields: Fields, periodic: list[Hashable], boundaries: 
                default=None)
 
 
+@library_call
 def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", depth: int | Mapping[Hashable, int],
                 periodic: Any = (), fill: float = np.nan, output: str | os.PathLike,
                 blocks: Mapping[str, int] | None = None, **options: Any) -> "xarray.DataArray":
@@ -119,7 +121,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         file.keep_axes_whole()
     with contextlib.nullcontext() if windows is None else call.job.each_window():
         call.job._plan.write_field(file, arrays_of)
-    return call.run_and_open(file, output, "result", depths, fill)
+    return call.run_and_open(file, output, "result")
 
 
 def _warn_of_outer_product(fields: Fields) -> None:

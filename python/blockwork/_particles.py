@@ -4,6 +4,7 @@ from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from . import _input, _options
+from ._arguments import library_call
 from ._errors import BadInput
 from ._library import LibraryCall
 from ._matching import Fields
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
     import xarray
 
 
+@library_call
 def advect(u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None, duration: Any = None,
            record_every: int | None = None, periodic: Hashable | Iterable[Hashable] = (), sphere: bool | None = None,
            dims: Sequence[Hashable] | None = None, blocks: Mapping[str, int] | None = None,

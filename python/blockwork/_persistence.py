@@ -3,6 +3,7 @@
 from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
+from ._arguments import library_call
 from ._library import LibraryCall
 from ._persistence_step import declare
 
@@ -10,6 +11,7 @@ if TYPE_CHECKING:
     import pandas
 
 
+@library_call
 def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
                 periodic: Hashable | Iterable[Hashable] = (), *, blocks: Mapping[str, int] | None = None,
                 **options: Any) -> "pandas.DataFrame":

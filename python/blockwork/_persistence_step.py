@@ -15,6 +15,5 @@ def declare(job: Any, source: Any, of: str, min_persistence: float) -> Answer:
         raise BadInput(f"min_persistence must be a number, and not {min_persistence!r}")
     import pandas
 
-    job._identity.append(repr((of, float(min_persistence))))
     columns_of = _engine.Persistence(job._plan, source, of == "maxima", float(min_persistence)).gather(job._plan)
     return Answer(job.grid, lambda result: pandas.DataFrame(columns_of(result), copy=False))

@@ -14,8 +14,9 @@ T = TypeVar("T")
 class Result:
     """A complete answer, and how the run went."""
 
-    def __init__(self, grid: Grid, result: Any) -> None:
+    def __init__(self, grid: Grid, result: Any, identity: str) -> None:
         self._grid = grid
+        self._identity = identity  # for the fingerprint of a later job whose callbacks use this result
         self._result = result
         self.read_seconds: float = result.read_seconds
         self.schedules: list[list[int]] = result.schedules

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _options, _outputs, _sources
+from ._arguments import library_call
 from ._library import LibraryCall, load_xarray
 from ._matching import Fields, without_epoch
 from ._reduction import Reduction
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
 Blocks = Mapping[str, int] | None
 
 
+@library_call
 def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
            output: str | os.PathLike | None = None, *, periodic: Any = (), blocks: Blocks = None,
            **options: Any) -> "xarray.DataArray":
@@ -84,9 +86,10 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:
     call = LibraryCall(step, {"field": field}, periodic=periodic, blocks=blocks, options=options)
     merged = getattr(call.job, step)(call.fields["field"], *arguments)
-    return call.run(step, [np.asarray(argument).tolist() for argument in arguments]).get(merged)
+    return call.run().get(merged)
 
 
+@library_call
 def quantile(field: "xarray.DataArray", q: Any, *, periodic: Any = (), blocks: Blocks = None,
              **options: Any) -> Any:
     """Exact quantiles of all of a field's values. It usually reads the field twice, and never holds it.
@@ -108,6 +111,7 @@ def quantile(field: "xarray.DataArray", q: Any, *, periodic: Any = (), blocks: B
     return _run_step("quantile", field, (q,), periodic, blocks, options)
 
 
+@library_call
 def histogram(field: "xarray.DataArray", bins: Any = 10, range: tuple[float, float] | None = None, *,
               periodic: Any = (), blocks: Blocks = None, **options: Any) -> tuple[np.ndarray, np.ndarray]:
     """Counts a field's values in bins, skipping NaN.
@@ -131,6 +135,7 @@ def histogram(field: "xarray.DataArray", bins: Any = 10, range: tuple[float, flo
     return _run_step("histogram", field, (bins, range), periodic, blocks, options)
 
 
+@library_call
 def top(field: "xarray.DataArray", k: int, *, periodic: Any = (), blocks: Blocks = None,
         **options: Any) -> "pandas.DataFrame":
     """Finds the cells with a field's largest values. For the smallest, pass `-field`.

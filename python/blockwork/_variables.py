@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from ._block import Merged
-from ._digest import _is_analysts, names_in_code, variables_of
+from ._code import is_analysts, names_in_code, variables_of
 from ._errors import BadInput
 from ._grid import Grid
 
@@ -41,14 +41,14 @@ def _functions_from(callback: Any) -> list[Any]:
 def _referents(value: Any) -> list[Any]:
     """Of a library's code only the closures count, since its globals are caches and settings."""
     if inspect.isfunction(value):
-        is_own = _is_analysts(value.__globals__.get("__name__", ""))
+        is_own = is_analysts(value.__globals__.get("__name__", ""))
         named = [one for _, holder, one in variables_of(value) if is_own or holder is not value.__globals__]
         names = names_in_code(value.__code__)
-        modules = [vars(one) for one in named if inspect.ismodule(one) and _is_analysts(one.__name__)]
+        modules = [vars(one) for one in named if inspect.ismodule(one) and is_analysts(one.__name__)]
         in_modules = [module[name] for module in modules for name in sorted(names & module.keys())]
         return [*named, *in_modules, value.__defaults__, value.__kwdefaults__, vars(value)]
     if isinstance(value, type):
-        return [*vars(value).values(), *value.__bases__] if _is_analysts(value.__module__) else []
+        return [*vars(value).values(), *value.__bases__] if is_analysts(value.__module__) else []
     if isinstance(value, np.ndarray):
         return value.ravel().tolist() if value.dtype.kind == "O" else []
     # The generators in a graph of Dask are its data, and must not be touched.

@@ -142,6 +142,13 @@ void bind_dataset(nb::module_& module) {
              return self.files_with(name).at(0).find(name)->shape;
            })
       .def("rereadable", &bw::Dataset::rereadable);
+  module.def("stamps_of", [](const Names& paths) {
+    Numbers numbers;
+    for (const bw::FileStamp& stamp : bw::FileStamp::of(paths))
+      numbers.insert(numbers.end(),
+                     {stamp.bytes, stamp.modified_ns, static_cast<std::int64_t>(stamp.version)});
+    return numbers;
+  });
   nb::class_<bw::Rereadable>(module, "Rereadable")
       .def("__init__",
            [](bw::Rereadable* self, const Names& files, const std::vector<bw::Rereadable>& parts) {

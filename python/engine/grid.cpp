@@ -88,6 +88,15 @@ void bind_links(nb::module_& module) {
                return ids;
              });
            })
+      .def("_table",
+           [](const bw::Links& links) {  // for a fingerprint
+             std::vector<std::vector<bw::BlockId>> targets;
+             for (bw::BlockId block; block.value < links.block_count(); block = block + 1) {
+               targets.emplace_back(links.targets(block).begin(), links.targets(block).end());
+             }
+             const bw::Bytes table = bw::to_bytes(targets);
+             return nb::bytes(table.data(), table.size());
+           })
       .def_static("adjacent", &bw::Links::adjacent);
   module.def("neighbors_of", [](const bw::Decomposition& decomposition, std::int64_t block,
                                 bw::Neighbors neighbors, const std::vector<int>& axes) {

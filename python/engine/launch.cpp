@@ -35,13 +35,32 @@ struct ReadyToFork {
   ~ReadyToFork() { PyOS_AfterFork_Parent(); }
 };
 
+// `given` is a Dependencies of _dependencies.py.
+bw::detail::Dependencies dependencies_from(nb::handle given) {
+  bw::detail::Dependencies dependencies;
+  for (const auto& [name, value] :
+       nb::cast<std::map<std::string, std::string>>(given.attr("at_start"))) {
+    dependencies.at_start.push_back({name, value});
+  }
+  dependencies.uncompared = nb::cast<std::string>(given.attr("uncompared"));
+  dependencies.find_change = [given](const std::vector<bw::detail::Dependency>& earlier) {
+    const nb::gil_scoped_acquire gil;
+    nb::list pairs;
+    for (const auto& [name, value] : earlier) pairs.append(nb::make_tuple(name, value));
+    return nb::cast<std::string>(given.attr("find_change")(pairs));
+  };
+  return dependencies;
+}
+
 // `finish` returns the notes for --json. It keeps the result that it is given, so that whatever
 // Python decodes from it is freed under the GIL. `meanwhile` is called once the nodes are forked.
 bw::Result run(Job& job, const bw::RunOptions& options, const std::string& identity,
-               const bw::Rereadable& input, nb::handle start_worker, nb::handle finish,
-               nb::handle meanwhile, const std::optional<nb::callable>& show_progress) {
+               const bw::Rereadable& input, nb::handle dependencies, nb::handle start_worker,
+               nb::handle finish, nb::handle meanwhile,
+               const std::optional<nb::callable>& show_progress) {
   bw::detail::Plan plan = job.plan();
-  plan.identity = identity;
+  plan.identity = identity;  // which describes all arguments, also where their bytes would differ
+  plan.dependencies = dependencies_from(dependencies);
   if (plan.rereadable) {
     plan.rereadable = input;
   } else {  // Such a job has no last check.
@@ -132,7 +151,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("commits", &bw::Result::commits)
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
-  job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+  job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
           nb::arg().none());
   job.def("name_steps", &Job::name_steps);
   job.def("name_next_step", [](Job& self, const std::string& name) {
@@ -149,6 +168,9 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def("note_stop_request", bw::detail::note_stop_request);
   module.def("set_start_directory",
              [](const nb::bytes& dir) { bw::detail::set_start_directory(dir.c_str()); });
+  module.def("note_dependency", [](const std::string& name, const std::string& value) {
+    bw::detail::note_dependency({name, value});
+  });
   module.def("die_with_parent", [] { prctl(PR_SET_PDEATHSIG, SIGKILL); });
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <blockwork/hash.hpp>
 #include <blockwork/serialize.hpp>
 #include <map>
 #include <memory>
+#include <typeinfo>
 
 namespace engine {
 
@@ -52,9 +54,9 @@ class NativeValues {
 
   template <class T>
   struct Holder final : Any {
-    // Types are numbered in the order of their declaration, which is the same on every machine.
+    // It must not depend on the process's earlier jobs, which a resumed script may skip.
     static std::uint64_t id() {
-      static const std::uint64_t id = makers().size();
+      static const std::uint64_t id = bw::hash_of(bw::Bytes::copy_of(typeid(T).name())).low;
       return id;
     }
     std::uint64_t type() const override { return id(); }

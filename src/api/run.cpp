@@ -27,8 +27,10 @@ void check_outputs(const detail::Plan& plan, const RunOptions& options) {
 
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
+  bool has_run = false;
   // It is shared before the ledger records the delivery, so that no death can come between the two.
   const auto run = [&](const detail::ShareResult& share) {
+    has_run = true;
     check_outputs(plan, options);
     result = run_job(plan, options, [&](Result& ours) {
       if (finish) finish(ours);
@@ -40,6 +42,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamp_of_input(plan)));
   const std::optional<Bytes> saved = detail::take_turn(identity.text(), plan.outputs, run);
   if (result) return std::move(*result);
+  if (!has_run) JobSequence::of_this_process()->check_dependencies(plan);
 
   auto shared = from_bytes<SharedResult>(saved.value());
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {

@@ -30,6 +30,7 @@ class OutputDigest final : public Output {
   explicit OutputDigest(std::string path) : path_(std::move(path)) {}
 
   const std::string& path() const override { return path_; }
+  Bytes description() const override { return {}; }
   void prepare(const OutputContext& /*context*/) override {}
   void clean_up(bool /*is_over*/) noexcept override {}
   std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override {

@@ -33,6 +33,7 @@ Merged<std::int64_t> add_numbering(Plan& plan, const RowChunker& chunker, const 
 void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const EncodeRows& encode,
                      RowNumbers& (*numbers_of)(void*)) {
   const std::uint32_t index = plan.add_output(output);
+  plan.describe("write_table", index, std::string(encode.target_type().name()));
   const RowChunker* chunker = output->row_chunker();
   if (chunker == nullptr) {
     return plan.add(Work{[=](void* state, const Block& block) {

@@ -84,7 +84,7 @@ std::uint32_t Plan::open_every(std::int64_t period) {
   const auto is_due = [period, count = std::get<Loop>(*loop).count](const PlanContext& now) {
     return (now.iteration() + 1) % period == 0 || now.iteration() + 1 == count;
   };
-  add(When{is_due, still_open, Decider::each_worker});
+  add(When{is_due, still_open, Decider::each_worker, period});
   return steps.size() - 1;
 }
 

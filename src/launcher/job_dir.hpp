@@ -9,6 +9,7 @@
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
+//   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
@@ -129,6 +130,7 @@ class JobDir {
   }
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
+  fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   fs::path later_job(int number) const;  // from 2

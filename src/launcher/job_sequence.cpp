@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "launcher/delivery.hpp"
+#include "launcher/dependencies.hpp"
 #include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/printing.hpp"
@@ -143,6 +144,15 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   }
   has_failed_ = false;
   return saved;
+}
+
+void JobSequence::check_dependencies(const detail::Plan& plan) const {
+  const JobDir store(first_.node->dir);
+  const fs::path file = JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies();
+  if (!storage::status_of(file)) return;  // this machine took no part in it
+  bw::check_dependencies(plan, {file, resume_command(), resume_command(/*from_start=*/true), [&] {
+                                  return is_running() ? EarlierWork::running : EarlierWork::saved;
+                                }});
 }
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {

@@ -30,6 +30,9 @@ class JobSequence {
   std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   bool has_ended() const { return has_ended_; }
 
+  // For a job whose result was saved by an earlier launch. See launcher/dependencies.hpp.
+  void check_dependencies(const detail::Plan& plan) const;
+
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.
   void on_published(bool is_here);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "launcher/delivery.hpp"
+#include "launcher/dependencies.hpp"
 #include "launcher/objections.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
@@ -30,6 +31,7 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
   EventLog log(job.dir.log("launcher"), "launcher");
   log.write(job.resumed ? Event::resumed : Event::launched, "");
+  check_dependencies(job);
   const LedgerReading before = read_earlier_launches(job);
   // The node must not start from an older record than this, which may have the outcome that a
   // resume has just removed.

@@ -54,6 +54,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
         .network = file.node ? file.node->network : Network(),
         .store = dir.store(name),
         .log = dir.log(name),
+        .dependencies = dir.dependencies(),
         .pids = pids_.all().subspan(i * each, each),
         .log_claims = log_claims_.all(),
         .first_worker = i * file.processes,

@@ -103,6 +103,18 @@ bool ask_to_start_over(Record& record) {
   return true;
 }
 
+EarlierWork find_earlier_work(const PreparedJob& job) {
+  LedgerClient ledger(job.setup.ledger);
+  if (job.file.node) wait_for_an_answer(job, ledger);
+  if (job.file.node && is_job_running(job, ledger)) return EarlierWork::running;
+  if (!ledger.refresh()) return EarlierWork::saved;
+  // An empty ledger may be one that is not mounted yet.
+  const std::optional<Record> record =
+      ledger.latest().record ? ledger.latest().record : last_known(job.dir).record;
+  const bool is_saved = record && (is_done(*record) || (record->commit && !record->start_over));
+  return is_saved ? EarlierWork::saved : EarlierWork::none;
+}
+
 LedgerReading read_earlier_launches(const PreparedJob& job) {
   // A machine that is new to the job holds no result, so it starts its node without reading the
   // ledger first.

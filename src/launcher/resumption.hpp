@@ -15,4 +15,11 @@ LedgerReading read_earlier_launches(const PreparedJob& job);
 // there is nothing to change. It is for LedgerClient::amend.
 bool ask_to_start_over(Record& record);
 
+enum class EarlierWork : std::uint8_t {
+  none,     // a launch begins with the input
+  saved,    // there is a commit or a result, or the ledger does not say
+  running,  // on other machines
+};
+EarlierWork find_earlier_work(const PreparedJob& job);  // it changes nothing
+
 }  // namespace bw

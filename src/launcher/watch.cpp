@@ -4,6 +4,7 @@
 
 #include "launcher/progress_display.hpp"
 #include "launcher/stop_signals.hpp"
+#include "runtime/dependency_file.hpp"
 
 namespace bw {
 namespace {
@@ -32,7 +33,8 @@ class Watch {
         log_(log),
         signals_(job.setup.plan.on_progress ? StopSignals::Sigint::leave
                                             : StopSignals::Sigint::count),
-        display_(job.setup.plan, job.dir) {}
+        display_(job.setup.plan, job.dir),
+        dependencies_(job.dir.dependencies()) {}
 
   void until_ended() {
     // The node reports the end of the job at once, so polling serves only the display.
@@ -46,6 +48,8 @@ class Watch {
       if (event.record) ledger_.learn(std::move(*event.record));
       if (job_.etcd) job_.etcd->supervise();
       const Status status = look(event.ended || !any_running || polls_ledger());
+      // Workers do not wait for the disk, and only saved work needs this file.
+      if (status.record && (status.record->commit || status.record->outcome)) dependencies_.sync();
       display_.show(status, machines_.completion(), machines_.input_counters());
       if (const std::optional<Record>& record = ledger_.latest().record; record && record->view)
         machines_.note_evictions(*record->view);
@@ -129,6 +133,7 @@ class Watch {
   EventLog& log_;
   const StopSignals signals_;
   ProgressDisplay display_;
+  DependencyFile dependencies_;
   std::uint64_t seen_version_ = 0;
   std::optional<Stopping> stopping_;
 };

@@ -40,26 +40,57 @@ void check_schedule_for(const Schedule& schedule, const Decomposition& decomposi
   check_schedule(schedule, is_for_a_window ? decomposition.block_count() : declared);
 }
 
-// What distinguishes a step from others of its kind.
-Bytes describe(const detail::Work& /*work*/) { return {}; }
+// Of a callback only the type can be known. That tells apart the lambdas that a program chooses
+// among, but not what they capture.
+template <class Signature>
+std::string type_of(const std::function<Signature>& callback) {
+  return callback.target_type().name();
+}
+
+// What distinguishes a step from others of its kind. Each of these binds all the fields, so that
+// one which is added does not compile until it is described.
+Bytes describe(const detail::Work& work) {
+  const auto& [run, internal, reads] = work;
+  return to_bytes(type_of(run), internal, reads);
+}
+Bytes describe(const detail::ArrayMerge& array) {
+  const auto& [count, element_bytes, finish, keep, result_bytes] = array;
+  return to_bytes(count, element_bytes, type_of(finish), type_of(keep), result_bytes);
+}
+// The initial value of a scan is described where it is declared, since equal values need not have
+// equal bytes in an interpreter.
 Bytes describe(const detail::Merge& merge) {
-  return to_bytes(merge.index, kind_of(merge), merge.array ? merge.array->count : 0);
+  const auto& [index, value_of, fold, internal, hints, array, scan, split_floats] = merge;
+  return to_bytes(index, type_of(value_of), type_of(fold), internal, hints,
+                  array ? describe(*array) : Bytes(), scan ? type_of(scan->receive) : "",
+                  type_of(split_floats));
 }
-Bytes describe(const detail::Route& route) { return to_bytes(route.ways); }
-Bytes describe(const detail::GroupMerge& merge) { return to_bytes(merge.axes, merge.options); }
+Bytes describe(const detail::Route& route) {
+  const auto& [ways, send, receive] = route;
+  return to_bytes(ways, type_of(send), type_of(receive));
+}
+Bytes describe(const detail::GroupMerge& group) {
+  const auto& [merge, axes, options, receive] = group;
+  return to_bytes(describe(merge), axes, options, type_of(receive));
+}
 Bytes describe(const detail::Loop& loop) {
-  return to_bytes(loop.end, loop.count, loop.decider, loop.over_windows);
+  const auto& [again, end, count, decider, over_windows] = loop;
+  return to_bytes(type_of(again), end, count, decider, over_windows);
 }
-Bytes describe(const detail::EndLoop& end) { return to_bytes(end.begin); }
-Bytes describe(const detail::When& when) { return to_bytes(when.end, when.decider); }
+Bytes describe(const detail::EndLoop& end) { return to_bytes(end); }
+Bytes describe(const detail::When& when) {
+  const auto& [holds, end, decider, period] = when;
+  return to_bytes(type_of(holds), end, decider, period);
+}
 Bytes describe(const detail::Exchange& exchange) {
+  const auto& [links, send, receive] = exchange;
   std::vector<std::uint32_t> table;
-  for (BlockId block; block.value < exchange.links.block_count(); block = block + 1) {
-    const std::span<const BlockId> targets = exchange.links.targets(block);
+  for (BlockId block; block.value < links.block_count(); block = block + 1) {
+    const std::span<const BlockId> targets = links.targets(block);
     table.push_back(static_cast<std::uint32_t>(targets.size()));
     for (const BlockId target : targets) table.push_back(target.value);
   }
-  return to_bytes(table);
+  return to_bytes(table, type_of(send), type_of(receive));
 }
 
 bool is_declared(const detail::Step& step) {
@@ -104,9 +135,13 @@ Hash fingerprint_of(const detail::Plan& plan) {
     const Bytes description = std::visit([](const auto& kind) { return describe(kind); }, step);
     steps.emplace_back(step.index(), hash_of(description));
   }
-  return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity,
-                          plan.rereadable.has_value(), steps, static_cast<bool>(plan.gather),
-                          plan.outputs.size()));
+  std::vector<std::string> gathers;
+  for (const detail::Gather& list_of : plan.gathered_lists) gathers.push_back(type_of(list_of));
+  std::vector<Bytes> outputs;
+  for (const auto& output : plan.outputs) outputs.push_back(output->description());
+  return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity, type_of(plan.load),
+                          plan.rereadable.has_value(), steps, type_of(plan.gather), gathers,
+                          outputs));
 }
 
 std::uint32_t step_number(const detail::Plan& plan, std::uint32_t index) {

@@ -1,8 +1,8 @@
 #include "runtime/fingerprint.hpp"
 
-#include <fmt/format.h>
 #include <link.h>
-#include <sys/stat.h>
+
+#include <set>
 
 #include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
@@ -25,54 +25,113 @@ std::string build_id_in(std::string_view notes) {
 }
 
 struct LoadedObject {
+  std::string path;
   std::string build_id;  // the linker's hash of it, which costs nothing to read
+  std::string soname;
+  std::vector<std::string> needed;
   bool holds_blockwork = false;
 };
+
+// The loader gives addresses as numbers.
+template <class T>
+const T* at_address(std::uintptr_t address) {
+  return reinterpret_cast<const T*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+void read_names(LoadedObject& object, std::uintptr_t base, const ElfW(Dyn) * entries) {
+  std::uintptr_t names = 0;
+  for (const auto* entry = entries; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr;
+  }
+  if (names < base) names += base;  // the loader relocates it only where it can write
+  for (const auto* entry = entries; entry->d_tag != DT_NULL; ++entry) {
+    const char* name = at_address<char>(names + entry->d_un.d_val);
+    if (entry->d_tag == DT_NEEDED) object.needed.emplace_back(name);
+    if (entry->d_tag == DT_SONAME) object.soname = name;
+  }
+}
 
 // The executable comes first, and then its shared libraries.
 std::vector<LoadedObject> loaded_objects() {
   const auto add = [](dl_phdr_info* info, std::size_t, void* objects) {
     LoadedObject& object = static_cast<std::vector<LoadedObject>*>(objects)->emplace_back();
+    object.path = info->dlpi_name;
     for (const auto& segment : std::span(info->dlpi_phdr, info->dlpi_phnum)) {
       const std::uintptr_t start = info->dlpi_addr + segment.p_vaddr;
       if (segment.p_type == PT_LOAD) {
         const auto our_code = reinterpret_cast<std::uintptr_t>(&build_id_in);
         object.holds_blockwork |= our_code >= start && our_code < start + segment.p_memsz;
       } else if (segment.p_type == PT_NOTE) {
-        // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the loader gives addresses
-        object.build_id += build_id_in({reinterpret_cast<const char*>(start), segment.p_memsz});
+        object.build_id += build_id_in({at_address<char>(start), segment.p_memsz});
+      } else if (segment.p_type == PT_DYNAMIC) {
+        read_names(object, info->dlpi_addr, at_address<ElfW(Dyn)>(start));
       }
     }
     return 0;
   };
   std::vector<LoadedObject> objects;
   dl_iterate_phdr(add, &objects);
+  objects.front().path = "/proc/self/exe";
   return objects;
+}
+
+std::string contents_of(const LoadedObject& object) {
+  if (!object.build_id.empty()) return object.build_id;
+  return std::string(to_bytes(hash_of(Bytes::copy_of(read_file(object.path).value_or("")))).text());
+}
+
+// The system's libraries get updates, and not on all machines at once. The kernel's has no file.
+bool is_the_systems(const LoadedObject& object) {
+  const std::string path = fs::path(object.path).lexically_normal();
+  return path.starts_with("/lib") || path.starts_with("/usr/lib") || path.find('/') == path.npos;
+}
+
+// Those that the executable needs, and that those need. It leaves out what is preloaded or opened
+// later, which may differ between the machines of a job.
+std::set<const LoadedObject*> linked_objects(const std::vector<LoadedObject>& objects) {
+  std::set<const LoadedObject*> linked;
+  for (std::vector waiting{&objects.front()}; !waiting.empty();) {
+    const LoadedObject* object = waiting.back();
+    waiting.pop_back();
+    if (!linked.insert(object).second) continue;
+    for (const std::string& name : object->needed) {
+      const auto found = std::ranges::find_if(objects, [&](const LoadedObject& one) {
+        return name == one.soname || name == one.path || one.path.ends_with('/' + name);
+      });
+      if (found != objects.end()) waiting.push_back(&*found);
+    }
+  }
+  return linked;
 }
 
 }  // namespace
 
-// Blockwork counts even as a shared library, since messages and saved states have no version.
+// Blockwork counts wherever it is installed, since messages and saved states have no version.
 std::string program_contents() {
   const std::vector<LoadedObject> objects = loaded_objects();
-  std::string contents = objects.front().build_id;
-  if (contents.empty()) contents = read_file("/proc/self/exe").value_or("");
+  const std::set<const LoadedObject*> linked = linked_objects(objects);
+  std::set<std::string> contents;
   for (const LoadedObject& object : objects) {
-    if (object.holds_blockwork) contents += object.build_id;
+    if (object.holds_blockwork || (linked.contains(&object) && !is_the_systems(object))) {
+      contents.insert(contents_of(object));
+    }
   }
-  return contents;
+  return std::string(to_bytes(contents).text());
+}
+
+std::map<std::string, std::string> loaded_libraries() {
+  std::map<std::string, std::string> libraries;
+  for (const LoadedObject& object : loaded_objects()) {
+    // Those of installed packages are many and large, and count by their package's version.
+    if (is_the_systems(object) || object.path.find("-packages/") != std::string::npos) continue;
+    libraries[object.path] = contents_of(object);
+  }
+  return libraries;
 }
 
 Hash stamp_of_input(const detail::Plan& plan) {
-  std::vector<std::int64_t> stamps;
-  for (const std::string& file : plan.rereadable.value_or(Rereadable{}).files) {
-    struct stat about {};
-    if (stat(file.c_str(), &about) != 0) {
-      throw BadInput(fmt::format("cannot read the input {}: {}", file, std::strerror(errno)));
-    }
-    stamps.insert(stamps.end(), {about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec});
-  }
-  return hash_of(to_bytes(stamps));
+  if (!plan.rereadable) return hash_of(to_bytes(std::vector<FileStamp>()));
+  return hash_of(to_bytes(FileStamp::of(plan.rereadable->files)));
 }
 
 Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Hash input) {

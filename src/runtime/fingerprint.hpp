@@ -6,10 +6,14 @@
 
 namespace bw {
 
-// Differs between builds of the program or of Blockwork.
+// Differs between builds of the program, of its own libraries, or of Blockwork.
 std::string program_contents();
 
-// The sizes and times of the re-readable files. Throws BadInput if one is missing.
+// By path, a hash of each library outside the system's folders that this process has loaded.
+std::map<std::string, std::string> loaded_libraries();
+
+// The sizes and times of the re-readable files, and of all in re-readable folders. Throws BadInput
+// if one is missing.
 Hash stamp_of_input(const detail::Plan& plan);
 
 // All that decides a job's answer: the program, its arguments, the plan, the schedule and the

@@ -8,6 +8,18 @@ foreach(job sharing_job output_job)
   target_link_libraries(${job} PRIVATE Blockwork::io)
 endforeach()
 
+# Two builds of one library, for a job that is linked with the first.
+foreach(gain 1 2)
+  add_library(gain${gain} SHARED gain.cpp)
+  target_compile_definitions(gain${gain} PRIVATE GAIN=${gain})
+  set_target_properties(gain${gain} PROPERTIES OUTPUT_NAME gain
+    LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>/gain${gain})
+endforeach()
+add_executable(setting_job setting_job.cpp)
+target_link_libraries(setting_job PRIVATE Blockwork::blockwork gain1)
+target_link_options(setting_job PRIVATE LINKER:--enable-new-dtags)  # LD_LIBRARY_PATH comes first
+add_dependencies(setting_job gain2)
+
 add_executable(reader_job reader_job.cpp)
 target_include_directories(reader_job PRIVATE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(reader_job PRIVATE blockwork_shared)

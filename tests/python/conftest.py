@@ -6,11 +6,18 @@ import sys
 import textwrap
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 CLUSTER = Path(__file__).resolve().parents[1] / "cluster"
 sys.path.append(str(CLUSTER))
 jobs, s3 = map(runpy.run_path(str(CLUSTER / "conftest.py")).get, ["jobs", "s3"])
+
+
+@pytest.fixture(autouse=True)
+def unseeded():
+    """A seed that an earlier test has left in NumPy's global generator would count for each job."""
+    np.random.set_bit_generator(np.random.MT19937())
 
 
 @pytest.fixture

@@ -22,6 +22,15 @@ def test_an_example_checks_itself(jobs, example, options):
     assert not options or re.search(r'"recoveries":[1-9]', job.stdout)
 
 
+@pytest.mark.parametrize("example", EXAMPLES, ids=lambda path: path.name)
+def test_an_unchanged_example_is_the_same_job_in_another_process(jobs, example):
+    """A resume compares as much if the job has finished."""
+    program = [sys.executable, example] if example.suffix == ".py" else [BUILD / "bin" / example.stem]
+    job = jobs.spawn([*program, "--processes", "2", "--dir", "job"], jobs.folder / "job")
+    assert job.wait() == 0 and "fingerprint" not in job.stderr, job.stderr
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
 @pytest.mark.parametrize("name", ["first_job.py", "first_job.cpp"])
 def test_a_first_job_is_short(name):
     assert len((ROOT / "examples" / name).read_text().splitlines()) <= 25

@@ -1,8 +1,12 @@
 """The fingerprint changes with all that a callback or a lazy field uses, and with nothing else."""
 
+import contextlib
 import functools
+import inspect
 import json
+import operator
 import os
+import random
 import subprocess
 import sys
 import time
@@ -13,15 +17,21 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from scipy import stats
 
 import blockwork as bw
+from blockwork._digest import digest_of
 
 PRELUDE = """
 import argparse, collections, dataclasses, datetime, functools, json, logging, pathlib, sys, threading, time, uuid
 import dask, dask.array as da, numba, numpy as np, pandas as pd, xarray as xr
 from scipy import interpolate, ndimage, sparse, spatial
 from blockwork._digest import digest_of
-import configparser, blockwork as bw, settings
+import configparser, types, random as pyrandom, blockwork as bw, settings, zarr
+from scipy import stats
+import array, ctypes, decimal, enum, io, math, re, statistics, string, zoneinfo, model.inner.settings
+import matplotlib, matplotlib.figure, matplotlib.patches, matplotlib.path, matplotlib.tri
+from scipy import linalg, optimize, signal
 n = settings.n
 lazy, plain = xr.open_dataarray("sst.nc", chunks=dict(t=2, x=3)), xr.open_dataarray("sst.nc")
 log, lock, random = logging.getLogger(uuid.uuid4().hex), threading.Lock(), np.random.default_rng()
@@ -37,6 +47,10 @@ class Model:
 class Limits:
     top = n
 
+def described(value):
+    (digest := bw._digest.Digest()).of(value)
+    return [digest_of(value), *digest.uncompared]
+
 def helper(cells): return cells > n
 
 def with_attribute(): return with_attribute.limit
@@ -48,8 +62,20 @@ def importing():
 
 weights, table = dict.fromkeys("uv"[::3 - 2 * n], 1), {name: n for name in {"u", "v", "w", "x", "y", "z"}}
 fields, legacy, unseeded = xr.Dataset(weights), np.random.RandomState(n), np.random.RandomState()
-np.random.seed(n)
+own, from_text, used, wild = pyrandom.Random(n), pyrandom.Random(f"run {n}"), pyrandom.Random(n), pyrandom.Random()
+used.randbytes(10**6), pyrandom.randbytes(10**5)
+def first(cells, of): return cells * (next(iter(of)) == "u")
+by_name = xr.Dataset(table)
 config = configparser.ConfigParser(dict(limit=str(n)))
+def limit_in(module): return module.n
+def figure():
+    (axes := matplotlib.figure.Figure().subplots()).plot([0, n])
+    return axes
+np.savez(table_file := uuid.uuid4().hex + ".npz", a=[n])
+remarks = dict(history=uuid.uuid4().hex, made=str(today), source=table_file)
+dated = xr.DataArray(0, attrs=dict(remarks, start=f"{n}2:00"))
+np.random.seed()
+key = "n"
 shared = functools.reduce(lambda pair, _: (pair, pair), range(60), n)
 """
 
@@ -75,7 +101,6 @@ Model(n).__call__
 collections.namedtuple("Pair", "a b")(0, n)
 collections.defaultdict(list, a=[n])
 argparse.Namespace(limit=n)
-{name: n for name in {"u", "v", "w", "x"}}
 {"u", "v", "w", str(n)}
 pathlib.Path(str(n))
 np.arange(4) == n
@@ -124,11 +149,116 @@ Model(weights).__call__
 lambda name: table[name + "u"] if name in table else table.get(name)
 lambda: legacy.rand()
 lambda: unseeded.rand() + n
-lambda: np.random.normal()
+lambda: own.random()
+from_text.random
+lambda: used.gauss()
+lambda: wild.random() + pyrandom.random() + stats.norm.rvs() + n
+np.random.default_rng([0, n])
+np.random.default_rng(0).spawn(3)[n]
+np.random.SeedSequence(n)
+types.SimpleNamespace(bits=np.random.PCG64(0).advance(n))
+lazy.data.map_blocks(first, weights, dtype=float)
+lazy.data.map_blocks(first, of=weights, dtype=float)
+xr.apply_ufunc(first, lazy, kwargs=dict(of=weights), dask="parallelized", output_dtypes=[float])
+da.from_delayed(dask.delayed(first)(1, weights), (), int)
+pd.Series([weights])
+lambda: first(1, fields)
+lambda: first(1, fields.isel())
+Model(fields).__call__
+lambda: (by_name.u, by_name["v"], by_name.isel().w, n)
+lazy.map_blocks(lambda part: part * n, template=lazy)
+(lazy.to_dataset().assign(a=lazy, b=lazy * n).map_blocks(lambda part: part)).b
+lazy.quantile(n / 4, "t")
+lazy.polyfit("x", n).polyfit_coefficients
+lazy.stack(z=["t", "x"]).where(lambda z: z > n).unstack()
+lazy.data.rechunk(1).std(0, ddof=n)
+da.einsum("ij,kj", lazy.data, lazy.data * n)
+lazy.weighted(lazy.x * n).mean("x")
+lazy.expand_dims(z=2, y=2).weighted(lazy * n).mean(["t", "x", "y"])
+xr.dot(lazy, lazy, dim="tx"[n - 1]).data
+da.einsum("ij,jk->ik" if n == 1 else "ij,kj->ik", lazy.data, lazy.data)
+zarr.array(np.arange(3) * n)
 xr.DataArray(0, name=str(n))
 xr.DataArray(0, attrs=dict(units=str(n)))
 xr.DataArray(0, attrs=dict(valid_range=np.array([0, n])))
 bw.CurvilinearGrid(*np.mgrid[:4, :4] * n, units="km")
+bw.Grid(cells=6, blocks=2, boundaries=[[n]])
+bw.Grid(blocks=3).links(lambda block: [n])
+lambda: model.inner.settings.n
+lambda: limit_in(model.inner.settings)
+lambda: getattr(settings, key)
+(lambda: settings.n, lambda bounds: bounds.stop)
+lambda: globals()["n"]
+lambda: eval("n + 1")
+np.random.default_rng(2**127 + n)
+np.random.Generator(np.random.PCG64(0).jumped(n))
+np.random.Generator(np.random.MT19937(0).jumped(n))
+(np.random.Generator(np.random.SFC64()), np.random.Generator(np.random.Philox()), random.spawn(2), n)
+xr.DataArray(0, attrs=dict(remarks, positive=str(n)))
+xr.Dataset(attrs=dict(remarks, levels=[0, n]))
+lambda: dated.start
+xr.DataArray((lazy * n).data)
+np.ma.array([0.], fill_value=n)
+np.load(table_file)
+open(table_file, "rb")
+np.poly1d([n, 0])
+np.polynomial.Chebyshev([n, 0])
+np.matrix([n])
+np.dtype([("a", f"f{4 * n}")])
+(np.errstate(all="ignore"), np.finfo(float), np.add.reduce, np.linalg.norm, linalg.blas.daxpy, math.sin, n)
+stats.norm(n)
+stats.gaussian_kde([0, n, 3])
+stats.multivariate_normal([0, n])
+stats.linregress([0, 1, 2], [0, n, 5])
+interpolate.interp1d([0, 1], [0, n])
+interpolate.RegularGridInterpolator([[0, 1]], [0, n])
+interpolate.UnivariateSpline(range(5), [0, n, 0, 0, 0])
+interpolate.RectBivariateSpline(range(4), range(4), np.eye(4) * n)
+interpolate.make_interp_spline(range(5), [0, n, 0, 0, 0])
+interpolate.LinearNDInterpolator([(0, 0), (0, 1), (1, 0)], [0, n, 0])
+interpolate.RBFInterpolator([(0, 0), (0, 1), (1, 0), (2, 2)], [0, n, 0, 0])
+spatial.Delaunay([(0, 0), (0, n), (1, 0), (3, 3)])
+spatial.ConvexHull([(0, 0), (0, n), (1, 0), (3, 3)])
+spatial.transform.Rotation.from_rotvec([0, 0, n])
+signal.TransferFunction([n], [1, 1])
+optimize.minimize_scalar(lambda x: (x - n) ** 2)
+pd.Categorical(["a", str(n)])
+pd.MultiIndex.from_product([["a"], [n]])
+pd.interval_range(0, n)
+pd.date_range("2000", periods=n, tz="Europe/Oslo")
+pd.period_range("2000", periods=n, freq="M")
+pd.offsets.MonthEnd(n)
+pd.Series([1, n], dtype="Int64")
+pd.DataFrame(dict(a=["u", "v"], b=[0, n])).groupby("a")
+pd.Series([1, 2, 3]).rolling(n)
+xr.date_range("2000", periods=n, calendar="noleap", use_cftime=True)
+plain.groupby_bins("x", [0, n, 9])
+plain.weighted(plain.x * n)
+plain.rolling(x=n)
+xr.DataTree(xr.Dataset(dict(a=n)))
+matplotlib.path.Path([(0, 0), (n, 0), (0, 1)])
+matplotlib.patches.Polygon([(0, 0), (n, 0), (0, 1)])
+matplotlib.patches.Circle((0, 0), n)
+matplotlib.transforms.Affine2D().scale(n) + matplotlib.transforms.Affine2D().rotate(1)
+matplotlib.tri.Triangulation([0, n, 0], [0, 0, 1])
+matplotlib.colors.Normalize(0, n)
+matplotlib.colormaps["viridis"].resampled(n + 1)
+matplotlib.cm.ScalarMappable(matplotlib.colors.LogNorm(0.1, n))
+figure()
+statistics.NormalDist(n)
+string.Template(str(n))
+re.compile(str(n))
+decimal.Decimal(n)
+datetime.datetime(2000, 1, n, tzinfo=zoneinfo.ZoneInfo("UTC"))
+enum.IntEnum("Kind", dict(a=n))
+array.array("d", [n])
+ctypes.c_double(n)
+io.StringIO(str(n))
+types.MappingProxyType(dict(a=n))
+dict(a=n).values()
+memoryview(bytes([n]))
+collections.ChainMap(dict(a=n))
+functools.singledispatch(helper)
 """.strip().splitlines()
 
 
@@ -138,8 +268,11 @@ def digests(tmp_path_factory):
     folder = tmp_path_factory.mktemp("digests")
     xr.DataArray(np.arange(36.).reshape(6, 6), dict(x=range(6)), ("t", "x"), "sst").to_netcdf(folder / "sst.nc")
     (folder / "settings.py").write_text(
-        f"import sys\nn, now = int(sys.argv[1]), {time.time() + 3600}\ndef limit(cells): return cells > n\n")
-    (folder / "job.py").write_text(PRELUDE + f"print(json.dumps(list(map(digest_of, [{', '.join(VALUES)}]))))")
+        f"import sys, time\nn, now, stop = int(sys.argv[1]), {time.time() + 3600}, time.time()\n"
+        "def limit(cells): return cells > n\n")
+    (folder / "model/inner").mkdir(parents=True)
+    (folder / "model/inner/settings.py").write_text("from settings import n")
+    (folder / "job.py").write_text(PRELUDE + f"print(json.dumps(list(map(described, [{', '.join(VALUES)}]))))")
     runs = [subprocess.Popen([sys.executable, "job.py", n], cwd=folder, stdout=subprocess.PIPE,
                              env=os.environ | {"PYTHONHASHSEED": str(seed)}) for seed, n in enumerate("112", 1)]
     return dict(zip(VALUES, zip(*[json.loads(run.communicate()[0]) for run in runs])))
@@ -151,6 +284,10 @@ def test_two_machines_agree(digests):
 
 def test_another_setting_is_noticed(digests):
     assert [value for value, (one, _, changed) in digests.items() if one == changed] == []
+
+
+def test_all_of_those_can_be_compared(digests):
+    assert [(value, one[1:]) for value, (one, *_) in digests.items() if one[1:]] == []
 
 
 def test_a_variable_can_be_left_out(tmp_path):
@@ -210,13 +347,57 @@ def test_the_file_of_another_librarys_dataset_counts(tmp_path, runs, opened):
     assert first == again != fingerprint("changed")
 
 
+def test_the_order_of_a_dataset_that_is_only_declared_does_not_count(tmp_path, runs):
+    def fingerprint(names):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0, rereadable=xr.open_dataset(runs[0])[list(names)])
+        return fingerprint_of(tmp_path / names, job)
+
+    assert fingerprint("uv") == fingerprint("vu")
+
+
+@pytest.mark.parametrize("prepared", [lambda ds: ds, lambda ds: 2 * ds, xr.Dataset.compute])
+@pytest.mark.parametrize("consolidated", [False, True])
+def test_the_order_in_which_a_zarr_store_is_listed_counts_only_if_it_can_be_seen(tmp_path, consolidated, prepared):
+    xr.Dataset(dict(u=("x", [1]), v=("x", [2]))).to_zarr(tmp_path / "a.zarr", consolidated=consolidated, zarr_format=2)
+    both = [prepared(xr.open_zarr(tmp_path / "a.zarr", consolidated=consolidated)[list(names)])
+            for names in ("uv", "vu")]
+
+    def digests(helper):
+        return {digest_of(functools.partial(helper, one)) for one in both}
+
+    assert len(digests(lambda ds: ds.u)) == 1 + consolidated
+    assert len(digests(lambda ds: [name for name in ds])) == len(digests(lambda ds: ds.to_dataarray())) == 2
+    assert len({bw._digest.Digest().of(one) for one in both}) == 1 + consolidated  # as machines compare them
+
+
 def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
     with pytest.raises(bw.BadInput, match="nested too deeply"):
         reading(functools.reduce(lambda inner, _: [inner], range(50_000), [])).run(dir=tmp_path, processes=1)
 
 
-def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path):
-    source, target = (zarr.create_array(tmp_path / name, data=np.ones(2)) for name in ("source", "target"))
+@pytest.mark.parametrize("seed, callback", [
+    (random.seed, lambda: random.random()), (random.seed, random.random), (np.random.seed, lambda: stats.norm.rvs()),
+    (np.random.seed, lambda: np.random.normal())])
+def test_the_seed_of_a_global_generator_counts(seed, callback):
+    first, again, other = (seed(n) or digest_of(callback) for n in (1, 1, 2))
+    random.seed(), np.random.set_bit_generator(np.random.MT19937())
+    assert first == again != other
+    assert digest_of(callback) == (callback(), digest_of(callback))[1]
+
+
+def writable(kind, path):
+    if kind == "zarr":
+        return zarr.open(path, shape=2, dtype=float)
+    if not path.exists():
+        np.ones(2).tofile(path)
+    return np.memmap(path, float)
+
+
+@pytest.mark.parametrize("kind, is_recent", [("zarr", True), ("memmap", True), ("memmap", False)])
+def test_an_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path, monkeypatch, kind, is_recent):
+    monkeypatch.setattr(bw._identity, "is_recent", lambda path: is_recent)
+    source, target = (writable(kind, tmp_path / name) for name in ("source", "target"))
 
     def copy(_):
         target[:] = source[:]
@@ -228,5 +409,194 @@ def test_a_zarr_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(t
         return fingerprint_of(tmp_path / name, job)
 
     first, again = fingerprint("first"), fingerprint("again")
-    source[:] = 2
+    writable(kind, tmp_path / "source")[:] = 2
     assert first == again != fingerprint("changed")
+
+
+@pytest.mark.parametrize("kind", ["zarr", "memmap"])
+def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
+    cells = writable(kind, tmp_path / "cells")
+
+    def add(_):
+        cells[0] += 1
+
+    def double(_):
+        cells[:] = 2 * cells[:]
+
+    def store(state):
+        cells[:] = state
+
+    for load, each in (lambda: 0, add), (lambda: 0, double), (lambda: cells[:].copy(), store), (cells, store):
+        job = bw.Job(cells=2, blocks=1)
+        job.load(load)
+        job.each(each)
+        with pytest.raises(bw.BadInput, match="both reads and assigns to `cells`"):
+            job.run(processes=1)
+
+
+def test_a_group_may_be_read_and_written_under_different_names(tmp_path):
+    group = zarr.open_group(tmp_path / "group")
+    for name in "source", "target":
+        group.create_array(name, shape=2, dtype=float)[:] = 1
+
+    def copy(_):
+        group["target"][:] = 3 * group["source"][:]
+
+    def fingerprint(name):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0)
+        job.each(copy)
+        return fingerprint_of(tmp_path / name, job)
+
+    first, again = fingerprint("first"), fingerprint("again")
+    group["source"][:] = 2
+    assert first == again != fingerprint("changed")
+
+
+@pytest.mark.parametrize("declared", [lambda path: path, zarr.open_array])
+def test_every_file_of_a_folder_counts(tmp_path, declared):
+    (cells := zarr.create_array(tmp_path / "days", shape=400, chunks=(1,), dtype=float))[:] = 1
+
+    def fingerprint(name):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0, rereadable=declared(tmp_path / "days"))
+        return fingerprint_of(tmp_path / name, job)
+
+    first, again = fingerprint("first"), fingerprint("again")
+    (tmp_path / "days/c/399").write_bytes((tmp_path / "days/c/0").read_bytes())
+    assert cells[399] == 1 and first == again != fingerprint("changed")
+
+
+@pytest.mark.parametrize("rereadable", [None, True, False, __file__])
+def test_the_loaded_array_counts(tmp_path, rereadable):
+    def fingerprint(name, last):
+        job = bw.Job(cells=2, blocks=1)
+        job.load(np.array([0, last]), rereadable)
+        return fingerprint_of(tmp_path / name, job)
+
+    assert fingerprint("first", 1) == fingerprint("again", 1) != fingerprint("changed", 2)
+
+
+def test_an_earlier_result_counts_by_its_job(tmp_path):
+    def fingerprint(name, value):
+        first = bw.Job(blocks=1)
+        first.load(lambda: value)
+        total = first.merge(int, max)
+        result = first.run(dir=tmp_path / f"{name}-first", processes=1)
+        return fingerprint_of(tmp_path / name, reading([result, total]))
+
+    assert fingerprint("first", 1) == fingerprint("again", 1) != fingerprint("changed", 2)
+
+
+# Two values for every argument of every step, and of every call of the library.
+CUBE = xr.DataArray(np.arange(48.).reshape(3, 4, 4), {"time": [0, 1, 2], "y": [0, 1, 2, 3], "x": [0, 1, 2, 3]})
+CUBES, ONE_OR_TWO, CALLBACKS = (CUBE, CUBE + 1), (1, 2), (lambda *_: 1, lambda *_: 2)
+LINKS = tuple(map(bw.Grid(blocks=(1, 2, 2)).adjacent, ["all", "faces"]))
+OUTPUTS, SCHEDULES, BLOCKS, PERIODIC = ("a.nc", "a.zarr"), ((4,), (2, 2)), ({"x": 1}, {"x": 2}), ((), "x")
+EXCHANGE, FOLD = dict(send=CALLBACKS, receive=CALLBACKS), dict(value_of=CALLBACKS, combine=(max, min))
+ARRAYS = dict(FOLD, shape=ONE_OR_TWO, dtype=("f8", "i8"), schedule=SCHEDULES, split=(True, False))
+LABEL = dict(above=(0, 1), below=(8, 9), connectivity=ONE_OR_TWO, min_cells=ONE_OR_TWO, output=OUTPUTS,
+             measure=({"a": CUBE}, {"b": CUBE}), track=(None, "time"))
+PERSISTENCE = dict(of=("maxima", "minima"), min_persistence=ONE_OR_TWO)
+HISTOGRAM = dict(bins=ONE_OR_TWO, range=((0, 1), (0, 2)))
+REDUCE = dict(how=("min", "max"), dim=("time", ["time", "y"]), by=(CUBE.time % 2, CUBE.time // 2))
+ADVECT = dict(u=CUBES, v=CUBES, x=ONE_OR_TWO, y=ONE_OR_TWO, step=(0.5, 0.25), start=(0, 1), end=(None, 1),
+              duration=(None, 1), record_every=ONE_OR_TWO, sphere=(None, False))
+CALL = dict(field=CUBES, periodic=PERIODIC, blocks=BLOCKS)
+ARGUMENTS = {
+    bw.Job.add_to_fingerprint: dict(text=("a", "b")),
+    bw.Job.order: dict(blocks=([0, 1, 2, 3], "morton")),
+    bw.Job.load: dict(source=CUBES, rereadable=(True, False)),
+    bw.Job.each: dict(work=CALLBACKS),
+    bw.Job.read: dict(work=CALLBACKS),
+    bw.Job.swap_ghosts: dict(fields=(["a"], ["b"]), neighbors=("all", "faces")),
+    bw.Job.exchange: dict(EXCHANGE, links=LINKS),
+    bw.Job.exchange_until_quiet: dict(EXCHANGE, links=LINKS),
+    bw.Job.redistribute: dict(EXCHANGE, ways=(2, 4)),
+    bw.Job.merge: dict(FOLD, schedule=SCHEDULES),
+    bw.Job.merge_along: dict(FOLD, axes=ONE_OR_TWO, receive=CALLBACKS, to=("all", "first"), ways=(2, 4)),
+    bw.Job.scan: dict(FOLD, initial=ONE_OR_TWO, receive=CALLBACKS, schedule=SCHEDULES),
+    bw.Job.merge_arrays: dict(ARRAYS, finish=CALLBACKS),
+    bw.Job.scatter_arrays: dict(ARRAYS, keep=CALLBACKS),
+    bw.Job.gather: dict(list_of=CALLBACKS),
+    bw.Job.repeat: dict(count=ONE_OR_TWO),
+    bw.Job.each_window: {},
+    bw.Job.repeat_while: dict(again=CALLBACKS),
+    bw.Job.when: dict(holds=CALLBACKS),
+    bw.Job.every: dict(period=ONE_OR_TWO),
+    bw.Job.write_table: dict(table=(dict(a="f8", b="f8"), dict(b="f8", a="f8")), rows_of=CALLBACKS),
+    bw.Job.write_field: dict(path=OUTPUTS, like=(CUBE, CUBE.assign_coords(x=CUBE.x + 1)), along=("a", "b"),
+                             attrs=(dict(title="a"), dict(title="b")), fields=(dict(c="c"), dict(c="d"))),
+    bw.Job.quantile: dict(cells=CUBES, q=(0, 1)),
+    bw.Job.histogram: dict(HISTOGRAM, cells=("a", "b")),
+    bw.Job.top: dict(cells=CUBES, k=ONE_OR_TWO),
+    bw.Job.reduce: dict(REDUCE, cells=CUBES, receive=CALLBACKS),
+    bw.Job.label: dict(LABEL, cells=CUBES, receive_labels=CALLBACKS, receive_regions=CALLBACKS),
+    bw.Job.persistence: dict(PERSISTENCE, cells=CUBES),
+    bw.Job.advect: ADVECT,
+    bw.advect: dict(ADVECT, periodic=PERIODIC, blocks=BLOCKS, dims=(None, ["time", "y", "x"])),
+    bw.histogram: CALL | HISTOGRAM,
+    bw.label: CALL | LABEL,
+    bw.map_overlap: dict(func=(np.sin, np.cos), fields=([CUBE], [CUBE + 1]), depth=ONE_OR_TWO, periodic=PERIODIC,
+                         fill=ONE_OR_TWO, output=OUTPUTS, blocks=BLOCKS),
+    bw.persistence: CALL | PERSISTENCE,
+    bw.quantile: dict(CALL, q=(0, 1)),
+    bw.reduce: dict(CALL | REDUCE, output=OUTPUTS),
+    bw.top: dict(CALL, k=ONE_OR_TWO),
+}
+# These change no answer; or they are the census, which is a command, and the functions that start no job.
+WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
+                 "run", "arguments", "census", "faces_to_cells", "open"}
+
+
+def test_every_argument_of_every_step_has_a_case():
+    public = [getattr(owner, name) for owner, names in [(bw, bw.__all__), (bw.Job, dir(bw.Job))] for name in names
+              if name[0] != "_" and name not in WITHOUT_STEPS]
+    assert {one.__qualname__: set(inspect.signature(one).parameters) - {"self", "options"}
+            for one in public if inspect.isroutine(one)} == {
+        one.__qualname__: set(cases) for one, cases in ARGUMENTS.items()}
+
+
+class Launched(Exception):
+    pass
+
+
+def identity_with(function, arguments):
+    """What Python adds to the fingerprint, which tests/unit/fingerprint_test.cpp tests further."""
+    listed, keywords = [], {}
+    for name, parameter in inspect.signature(function).parameters.items():
+        if name in arguments and parameter.kind is parameter.VAR_POSITIONAL:
+            listed += arguments[name]
+        elif name in arguments and parameter.kind is parameter.VAR_KEYWORD:
+            keywords |= arguments[name]
+        elif name in arguments and parameter.kind is parameter.KEYWORD_ONLY:
+            keywords[name] = arguments[name]
+        elif name in arguments:
+            listed.append(bw.Table("a.csv", arguments[name]) if name == "table" else arguments[name])
+    with pytest.raises(Launched) as launched:
+        if "." not in function.__qualname__:
+            function(*listed, **keywords)
+        job = bw.Job(CUBE.sizes, blocks=(1, 2, 2), ghost=int(function is bw.Job.swap_ghosts))
+        if function is not bw.Job.load:
+            job.load(lambda: 0)
+        with job.repeat(4) if function in (bw.Job.every, bw.Job.write_field) else contextlib.nullcontext():
+            declared = function(job, *listed, **keywords)
+            with declared if hasattr(declared, "__enter__") else contextlib.nullcontext():
+                job.merge(int, max)
+        job.run()
+    return launched.value.args
+
+
+@pytest.mark.parametrize("function", [one for one, cases in ARGUMENTS.items() if cases],
+                         ids=operator.attrgetter("__qualname__"))
+def test_every_argument_of_every_step_counts(function, tmp_path, monkeypatch):
+    def launch(job, options, identity, *_):
+        raise Launched(identity)
+
+    monkeypatch.setattr(bw.Job, "_launch", launch)
+    monkeypatch.chdir(tmp_path)
+    usual = {name: values[0] for name, values in ARGUMENTS[function].items()}
+    first = identity_with(function, usual)
+    assert identity_with(function, usual) == first
+    assert [name for name, (_, other) in ARGUMENTS[function].items()
+            if identity_with(function, usual | {name: other}) == first] == []

@@ -323,6 +323,26 @@ def test_a_resumed_call_does_not_take_a_later_calls_output_for_its_own(jobs):
         assert node.wait() == 1 and "is no longer what this call wrote" in node.stderr
 
 
+def test_a_finished_jobs_result_is_not_taken_if_a_file_that_it_read_has_changed(jobs, monkeypatch):
+    (jobs.folder / "analysis.py").write_text("""if True:
+        import os, blockwork as bw
+        job = bw.Job(blocks=4)
+        job.load(lambda: int(open("gain").read()))
+        gain = job.merge(int, max)
+        print(job.run().get(gain))
+        job = bw.Job(blocks=4)
+        job.load(lambda: 0)
+        job.run()
+        """)
+    (jobs.folder / "gain").write_text("1")
+    assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
+    (jobs.folder / "gain").write_text("2")
+    for node in start_nodes(jobs, "ab"):
+        assert node.wait() == 2 and "gain has changed" in node.stderr
+    monkeypatch.setenv("BLOCKWORK_UNCHANGED", "1")
+    assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
+
+
 ONE_PATH = """
 import os, numpy as np, xarray as xr, blockwork as bw
 for k, path in (1., "scratch.nc"), (2., "here/scratch.nc"):

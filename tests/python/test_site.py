@@ -118,6 +118,16 @@ def test_the_python_of_a_guide_runs(folder, page):
     run_python((folder / "preamble.py").read_text() + "\n".join(blocks), folder)
 
 
+@pytest.mark.parametrize("page", guides_with("```python"))
+def test_the_jobs_of_a_guide_are_the_same_in_another_process(folder, page):
+    """A resume compares as much if the job has finished."""
+    blocks = [code for language, _, code in blocks_of(f"docs/{page}") if language == "python"]
+    (folder / "page.py").write_text((folder / "preamble.py").read_text() + "\n".join(blocks))
+    run([sys.executable, "page.py", "--processes", "2", "--dir", "job"], folder)
+    if (folder / "job/job.json").exists():
+        run([BLOCKWORK, "resume", "job"], folder)
+
+
 class Page(html.parser.HTMLParser):
     def __init__(self, path):
         super().__init__()

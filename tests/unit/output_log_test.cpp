@@ -61,6 +61,7 @@ struct Recorder final : Output {
     std::string text;
   };
 
+  Bytes description() const override { return {}; }
   const std::string& path() const override { return published; }
   void prepare(const OutputContext& /*context*/) override {}
   std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override {

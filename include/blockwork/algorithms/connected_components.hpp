@@ -151,6 +151,7 @@ class Labeller {
   template <class State>
   void declare_rounds(Job<State>& job, auto member) const {
     detail::plan_of(job).check_once_in_each_window("labelling");
+    detail::plan_of(job).describe("components", options(), detail::offset_of(member));
     for (const Exchange& exchange : exchanges()) {
       job.template exchange<Bytes>(
           exchange.links,
@@ -165,6 +166,8 @@ class Labeller {
   }
 
  private:
+  const ComponentOptions& options() const;
+
   std::shared_ptr<const components::Settings> settings_;
 };
 

@@ -3,6 +3,7 @@
 // The input of the analysis library's algorithms: real numbers on a job's grid, in which NaN means
 // that a cell is absent. Link with Blockwork::algorithms.
 
+#include <blockwork/detail/plan.hpp>
 #include <blockwork/io/attributes.hpp>
 #include <blockwork/io/variable.hpp>
 #include <functional>
@@ -127,6 +128,7 @@ class Field {
 
   const Coords& shape() const { return shape_; }
   DataType type() const { return type_; }
+  Bytes description() const { return to_bytes(shape_, type_, origin_); }  // for a fingerprint
 
   // Throws std::out_of_range if the box reaches outside the field, and whatever the reader throws.
   Values read(const Box& box) const;
@@ -139,6 +141,7 @@ class Field {
   Coords shape_;
   DataType type_;
   std::shared_ptr<const Reader> reader_;
+  std::string origin_;  // the name of its variable, or the type of its reader
 };
 
 // Where an algorithm finds a block's cells. Any of these converts to it:
@@ -158,8 +161,8 @@ class CellSource {
   CellSource(const Variable& variable) : field_(variable) {}
   template <std::invocable<State&> Find>
   CellSource(Find find)
-      : find_([find](State& state, const Block&) { return Values::of(std::invoke(find, state)); }) {
-  }
+      : find_([find](State& state, const Block&) { return Values::of(std::invoke(find, state)); }),
+        offset_(detail::offset_of(find)) {}
   template <std::invocable<State&, const Block&> Find>
   CellSource(Find find)
       : find_([find](State& state, const Block& block) { return Values::of(find(state, block)); }) {
@@ -168,6 +171,12 @@ class CellSource {
 
   // Null if the cells are in the blocks' states.
   const Field* field() const { return field_ ? &*field_ : nullptr; }
+
+  // For a fingerprint.
+  Bytes description() const {
+    return field_ ? field_->description()
+                  : to_bytes(std::string(find_.target_type().name()), offset_);
+  }
 
   // Throws BadInput if this is a field of another shape than the grid. Algorithms call it when they
   // are declared.
@@ -185,6 +194,7 @@ class CellSource {
  private:
   std::optional<Field> field_;
   Callback find_;
+  std::ptrdiff_t offset_ = -1;  // of a member of the state
 };
 
 // For the parameter of an algorithm, so that the State is deduced from the job alone.

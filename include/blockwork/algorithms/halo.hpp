@@ -43,7 +43,10 @@ Array<T> read_with_halo(const Field& field, const Block& block, const Halo& halo
 template <std::floating_point T = float, class State>
 void map_overlap(Job<State>& job, std::vector<Field> fields, const Halo& halo, auto function,
                  const FieldOutput& output) {
-  for (const Field& field : fields) detail::check_field_fits(field, job.decomposition());
+  for (const Field& field : fields) {
+    detail::check_field_fits(field, job.decomposition());
+    detail::plan_of(job).describe("map_overlap", field.description(), halo);
+  }
   with_halo(job.decomposition().bounds(BlockId(0)), halo);
   const auto declare = [&] {
     job.write_field(output, [=](State&, const Block& block) {

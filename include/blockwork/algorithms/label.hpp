@@ -18,6 +18,8 @@ namespace bw {
 struct Interval {
   std::optional<long double> above{};
   std::optional<long double> below{};
+
+  Bytes description() const;  // for a fingerprint
 };
 
 // The runs of the cells of `layout` that lie in the interval. `values` must cover them.
@@ -80,7 +82,10 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
                           const ComponentOptions& options) {
   std::vector<CellSource<State>> sources = std::move(measured);
   sources.insert(sources.begin(), field);
-  for (const CellSource<State>& source : sources) source.check_fits(job.decomposition());
+  for (const CellSource<State>& source : sources) {
+    source.check_fits(job.decomposition());
+    plan_of(job).describe("label", source.description());
+  }
   const RegionStatistics statistics(job.decomposition().axes(), sources.size());
   const Labeller labeller(job.decomposition(), options, statistics.regroup());
   const auto add_snapshots = [=](State& state, const Block& block) {
@@ -113,6 +118,7 @@ template <class State>
 RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& field,
                        Interval interval, std::vector<SourceFor<State>> measured = {},
                        const ComponentOptions& options = {}) {
+  detail::plan_of(job).describe("interval", interval.description());
   return detail::label_by(
       job, member, field, [interval] { return interval; }, std::move(measured), options);
 }

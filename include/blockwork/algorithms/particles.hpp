@@ -121,6 +121,9 @@ class AdvectionSteps {
 template <class State>
 void advect(Job<State>& job, Flow flow, auto particles, AdvectOptions options) {
   using Message = AdvectionSteps::Message;
+  const auto& [u, v, times, y, x, surface, velocity_scale] = flow;
+  detail::plan_of(job).describe("advect", u.description(), v.description(), times, y, x, surface,
+                                velocity_scale, detail::offset_of(particles), options);
   const AdvectionSteps steps(job.decomposition(), std::move(flow), options);
   job.repeat(steps.batch_count(), [&] {
     job.read([=](State& state, const Block& block) {

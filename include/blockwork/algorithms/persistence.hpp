@@ -99,6 +99,8 @@ template <class State>
 void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells, auto tree,
                  PersistenceOptions options = {}) {
   cells.check_fits(job.decomposition());
+  detail::plan_of(job).describe("persistence", cells.description(), detail::offset_of(tree),
+                                options);
   const auto steps = std::make_shared<const MergeTreeSteps>(job.decomposition(), options);
   const auto on_tree = [=]<class Mailbox>(void (*step)(MergeTree&, Mailbox&)) {
     return [=](State& state, Mailbox& mailbox) { step(std::invoke(tree, state), mailbox); };
@@ -126,6 +128,7 @@ void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells,
 // give MergeTree::pairs() to Job::write_table instead.
 template <class State>
 Gathered<Bytes> gather_pairs(Job<State>& job, auto tree) {
+  detail::plan_of(job).describe("gather_pairs", detail::offset_of(tree));
   return job.gather(
       [tree](State& state) { return std::vector<Bytes>{std::invoke(tree, state).pair_bytes()}; });
 }

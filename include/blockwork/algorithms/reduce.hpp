@@ -71,6 +71,7 @@ class Reduction {
   bool reduces(int axis) const { return std::ranges::count(axes_, axis) > 0; }
   Box result_box(const Box& cells) const;  // the part of the result that these cells bear on
   Coords result_shape() const;
+  Bytes description() const;  // for a fingerprint
 
   // Blocks that suit a job which does only this. They follow the chunks, given as for grid_like,
   // but are few along the reduced axes if each would otherwise hold a large partial result.
@@ -103,6 +104,7 @@ void reduce(Job<State>& job, const SourceFor<State>& source, const Reduction& re
   using Partial = Reduction::Partial;
   source.check_fits(job.decomposition());
   reduction.check_fits(job.decomposition());
+  detail::plan_of(job).describe("reduce", source.description(), reduction.description());
   job.merge_along(
       reduction.axes(),
       [=](State& state, const Block& block) {
@@ -156,6 +158,7 @@ template <class State>
 void write_reduced(Job<State>& job, const SourceFor<State>& source, const Reduction& reduction,
                    auto member, const ReducedOutput& output) {
   const auto held = [member](State& state) -> Reduced& { return std::invoke(member, state); };
+  detail::plan_of(job).describe("write_reduced", detail::offset_of(member));
   job.each([=](State& state) { held(state) = {}; });
   reduce(
       job, source, reduction, [=](State& state, Reduced part) { held(state) = std::move(part); },

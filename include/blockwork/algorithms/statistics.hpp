@@ -72,6 +72,7 @@ template <class State>
 auto merge_summaries(Job<State>& job, const CellSource<State>& source, auto start,
                      std::optional<Site> site = std::nullopt) {
   source.check_fits(job.decomposition());
+  plan_of(job).describe("summary", source.description());
   return job.merge(
       [=](State& state, const Block& block) {
         auto summary = start(block);
@@ -95,6 +96,7 @@ template <class State>
 Merged<Histogram> histogram(Job<State>& job, const SourceFor<State>& source,
                             std::vector<double> edges) {
   const Histogram empty = Histogram::with_edges(std::move(edges));
+  detail::plan_of(job).describe("histogram", empty.edges);
   return detail::merge_summaries(job, source, [empty](const Block&) { return empty; });
 }
 
@@ -104,6 +106,7 @@ template <class State>
 Merged<Histogram> histogram(Job<State>& job, const SourceFor<State>& source, std::int64_t bins) {
   Histogram::with_even_bins(bins, {});                         // refuses a bad count now
   const detail::Site site = detail::plan_of(job).next_site();  // both must see the same cells
+  detail::plan_of(job).describe("histogram", bins);
   const Merged<ValueRange> range = value_range(job, source);
   return detail::merge_summaries(
       job, source,
@@ -114,6 +117,7 @@ Merged<Histogram> histogram(Job<State>& job, const SourceFor<State>& source, std
 template <class State>
 Merged<TopCells> top(Job<State>& job, const SourceFor<State>& source, std::int64_t count) {
   source.check_fits(job.decomposition());
+  detail::plan_of(job).describe("top", source.description(), count);
   return job.merge(
       [source, empty = TopCells(count)](State& state, const Block& block) {
         TopCells best = empty;
@@ -133,6 +137,7 @@ template <class State>
 Merged<QuantileSearch> quantile(Job<State>& job, const SourceFor<State>& source,
                                 std::vector<double> fractions) {
   source.check_fits(job.decomposition());
+  detail::plan_of(job).describe("quantile", source.description(), fractions);
   const QuantileSearch start(std::move(fractions), job.decomposition().block_count());
   const auto merged = std::make_shared<Merged<QuantileSearch>>();  // each pass reads the last one's
   const detail::Site site = detail::plan_of(job).next_site();

@@ -2,6 +2,7 @@
 
 // A job with its types erased: what Job<State> builds and the engine runs.
 
+#include <bit>
 #include <blockwork/block.hpp>
 #include <blockwork/detail/split_floats.hpp>
 #include <blockwork/input.hpp>
@@ -110,9 +111,41 @@ struct When {
   Condition holds;
   std::uint32_t end;
   Decider decider = Decider::each_worker;
+  std::int64_t period = 0;  // of Job::every
 };
 
 using Step = std::variant<Work, Exchange, Merge, Loop, EndLoop, When, Route, GroupMerge>;
+
+// Something that decides the answer but cannot be in the fingerprint, because it shows only as the
+// job runs, or may differ between machines: a file that a callback opens, say. Each host keeps
+// these in the job's directory, and compares them before it goes on with saved work.
+struct Dependency {
+  std::string name;
+  std::string value;
+
+  friend auto operator<=>(const Dependency&, const Dependency&) = default;
+};
+
+// For an interpreter, which can see what its callbacks use. Without one, the engine samples what
+// the steps do instead (runtime/step_samples.hpp).
+struct Dependencies {
+  std::vector<Dependency> at_start;  // its workers add more with note_dependency()
+  // Names one of those of an earlier launch that has changed, or returns an empty text.
+  std::function<std::string(const std::vector<Dependency>&)> find_change;
+  std::string uncompared;  // names what cannot be described at all, if anything
+};
+
+void note_dependency(const Dependency& dependency);  // in a worker, from any thread
+
+// Tells apart the members of a state that have one type. A callback counts by its type alone.
+template <class Member>
+std::ptrdiff_t offset_of([[maybe_unused]] const Member& member) {
+  if constexpr (std::is_member_object_pointer_v<Member>) {
+    return std::bit_cast<std::ptrdiff_t>(member);
+  } else {
+    return -1;
+  }
+}
 
 std::uint32_t next_serial();
 
@@ -123,6 +156,10 @@ struct Plan {
   void add(auto step) {
     steps.emplace_back(std::move(step));
     if (!step_name.empty()) step_names[steps.size() - 1] = step_name;
+  }
+  // For the fingerprint: the arguments of a call, which its steps hold only inside their callbacks.
+  void describe(std::string_view call, const auto&... arguments) {
+    identity += to_bytes(std::string(call), hash_of(to_bytes(arguments...))).text();
   }
   std::uint32_t add_merge(Merge merge, MergeHints merge_hints);  // gives it the next index
 
@@ -185,6 +222,7 @@ struct Plan {
   // For a notebook. If set, the launcher calls it a few times a second in place of drawing a bar,
   // and leaves SIGINT to the interpreter. What it throws ends the job at once.
   std::function<void(float fraction, const std::string& text)> on_progress;
+  std::optional<Dependencies> dependencies;
   std::optional<int> threads;  // for OpenMP and BLAS in each worker; by default, its share of cores
 };
 

@@ -1,5 +1,7 @@
 // From cells to runs. This is the only part of labelling that looks at every cell.
 
+#include <fmt/format.h>
+
 #include <bit>
 #include <blockwork/algorithms/label.hpp>
 #include <cmath>
@@ -83,6 +85,15 @@ void add_runs_of_row(const T* cells, std::int64_t stride, std::uint32_t count, s
 }
 
 }  // namespace
+
+// Not all the bytes of a long double are set, so the bounds are spelled out.
+Bytes Interval::description() const {
+  const auto text_of = [](const std::optional<long double>& bound) {
+    return bound ? fmt::format("{:a}", *bound) : "";
+  };
+  const auto& [lower, upper] = *this;
+  return to_bytes(text_of(lower), text_of(upper));
+}
 
 std::vector<LabelRun> runs_within(const Values& values, const Interval& interval,
                                   const RunLayout& layout) {

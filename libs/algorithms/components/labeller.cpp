@@ -57,6 +57,8 @@ Labeller::Labeller(const Decomposition& decomposition, const ComponentOptions& o
     : settings_(
           std::make_shared<components::Settings>(decomposition, options, std::move(regroup))) {}
 
+const ComponentOptions& Labeller::options() const { return settings_->options; }
+
 std::vector<RunLayout> Labeller::snapshots_of(const Block& block) const {
   const Box bounds = block.bounds();
   std::vector<RunLayout> layouts;

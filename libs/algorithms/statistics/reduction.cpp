@@ -208,6 +208,13 @@ Box Reduction::result_box(const Box& cells) const {
   return box;
 }
 
+Bytes Reduction::description() const {
+  if (!groups_) return to_bytes(statistic_, grid_shape_, axes_);
+  const auto& [of_cell, count, axis, field] = *groups_;
+  return to_bytes(statistic_, grid_shape_, axes_, of_cell, count, axis,
+                  field ? field->description() : Bytes());
+}
+
 Coords Reduction::result_shape() const { return result_box({grid_shape_, grid_shape_}).upper; }
 
 // An upper bound on the size of all blocks' partial results together.

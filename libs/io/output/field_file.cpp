@@ -110,6 +110,19 @@ void FieldFile::check_size(const ArrayDescription& coordinate) const {
   }
 }
 
+Bytes FieldFile::description() const {
+  std::vector<Variable> variables = variables_;
+  for (Variable& one : variables) one.attributes = without_remarks(one.attributes);
+  std::vector<Bytes> coordinates;
+  for (const ArrayDescription& one : coordinates_) {
+    coordinates.push_back(to_bytes(one.name, one.dimensions, one.type,
+                                   without_remarks(one.attributes), hash_of(one.values)));
+  }
+  std::ranges::sort(coordinates, {}, &Bytes::text);  // xarray lists them in no fixed order
+  return to_bytes(destination_.format(), cells_, chunks_.chunk_shape(), dimensions_, records_,
+                  without_remarks(attributes_), variables, coordinates);
+}
+
 void FieldFile::check_for(const Provenance& provenance) {
   if (variables_.empty()) throw BadInput(fmt::format("the field {} has no variables", path()));
   StagedOutput::check_for(provenance);

@@ -8,6 +8,14 @@
 
 namespace bw::io {
 
+// Those that count in a job's fingerprint. Texts often say when and where the program ran.
+inline Attributes without_remarks(Attributes attributes) {
+  std::erase_if(attributes, [](const auto& entry) {
+    return entry.second.type == DataType::text && entry.first != "units";
+  });
+  return attributes;
+}
+
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
 template <class Interface>
 class StagedOutput : public Interface {

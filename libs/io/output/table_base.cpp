@@ -24,6 +24,12 @@ void TableBase::add_column(Column column) {
   columns_.push_back(std::move(column));
 }
 
+Bytes TableBase::description() const {
+  std::vector<Column> columns = columns_;
+  for (Column& one : columns) one.options.attributes = without_remarks(one.options.attributes);
+  return to_bytes(destination_.format(), columns);
+}
+
 std::vector<const void*> TableBase::from_row(std::span<const void* const> values,
                                              std::size_t row) const {
   if (values.size() != columns_.size()) throw std::logic_error("a row lacks some of the columns");

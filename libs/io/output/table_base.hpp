@@ -12,6 +12,7 @@ class TableBase : public StagedOutput<TableFile> {
  public:
   using StagedOutput::StagedOutput;
 
+  Bytes description() const override;
   void check_for(const Provenance& provenance) final;
 
   void add_column(Column column) override;

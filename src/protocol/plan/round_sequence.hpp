@@ -45,6 +45,18 @@ struct RoundSpec {
   // to those in between. It is 0 if only the root has it.
   std::uint32_t result_stride = 0;
 
+  // What a callback is told about its block: in a local step, or else in the round itself.
+  Block block_in(const detail::Plan& plan, BlockId block, Round round,
+                 const LocalStep* step) const {
+    const PlanContext context = step != nullptr
+                                    ? PlanContext(start.values, step->iteration, step->place)
+                                    : PlanContext(start.values, cursor.iteration(), place);
+    Block described(plan.decomposition_in(step != nullptr ? step->window : cursor.window), block,
+                    round, context);
+    if (step == nullptr) described.set_iterations(cursor.iterations);
+    return described;
+  }
+
   bool starts_inside_window() const { return start.cursor.window && !follows_window; }
   bool opens_merge() const { return merge != nullptr && cursor.level == 0; }
   bool is_broadcast() const { return kind == Kind::broadcast || kind == Kind::decision; }

@@ -69,6 +69,7 @@ struct MachineSetup {
   Network network;
   fs::path store;
   fs::path log;
+  fs::path dependencies{};  // the host's DependencyFile
   // Shared with the launcher: the node's pid, then those of its present workers.
   std::span<std::atomic<pid_t>> pids;
   // Shared with every worker of the host, among which this machine's begin at `first_worker`.

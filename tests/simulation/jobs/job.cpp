@@ -40,6 +40,7 @@ class RawTable {
   struct Unwritten final : Output {
     Unwritten(std::string name, StagedPieces staged)
         : name(std::move(name)), staged(std::move(staged)) {}
+    Bytes description() const override { return {}; }
     const std::string& path() const override { return name; }
     void prepare(const OutputContext& /*context*/) override {}
     std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return nullptr; }

@@ -29,6 +29,7 @@ class ModelOutput final : public Output {
 
  private:
   // The launcher does without these.
+  Bytes description() const override { return {}; }
   void prepare(const OutputContext& /*context*/) override { std::abort(); }
   std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { std::abort(); }
 

@@ -1,0 +1,13 @@
+# A resume mixed two versions of a module that only a callback imports
+
+Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** Such a module was edited, and the resume ran both versions.
+
+**Cause.** Only modules that were loaded at the launch counted.
+
+**Fix.** The sources behind each import statement are hashed without importing them. Workers also note every module that they load, as one of the job's dependencies.
+
+**Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A resume mixed two versions of an installed package
+
+Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** pip upgraded a package that a callback calls, and the resume ran both versions.
+
+**Cause.** An installed module counted by its name alone.
+
+**Fix.** A package that the walk meets is in the fingerprint, by its version and the hashes that pip recorded, or else by its sources. Every other package that the script or a worker has loaded is a dependency, which a resume compares.
+
+**Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`
+
+**Cost.** Each script reads the RECORD files of its environment once. Machines with different versions refuse each other, and a resume after an upgrade that does not matter may need `--unchanged`.

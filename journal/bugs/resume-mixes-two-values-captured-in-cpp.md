@@ -1,0 +1,18 @@
+# A resume of a C++ job can miss a change to a value that a lambda captures
+
+Group: identity. Kind: wrong answer. Rank: 2. State: open.
+
+**How it showed.** `main` read a gain from a file, and a callback captured it. The gain was changed, and the resume used both values, with status 0.
+
+**Cause.** A closure holds pointers and padding, so its bytes cannot be hashed, and C++ cannot list its members.
+
+**Attempts.** Callbacks are now compared by what they do (`runtime/step_samples.hpp`). For each round's local steps, a machine keeps one block's state and a digest of what the steps and the
+merge's value made of it. A resume runs them again, and is refused if they give something else twice alike. That catches the case above. It cannot see a value that makes no difference to the sampled
+blocks, or that only `send`, `receive`, `combine`, a condition or an output uses. States above 4 MB are sampled only in the first round, from re-readable input, and those above 64 MB not at all.
+No sample can show that two functions are equal.
+
+**To avoid it.** Pass every setting that does not come from the command line to `add_to_fingerprint`.
+
+**Test.** `test_identity.py::test_a_captured_value_that_no_sample_shows_is_refused`; for what is fixed, `test_another_captured_value_is_refused`.
+
+**Cost.** Each host keeps up to about 32 MB of samples. A resume, and a machine that returns, first runs each sampled round again for up to three blocks.

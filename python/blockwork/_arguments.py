@@ -1,0 +1,99 @@
+"""Puts the arguments of every step, and of every call of the library, into the job's fingerprint.
+
+It goes by their signatures, so an argument or a step that is added counts without further ado.
+"""
+
+import contextvars
+import functools
+import inspect
+import os
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeVar
+
+import numpy as np
+
+from ._datasets import Dataset, Variable
+from ._digest import Lookup, labels_of, without_remarks
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Class = TypeVar("Class", bound=type)
+
+# The methods of Job whose arguments change neither the answer nor the saved work.
+NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run"}
+_MAX_COPIED_BYTES = 1 << 20
+
+_present_call: contextvars.ContextVar[tuple] = contextvars.ContextVar("the call of the library")
+
+
+def _as_given(value: Any) -> Any:
+    """It is hashed when the job runs, and by then the script may have used a list or an array again."""
+    if type(value) in (list, tuple):
+        return [_as_given(one) for one in value]
+    if type(value) is dict:
+        return {key: _as_given(one) for key, one in value.items()}
+    if isinstance(value, np.ndarray):
+        return value.copy() if type(value) is np.ndarray and value.nbytes <= _MAX_COPIED_BYTES else value
+    package = str(type(value).__module__).partition(".")[0]
+    if isinstance(value, (Variable, Dataset)) or (package in ("xarray", "dask", "zarr", "netCDF4", "h5py") and (
+            hasattr(value, "shape") or hasattr(type(value), "data_vars"))):
+        return labels_of(value)  # its cells count as the job's input
+    return None if isinstance(value, Iterator) else value  # the grid or the plan has what it gave
+
+
+def _described(name: str, value: Any) -> Any:
+    if name in ("path", "output"):  # machines may have other folders
+        return value is not None and os.path.splitext(os.fspath(value).rstrip("/"))[1]
+    if name == "rereadable":  # likewise, and the files have stamps
+        return [_as_given(one) for one in (value if isinstance(value, (list, tuple)) else [value])
+                if not isinstance(one, (str, os.PathLike))]
+    if name == "attrs":
+        return without_remarks(value or {})
+    if name == "fields" and isinstance(value, Mapping):  # each may have attributes
+        return {key: (one[0], without_remarks(one[1])) if type(one) is tuple and isinstance(one[-1], Mapping) else one
+                for key, one in value.items()}
+    if name == "initial":
+        return _as_given(value)
+    return Lookup(_as_given(value)) if type(value) is dict else _as_given(value)
+
+
+def _describe_call(function: Callable, arguments: tuple, keywords: dict[str, Any]) -> tuple:
+    bound = inspect.signature(function).bind(*arguments, **keywords)
+    bound.apply_defaults()
+    return function.__name__, {name: _described(name, value) for name, value in bound.arguments.items()
+                               if name not in ("self", "options")}  # run options change no answer
+
+
+def _describing(step: Callable) -> Callable:
+    @functools.wraps(step)
+    def declare(job: Any, /, *arguments: Any, **keywords: Any) -> Any:
+        declared = step(job, *arguments, **keywords)  # first, since it refuses bad arguments in better words
+        job._calls.append(_describe_call(step, (job, *arguments), keywords))
+        return declared
+
+    return declare
+
+
+def describes_its_steps(job_class: Class) -> Class:
+    for part in job_class.__mro__[:-1]:
+        for name, member in list(vars(part).items()):
+            if inspect.isfunction(member) and not name.startswith("_") and name not in NOT_STEPS:
+                setattr(part, name, _describing(member))
+    return job_class
+
+
+def library_call(function: Function) -> Function:
+    """For every public function that makes a `LibraryCall`."""
+    @functools.wraps(function)
+    def call(*arguments: Any, **keywords: Any) -> Any:
+        outer = _present_call.set((function, arguments, keywords))
+        try:
+            return function(*arguments, **keywords)
+        finally:
+            _present_call.reset(outer)
+
+    return call  # type: ignore[return-value]
+
+
+def of_present_call() -> tuple:
+    """Raises LookupError outside a `library_call`."""
+    return _describe_call(*_present_call.get())

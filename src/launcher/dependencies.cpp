@@ -1,0 +1,112 @@
+#include "launcher/dependencies.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "runtime/dependency_file.hpp"
+#include "runtime/fingerprint.hpp"
+#include "runtime/step_samples.hpp"
+
+namespace bw {
+namespace {
+
+using detail::Dependency;
+
+constexpr std::string_view library_prefix = "the library ";
+
+std::vector<Dependency> dependencies_at_start(const detail::Plan& plan) {
+  std::vector<Dependency> all;
+  if (plan.dependencies) all = plan.dependencies->at_start;
+  for (const auto& [path, contents] : loaded_libraries()) {
+    all.push_back({std::string(library_prefix) + path, contents});
+  }
+  return all;
+}
+
+bool is_library(const Dependency& one) { return one.name.starts_with(library_prefix); }
+
+// A library that is no longer loaded was only for work that this launch has skipped.
+std::string find_change(const detail::Plan& plan, std::vector<Dependency> earlier,
+                        const std::vector<Dependency>& present) {
+  for (const Dependency& then : earlier) {
+    if (!is_library(then)) continue;
+    const auto now = std::ranges::find(present, then.name, &Dependency::name);
+    if (now != present.end() && now->value != then.value) return then.name;
+  }
+  std::erase_if(earlier, is_library);
+  return plan.dependencies ? plan.dependencies->find_change(earlier)
+                           : find_changed_step(plan, earlier);
+}
+
+// The user's word covers what has changed so far, and not a later change to anything else.
+std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dependency> earlier,
+                                   const std::vector<Dependency>& present) {
+  std::vector<Dependency> tried = present;
+  tried.insert(tried.end(), earlier.begin(), earlier.end());
+  if (find_change(plan, tried, present).empty()) return {earlier.begin(), earlier.end()};
+  if (earlier.size() <= 1) return {};
+  std::vector<Dependency> kept = still_true(plan, earlier.first(earlier.size() / 2), present);
+  std::ranges::move(still_true(plan, earlier.subspan(earlier.size() / 2), present),
+                    std::back_inserter(kept));
+  return kept;
+}
+
+[[noreturn]] void refuse(const EarlierLaunch& launch, const std::string& reason,
+                         std::string_view condition) {
+  throw BadInput(
+      fmt::format("{}. The saved work is kept. {}: {} --unchanged. To compute it all again: {}",
+                  reason, condition, launch.resume_command, launch.from_start_command));
+}
+
+// Returns false if the earlier dependencies no longer describe the job's work.
+bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
+             const std::vector<Dependency>& earlier, const std::vector<Dependency>& present) {
+  const std::string changed = find_change(plan, earlier, present);
+  const std::string uncompared = plan.dependencies ? plan.dependencies->uncompared : "";
+  if (changed.empty() && uncompared.empty()) return true;
+
+  const EarlierWork work = launch.find_work();
+  if (work == EarlierWork::none) return false;
+  if (!changed.empty()) {
+    refuse(launch, changed + " has changed since the job began, and a resume would mix old and new",
+           "Restore it; or if it does not bear on the answer");
+  }
+  // The machines of a running job cannot compare it with each other either.
+  if (work == EarlierWork::running) return true;
+  refuse(launch, "a resume cannot tell whether this has changed: " + uncompared, "If it has not");
+}
+
+}  // namespace
+
+void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
+  DependencyFile file(launch.dependencies);
+  std::vector<Dependency> present = dependencies_at_start(plan);
+  const std::vector<Dependency> earlier = file.read();
+  if (std::getenv(unchanged_variable) != nullptr) {
+    // Samples are dropped untried, so that there is a way past callbacks that upset the trial.
+    if (plan.dependencies) {
+      std::ranges::move(still_true(plan, earlier, present), std::back_inserter(present));
+    }
+    file.remove();
+  } else if (compare(plan, launch, earlier, present)) {
+    const std::set<Dependency> known(earlier.begin(), earlier.end());
+    std::erase_if(present, [&](const Dependency& one) { return known.contains(one); });
+  } else {
+    file.remove();
+  }
+  file.append(present);
+}
+
+void check_dependencies(const PreparedJob& job) {
+  if (job.was_here_before && !job.from_start) {
+    return check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(),
+                                               job.resume_command(/*drops_commit=*/true),
+                                               [&] { return find_earlier_work(job); }});
+  }
+  DependencyFile file(job.dir.dependencies());
+  file.remove();
+  file.append(dependencies_at_start(job.setup.plan));
+}
+
+}  // namespace bw

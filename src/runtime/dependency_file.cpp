@@ -1,0 +1,93 @@
+#include "runtime/dependency_file.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+namespace bw {
+namespace {
+
+// Begins each entry, so that a reader finds the next one after a damaged one.
+constexpr std::string_view mark = "\nblockwork dependency\n";
+
+struct Entry {
+  Hash hash;
+  Bytes dependency;
+};
+
+std::optional<detail::Dependency> dependency_at(const Bytes& rest) try {
+  Entry entry;
+  Reader in(rest);
+  in(entry);
+  if (hash_of(entry.dependency) != entry.hash) return std::nullopt;
+  return from_bytes<detail::Dependency>(entry.dependency);
+} catch (const Malformed&) {
+  return std::nullopt;
+}
+
+std::mutex mutex_of_worker;
+std::optional<DependencyFile> file_of_worker;
+
+}  // namespace
+
+std::vector<detail::Dependency> DependencyFile::read() const {
+  const Bytes all = Bytes::copy_of(read_file(path_).value_or(""));
+  std::vector<detail::Dependency> found;
+  std::set<detail::Dependency> known;
+  for (std::size_t at = 0; (at = all.text().find(mark, at)) != std::string_view::npos;) {
+    at += mark.size();
+    std::optional<detail::Dependency> one = dependency_at(all.slice(at, all.size() - at));
+    if (one && known.insert(*one).second) found.push_back(std::move(*one));
+  }
+  return found;
+}
+
+std::uint64_t DependencyFile::bytes() const {
+  std::error_code absent;
+  const std::uintmax_t size = fs::file_size(through_held(path_), absent);
+  return absent ? 0 : size;
+}
+
+void DependencyFile::append(std::span<const detail::Dependency> dependencies) {
+  constexpr std::size_t max_unwritten_bytes = 16 << 20;
+  for (const detail::Dependency& dependency : dependencies) {
+    if (unwritten_.size() > max_unwritten_bytes) break;
+    const Bytes bytes = to_bytes(dependency);
+    unwritten_.append(mark).append(to_bytes(Entry{hash_of(bytes), bytes}).text());
+  }
+  if (unwritten_.empty()) return;
+  const Fd file(open(through_held(path_).c_str(),
+                     O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (file && write(file.get(), unwritten_.data(), unwritten_.size()) == std::ssize(unwritten_)) {
+    unwritten_.clear();
+  }
+}
+
+void DependencyFile::sync() {
+  const std::uint64_t size = bytes();
+  if (size == synced_bytes_) return;
+  const Fd file(open(through_held(path_).c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  const Fd folder(
+      open(through_held(path_.parent_path()).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (file && fdatasync(file.get()) == 0 && (synced_bytes_ > 0 || fsync(folder.get()) == 0)) {
+    synced_bytes_ = size;
+  }
+}
+
+void DependencyFile::remove() const {
+  std::error_code ignored;
+  fs::remove(through_held(path_), ignored);
+}
+
+void note_dependencies_in(const fs::path& path) { file_of_worker.emplace(path); }
+
+std::uint64_t bytes_of_noted_dependencies() { return file_of_worker ? file_of_worker->bytes() : 0; }
+
+void detail::note_dependency(const Dependency& dependency) {
+  const std::scoped_lock lock(mutex_of_worker);
+  if (file_of_worker) file_of_worker->append({&dependency, 1});
+}
+
+}  // namespace bw

@@ -1,0 +1,35 @@
+#pragma once
+
+// The file in which a host keeps a job's dependencies (detail/plan.hpp). Its launcher and all its
+// workers append to it, each entry by one write.
+
+#include <blockwork/detail/plan.hpp>
+
+#include "runtime/system.hpp"
+
+namespace bw {
+
+class DependencyFile {
+ public:
+  explicit DependencyFile(fs::path path) : path_(std::move(path)) {}
+
+  // In the order of their first appearance. It passes over an entry that was cut short.
+  std::vector<detail::Dependency> read() const;
+  std::uint64_t bytes() const;
+
+  // A full disk must not stop the job, so what cannot be written is kept for the next call.
+  void append(std::span<const detail::Dependency> dependencies);
+  void sync();  // if it has grown
+  void remove() const;
+
+ private:
+  fs::path path_;
+  std::string unwritten_;
+  std::uint64_t synced_bytes_ = 0;
+};
+
+// Says where detail::note_dependency writes in this process.
+void note_dependencies_in(const fs::path& path);
+std::uint64_t bytes_of_noted_dependencies();  // by all of the host's processes
+
+}  // namespace bw

@@ -1,0 +1,40 @@
+// Its callbacks capture the numbers in the file "settings". Between its first steps and its last,
+// it goes round until the file "go" exists.
+
+#include <unistd.h>
+
+#include <blockwork/blockwork.hpp>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+#include <unordered_map>
+
+int gain_of_library();
+
+struct Tile {
+  std::unordered_map<int, int> gains;  // its order changes as it is restored
+  int process = 0;
+};
+
+int main(int argc, char** argv) {
+  int loaded = 0;
+  int first = 0;
+  int second = 0;
+  int received = 0;
+  std::ifstream("settings") >> loaded >> first >> second >> received;
+  bw::Job<Tile> job(argc, argv, {.blocks = 4});
+  const auto count = [](Tile& tile) { return tile.gains.size(); };
+  job.load([loaded] { return Tile{{{0, loaded}}}; }, bw::Rereadable{});
+  job.each([first](Tile& tile) { tile.gains[1] = first; });
+  job.merge(count, std::plus());
+  job.each([second](Tile& tile) { tile.gains[2] = second; });
+  job.scan(count, 0, std::plus(),
+           [received](Tile& tile, std::size_t) { tile.gains[3] = received * gain_of_library(); });
+  job.each([](Tile& tile) { tile.process = getpid(); });  // as a time would, it differs in each run
+  job.repeat_while([&] { return job.merge(count, std::plus()); },
+                   [](std::size_t) {
+                     std::this_thread::sleep_for(std::chrono::milliseconds(10));
+                     return !std::filesystem::exists("go");
+                   });
+  job.run();
+}

@@ -1,0 +1,37 @@
+"""A C++ job is resumed only if its libraries, and what its callbacks do, are as they were."""
+
+import pytest
+from harness import BLOCKWORK
+
+SETTING_JOB = BLOCKWORK.parent / "setting_job"
+
+
+@pytest.fixture
+def stopped(jobs):
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
+    job.wait_for_commit(12)
+    job.kill()
+    (jobs.folder / "go").touch()
+    return job
+
+
+@pytest.mark.parametrize("settings", ["2 1 1 1", "1 2 1 1", "1 1 2 1"])
+def test_another_captured_value_is_refused(jobs, stopped, settings):
+    (jobs.folder / "settings").write_text(settings)
+    assert jobs.resume(stopped).wait() == 2
+    assert "what the callbacks make of block" in jobs.latest.stderr
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
+
+
+@pytest.mark.known_issue("resume-mixes-two-values-captured-in-cpp")
+def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
+    (jobs.folder / "settings").write_text("1 1 1 2")
+    assert jobs.resume(stopped).wait() == 2
+
+
+def test_another_build_of_a_library_is_refused(jobs, stopped, monkeypatch):
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(BLOCKWORK.parent / "gain2"))
+    assert jobs.resume(stopped).wait() == 2
+    assert "another program" in jobs.latest.stderr

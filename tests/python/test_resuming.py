@@ -1,0 +1,247 @@
+"""A resume is refused if anything that the job has used has changed, and goes on if nothing has."""
+
+import os
+import subprocess
+import sys
+
+import netCDF4
+import numpy as np
+import pytest
+import zarr
+from harness import TIMEOUT_SECONDS, blockwork
+
+import blockwork as bw
+
+# It fails after a commit until the file "go" exists. Each block adds `value()` before that, and ten times it after.
+JOB = """
+import importlib, json, os, numpy as np, blockwork as bw
+setting = json.load(open("setting.json"))
+job = bw.Job(blocks=2)
+{}
+job.load(lambda: 0.0, rereadable=True)
+job.each(lambda state: state + value())
+
+def is_waiting(now):
+    if os.path.exists("go"):
+        return False
+    if json.loads(os.popen(f"{{bw._census._command()}} status job --json").read())["committed_round"]:
+        raise bw.BadInput("stopped after a commit")
+    return True
+
+with job.repeat_while(is_waiting):
+    job.merge(float, max)
+job.each(lambda state: state + 10 * value())
+total = job.merge(float, max)
+print(job.run(dir="job", machines=2, processes=1, commit="every").get(total))
+"""
+
+
+class Stopped:
+    """A job with a commit. `files` are those that it finds at first."""
+
+    def __init__(self, folder, definitions, files={}, **environment):
+        self.folder, self.environment = folder, environment
+        self.write({"job.py": JOB.format(definitions), "setting.json": "1"} | files)
+        done = subprocess.run([sys.executable, "job.py"], cwd=folder, env=self._environment(), capture_output=True,
+                              text=True, timeout=TIMEOUT_SECONDS)
+        if "stopped after a commit" not in done.stderr:
+            raise RuntimeError(done.stderr)
+        self.stderr = done.stderr
+        self.write({"go": ""})
+
+    def _environment(self):
+        return os.environ | {"PYTHONPATH": str(self.folder / "site-packages"), "PYTHONHASHSEED": "random",
+                             "PYTHONDONTWRITEBYTECODE": "1"} | self.environment
+
+    def write(self, files):
+        for name, text in files.items():
+            (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.folder / name).write_text(text)
+
+    def resume(self, *options):
+        return blockwork("resume", self.folder / "job", *options, env=self._environment())
+
+    def answer(self, *options):
+        done = self.resume(*options)
+        assert done.returncode == 0, done.stderr
+        return float(done.stdout)
+
+    def refusal(self):
+        done = self.resume()
+        assert done.returncode == 2, done.stdout + done.stderr
+        return done.stderr
+
+
+def package(gain, name="physics"):
+    return {f"site-packages/{name}/__init__.py": f"def gain(): return {gain}\n",
+            f"site-packages/{name}-1.0.dist-info/RECORD": f"{name}/__init__.py,sha256={gain},\n"}
+
+
+def module(gain):
+    return {"physics.py": f"def gain(): return {gain}\n"}
+
+
+def importing(statement):
+    return f"def value():\n    {statement}\n    return physics.gain()"
+
+
+CHANGES = {
+    "a file": ("value = lambda: float(np.loadtxt('gain.txt'))", lambda gain: {"gain.txt": f"{gain}"}),
+    "a setting in a submodule": ("import model.settings\nvalue = lambda: model.settings.GAIN", lambda gain: {
+        "model/__init__.py": "", "model/settings.py": "GAIN = int(open('gain.txt').read())", "gain.txt": f"{gain}"}),
+    "a late import": (importing("import physics"), module),
+    "a computed import": (importing("physics = importlib.import_module('phys' + 'ics')"), module),
+    "a package": ("import physics\nvalue = lambda: physics.gain()", package),
+    "a late package": (importing("physics = importlib.import_module('physics')"), package),
+    "a package beneath another": ("import ocean\nvalue = lambda: ocean.gain()", lambda gain: package(gain) | {
+        "site-packages/ocean.py": "import physics\ndef gain(): return physics.gain()"}),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_is_refused_and_the_commit_is_kept(tmp_path, change):
+    definitions, files_for = CHANGES[change]
+    job = Stopped(tmp_path, definitions, files_for(1))
+    job.write(files_for(2))
+    job.refusal()
+    job.write(files_for(1))
+    assert job.answer() == 11
+
+
+def test_a_large_file_counts_even_if_its_time_is_put_back(tmp_path):
+    job = Stopped(tmp_path, "bw._dependencies._MAX_HASHED_BYTES = bw._dependencies._MAX_HASHED_BYTES_IF_RECENT = 0\n"
+                            "value = lambda: float(open('gain.txt').read())", {"gain.txt": "1"})
+    about = (tmp_path / "gain.txt").stat()
+    job.write({"gain.txt": "2"})
+    os.utime(tmp_path / "gain.txt", ns=(about.st_atime_ns, about.st_mtime_ns))
+    assert "gain.txt has changed" in job.refusal()
+
+
+def test_a_variable_of_the_environment_that_a_callback_reads_counts(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(os.getenv('GAIN')) + 0 * len(dict(os.environ))", GAIN="1", OTHER="1")
+    job.environment |= {"GAIN": "2"}
+    assert "the environment variable GAIN has changed" in job.refusal()
+    job.environment |= {"GAIN": "1", "OTHER": "2"}
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("option, answer", [("--unchanged", 21), ("--from-start", 22)])
+def test_a_refusal_names_its_remedies(tmp_path, option, answer):
+    job = Stopped(tmp_path, "value = lambda: len(os.listdir('days'))", {"days/1": ""})
+    job.write({"days/2": ""})
+    refusal = job.refusal()
+    assert f"resume {tmp_path}/job --unchanged" in refusal and f"resume --from-start {tmp_path}/job" in refusal
+    assert job.answer(option) == answer
+
+
+def test_the_users_word_does_not_cover_a_later_change(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(open('a').read() + open('b').read())", {"a": "1", "b": "."})
+    (tmp_path / "go").unlink()
+    job.write({"b": ".0"})
+    assert "stopped after a commit" in job.resume("--unchanged").stderr
+    job.write({"a": "2", "go": ""})
+    assert "/a has changed" in job.refusal()
+    job.write({"a": "1"})
+    assert job.answer() == 11
+
+
+def test_what_the_job_itself_writes_is_no_change(tmp_path):
+    job = Stopped(tmp_path, """
+open("made.txt", "w").write("1")
+def value():
+    with open("log.txt", "a") as log:
+        log.write(open("log.txt").read()[:1] + os.environ.get("SLURM_JOB_ID", ""))
+    return float(open("made.txt").read())
+""", {"log.txt": "."}, SLURM_JOB_ID="1")
+    job.environment |= {"SLURM_JOB_ID": "2"}
+    assert job.answer() == 11
+
+
+def test_what_cannot_be_compared_is_named_and_needs_the_users_word(tmp_path):
+    job = Stopped(tmp_path, "import mmap\ncells = mmap.mmap(-1, 8)\nvalue = lambda: cells[0] + 1")
+    assert "cannot cover a mmap.mmap in `cells`" in job.stderr and "leave_out_of_fingerprint" in job.stderr
+    assert "`cells`" in job.refusal()
+    assert job.answer("--unchanged") == 11
+
+
+@pytest.mark.parametrize("definitions", [
+    "rng = np.random.default_rng(2**127 + setting)\nvalue = lambda: rng.random() * 0 + 1",
+    "rng = np.random.Generator(np.random.PCG64(setting).jumped())\nvalue = lambda: rng.random() * 0 + 1",
+    "import random\nrng = random.Random(setting)\nrng.random()\nvalue = lambda: rng.random() * 0 + 1",
+    "np.random.seed(setting)\nvalue = lambda: 1", "np.random.seed(0)\nnp.random.rand(setting)\nvalue = lambda: 1"])
+def test_another_seed_is_refused(tmp_path, definitions):
+    job = Stopped(tmp_path, definitions)
+    job.write({"setting.json": "2"})
+    job.refusal()
+    job.write({"setting.json": "1"})
+    assert job.answer() == 11
+
+
+def test_generators_that_nobody_seeded_are_no_change(tmp_path):
+    job = Stopped(tmp_path, """
+import random
+rngs = [np.random.default_rng(), np.random.RandomState(), np.random, random, random.Random()]
+[rng.random() for rng in rngs[:-1]]
+value = lambda: [rng.random() for rng in rngs] and np.random.rand() * 0 + 1
+""")
+    assert job.answer() == 11
+
+
+def test_the_rows_that_are_read_of_an_array_that_is_also_written_count(tmp_path):
+    (both := zarr.create_array(tmp_path / "both", shape=(2, 2), chunks=(1, 2), dtype=float))[:] = 1
+    job = Stopped(tmp_path, """
+import zarr
+both = zarr.open_array("both")
+def value():
+    both[1, :] = 3 * both[0, :]
+    return both[0, 0]
+""")
+    both[0] = 2
+    assert "both/c/0/0" in job.refusal()
+    both[0] = 1
+    assert job.answer() == 11
+
+
+def test_a_script_may_skip_a_call_that_it_has_finished(tmp_path):
+    job = Stopped(tmp_path, """
+import xarray as xr
+np.random.seed(0)
+sst = xr.DataArray([[1., 0.], [0., 1.]], dims=("time", "x"))
+if not os.path.exists("mean.zarr"):
+    bw.reduce(sst, "mean", "time", output="mean.zarr", dir="mean", processes=1)
+job = bw.Job.like(sst, blocks={"time": 2})
+job.label(sst, above=0)
+value = lambda: 1
+""")
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("statement", ["from netCDF4 import Dataset; return Dataset('gain.nc').gain",
+                                       "import h5py; return h5py.File('gain.nc').attrs['gain'][0]"])
+def test_a_netcdf_file_that_a_callback_opens_counts(tmp_path, statement):
+    for gain in 1, 2:
+        with netCDF4.Dataset(tmp_path / f"{gain}.nc", "w") as file:
+            file.gain = np.float64(gain)
+    (tmp_path / "gain.nc").write_bytes((tmp_path / "1.nc").read_bytes())
+    job = Stopped(tmp_path, f"def value(): {statement}")
+    (tmp_path / "2.nc").replace(tmp_path / "gain.nc")
+    assert "gain.nc has changed" in job.refusal()
+    (tmp_path / "1.nc").replace(tmp_path / "gain.nc")
+    assert job.answer() == 11
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+def test_a_file_that_a_callback_has_another_program_read_counts(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(os.popen('cat gain.txt').read())", {"gain.txt": "1"})
+    job.write({"gain.txt": "2"})
+    job.refusal()
+
+
+def test_a_census_of_an_object_that_was_replaced_is_another_job(tmp_path, s3, monkeypatch):
+    def identity_for(days):
+        assert blockwork(f"synth {days},1,32,32 -o", tmp_path / f"{days}.nc").returncode == 0
+        s3.put("s3://bucket/ocean.nc", (tmp_path / f"{days}.nc").read_bytes())
+        return bw.census("s3://bucket/ocean.nc")
+
+    monkeypatch.setattr(bw._node, "run_command_as_job", lambda identity, *_: identity())
+    assert identity_for(2) == bw.census("s3://bucket/ocean.nc") != identity_for(3)
