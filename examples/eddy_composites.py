@@ -3,8 +3,6 @@
 The census writes the id of each cell's eddy. A job of our own then puts each such cell in a bin, by its
 offset from the eddy's centre in radii. The ocean is made up, of vortices that stir a front.
 """
-import tempfile
-
 import matplotlib.pyplot as plt
 import numpy as np
 import xarray as xr
@@ -26,9 +24,8 @@ ocean = xr.Dataset({"u": (dims, u), "v": (dims, v), "sst": (dims, height - 4 * v
 
 # The analysis. On a cluster, the labels need a folder that every machine can read.
 EDGES = np.linspace(-1.1, 1.1, 12)
-folder = tempfile.TemporaryDirectory()
-eddies = bw.census(ocean[["u", "v"]], labels=f"{folder.name}/labels.zarr").set_index("id")
-ids = xr.open_dataset(f"{folder.name}/labels.zarr", mask_and_scale=False).eddy.isel(depth=0, drop=True)
+eddies = bw.census(ocean[["u", "v"]], labels="labels.zarr").set_index("id")
+ids = xr.open_dataset("labels.zarr", mask_and_scale=False).eddy.isel(depth=0, drop=True)
 ids = ids.drop_vars(["time", "i", "j", "x", "y"]).rename(j="y", i="x")
 
 

@@ -3,6 +3,8 @@
 A moving average separates the eddies from the large-scale flow, and their energy is then averaged
 over time. The flow is made up, so that the example needs no file: try xr.open_mfdataset(...) instead.
 """
+import os
+
 import matplotlib.pyplot as plt
 import numpy as np
 import xarray as xr
@@ -15,7 +17,8 @@ day, lat, lon = (xr.DataArray(cells, {name: cells}) for name, cells in
 across = (lat + 50 - 6 * np.sin(np.radians(3 * lon))) / 5  # the distance from a meandering jet
 eddies = np.exp(-across**2) * (1.2 + np.cos(np.radians(2 * lon))) * np.sin(np.radians(72 * lon) - day) * np.sin(lat)
 stream = (0.1 * eddies - np.tanh(across)).transpose("time", "lat", "lon")
-xr.Dataset({"u": -stream.differentiate("lat"), "v": stream.differentiate("lon")}).to_netcdf("currents.nc")
+if not os.path.exists("currents.nc"):  # a resume must find its input as it was
+    xr.Dataset({"u": -stream.differentiate("lat"), "v": stream.differentiate("lon")}).to_netcdf("currents.nc")
 
 
 def eddy_energy(u, v):

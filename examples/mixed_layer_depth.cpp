@@ -13,6 +13,7 @@
 #include <blockwork/io/grid_like.hpp>
 #include <cmath>
 #include <cstdio>
+#include <filesystem>
 
 namespace {
 
@@ -148,7 +149,8 @@ int main(int argc, char** argv) try {
   const bw::RunOptions options = bw::RunOptions::parse(argc, argv);
   const bool is_made_up = options.arguments.empty();
   const std::string input = is_made_up ? "made_up_ocean.nc" : options.arguments[0];
-  if (is_made_up) write_ocean(input);
+  // A resume must find its input as it was.
+  if (is_made_up && !std::filesystem::exists(input)) write_ocean(input);
   const std::vector<double> quantiles = analyse(input, options);
   std::fprintf(stderr, "the median depth of the mixed layer is %.1f m\n", quantiles[1]);
 
