@@ -54,7 +54,14 @@ std::vector<Span> spans_of(const Storage& storage) {
            "has too many chunks to ask a web server about each; name it by its s3:// URL, or "
            "download it");
   }
-  keys.insert(std::ranges::lower_bound(keys, storage.document), storage.document);
+  const auto add = [&](const std::string& key) {
+    const auto place = std::ranges::lower_bound(keys, key);
+    if (place == keys.end() || *place != key) keys.insert(place, key);
+  };
+  add(storage.document);
+  for (const auto& [path, stamp] : storage.metadata) {  // all that check_is_of() looks for
+    if (path.starts_with(storage.directory + "/")) add(path.substr(storage.directory.size() + 1));
+  }
   std::vector<Span> spans;
   for (std::size_t i = 0; i < keys.size(); ++i) {
     if (i % keys_in_a_span == 0) spans.push_back({storage.directory});
