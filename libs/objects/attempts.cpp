@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cmath>
 #include <cstring>
 #include <random>
 #include <utility>
 
+#include "objects/client.hpp"
 #include "objects/shared.hpp"
 #include "objects/signed_urls.hpp"
 #include "objects/signing.hpp"
@@ -47,6 +50,11 @@ std::int64_t max_reply_bytes(const Transfer& transfer) {
   const std::string_view ends = std::string_view(range->second).substr(std::strlen("bytes="));
   const std::size_t dash = ends.find('-');
   return parse_integer(ends.substr(dash + 1)) - parse_integer(ends.substr(0, dash)) + 1;
+}
+
+bool has_tag(std::string_view page, std::string_view tag) {
+  const auto is_same = [](unsigned char one, char other) { return std::tolower(one) == other; };
+  return !std::ranges::search(page, tag, is_same).empty();
 }
 
 }  // namespace
@@ -209,6 +217,8 @@ bool Attempts::has_last_reply(Time now) {
     fail(transfer_.error, now);
   } else if (is_passing_trouble(reply, failures_) || (reply.is_ok() && missing_bytes_ > 0)) {
     fail(fmt::format("status {} {}", reply.status, xml_text(reply.body, "Code")), now);
+  } else if (may_be_cut_short()) {
+    fail("its reply ends too soon", now);
   } else if (reply.is_ok() || !has_learned_from_refusal()) {
     const std::int64_t bytes = asked_bytes_ + std::ssize(reply.body) + std::ssize(request_.body);
     if (!request_.is_slow)
@@ -216,6 +226,27 @@ bool Attempts::has_last_reply(Time now) {
     return true;
   }
   return false;
+}
+
+// libcurl cannot tell whether a body that ends with its connection is whole. A range and a page of
+// HTML show that themselves. Anything else is believed once a repeat has the same length.
+bool Attempts::may_be_cut_short() {
+  const Reply& reply = transfer_.reply;
+  const bool is_framed =
+      reply.headers.contains("content-length") || reply.headers.contains("transfer-encoding");
+  const bool is_body_used = reply.is_ok() ? asked_bytes_ == 0 : is_s3(request_.url);
+  if (is_framed || !is_body_used || has_stopped_body_ || request_.method != "GET" ||
+      request_.is_for_keys) {
+    return false;
+  }
+  if (reply.status == 206) {
+    const std::int64_t file_bytes = object_in(reply, request_.url).bytes;
+    return std::ssize(reply.body) < std::min(file_bytes, max_reply_bytes(transfer_));
+  }
+  const bool is_page = transfer_.is_of_web && request_.url.ends_with('/');
+  if (is_page && (reply.body.empty() || has_tag(reply.body, "<html")))
+    return !has_tag(reply.body, "</html>");
+  return std::exchange(unframed_bytes_, std::ssize(reply.body)) != std::ssize(reply.body);
 }
 
 bool Attempts::has_learned_from_refusal() {

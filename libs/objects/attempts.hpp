@@ -30,6 +30,7 @@ class Attempts {
   void watch(Transfers& transfers, Time now);
   bool may_repeat(Time now);
   bool has_last_reply(Time now);
+  bool may_be_cut_short();
   bool has_learned_from_refusal();
   void fail(const std::string& why, Time now);
   Time time_limit() const;
@@ -47,6 +48,7 @@ class Attempts {
   bool has_checked_range_ = false;
   bool has_stopped_body_ = false;
   bool is_too_long_ = false;
+  std::int64_t unframed_bytes_ = -1;  // of the last body that ended with its connection
 
   Time began_at_{};
   Time overdue_at_{};

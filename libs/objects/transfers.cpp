@@ -37,6 +37,9 @@ std::size_t on_header(char* data, std::size_t /*one*/, std::size_t size, Handle*
   const std::string_view line(data, size);
   if (line.starts_with("HTTP/")) {  // of a new reply, after a redirect or a proxy's own
     reply = {static_cast<int>(parse_integer(line.substr(line.find(' ') + 1)))};
+    handle->transfer->has_all_headers = false;
+  } else if (line == "\r\n" || line == "\n") {
+    handle->transfer->has_all_headers = reply.status >= 200;
   } else if (const std::size_t colon = line.find(':'); colon != std::string_view::npos) {
     std::string name(line.substr(0, colon));
     for (char& c : name) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
@@ -178,7 +181,9 @@ struct Transfers::Session {
     curl_multi_perform(multi, &count);
     while (const CURLMsg* ended = curl_multi_info_read(multi, &count)) {
       Handle& handle = *std::ranges::find(handles, ended->easy_handle, &Handle::easy);
-      const CURLcode result = ended->data.result;
+      // libcurl reports success if the connection closes between two headers.
+      const bool is_cut = ended->data.result == CURLE_OK && !handle.transfer->has_all_headers;
+      const CURLcode result = is_cut ? CURLE_PARTIAL_FILE : ended->data.result;
       handle.transfer->state = state_after(result);
       handle.transfer->error =
           handle.error[0] != 0 ? handle.error.data() : curl_easy_strerror(result);

@@ -41,6 +41,7 @@ struct Transfer {
   std::string error;  // why it is broken or untrusted
   std::int64_t moved_bytes = 0;
   std::size_t header_bytes = 0;
+  bool has_all_headers = false;  // The blank line after them has come.
 };
 
 // Runs transfers side by side on the calling thread. Its connections outlive it, and serve the next

@@ -384,6 +384,33 @@ def test_a_server_that_answers_no_head_gives_the_same_catalog(jobs, local):
         assert census(jobs, f"{url}/{path.name}").read_bytes() == expected
 
 
+def write_days(jobs):
+    for day in range(4):
+        (folder := jobs.folder / f"year{day // 2}").mkdir(exist_ok=True)
+        assert blockwork(f"synth 4,1,64,96 --snapshots {day}:{day + 1} -o", folder / f"day{day}.nc").returncode == 0
+    return census(jobs, *sorted(jobs.folder.glob("year*/*.nc")), name="local.csv").read_bytes()
+
+
+@pytest.mark.parametrize("path, cuts", [
+    ("/year1/", [lambda reply: reply[:-40]] * 3), ("/year1/", [lambda reply: reply.partition(b"tml>")[0], bytes]),
+    ("/year1/day2.nc", [lambda reply: reply[:-40], bytes]),
+    ("/year1/day2.nc", [lambda reply: reply.partition(b"ETag")[0]])],
+    ids=["a page", "a page in its first tag", "the first range", "the headers"])
+def test_a_reply_that_its_connection_cuts_short_is_repeated(jobs, path, cuts):
+    expected, left = write_days(jobs), list(cuts)
+    with serving(jobs.folder, fault=lambda asked: left.pop(0) if asked == path and left else None) as url:
+        assert census(jobs, f"{url}/year*/day*.nc").read_bytes() == expected and not left
+
+
+def test_a_linked_folder_without_a_page_is_not_taken_for_empty(jobs):
+    expected = write_days(jobs)
+    (jobs.folder / "years.txt").touch()
+    with serving(jobs.folder, fault={"/years.txt/": 404, "/year1/": 404}.get) as url:
+        assert "year1/: the server links to this folder" in refusal(jobs, f"{url}/year*/day*.nc")
+    with serving(jobs.folder, fault={"/years.txt/": 404}.get) as url:
+        assert census(jobs, f"{url}/year*/day*.nc").read_bytes() == expected
+
+
 def test_what_a_proxy_has_compressed_is_not_taken_for_cells(jobs):
     swirls((1, 1, 400, 600), format="NETCDF3_64BIT_OFFSET").write(jobs.folder / "ocean.nc")
     with serving(jobs.folder, compresses_from_bytes=300_000) as url:

@@ -9,14 +9,24 @@ import zlib
 
 
 @contextlib.contextmanager
-def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None):
-    """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file."""
+def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None):
+    """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file.
+
+    `fault(path)` may give a status to answer with, or a function that gives what to send of a reply that has no
+    Content-Length, and so ends with its connection.
+    """
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version, wbufsize, disable_nagle_algorithm = "HTTP/1.1", -1, True
 
         def do_GET(self):
             path = folder / self.path[1:]
             body = path.read_bytes() if path.is_file() else otherwise if path.name[:1].isdigit() else None
+            if path.is_dir():
+                links = (f'<a href="{one.name}{"/" * one.is_dir()}">a file</a>' for one in sorted(path.iterdir()))
+                body = f"<html>{''.join(links)}</html>".encode()
+            self.fault = fault(self.path)
+            if isinstance(self.fault, int):
+                return self.reply(self.fault, {}, b"")
             if body is None or (self.command == "HEAD" and not answers_head):
                 return self.reply(404, {}, b"")
             headers = {"ETag": f'"{zlib.crc32(body)}"'}
@@ -31,6 +41,10 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
         do_HEAD = do_GET
 
         def reply(self, status, headers, body):
+            if callable(self.fault):
+                self.close_connection = True
+                head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+                return self.wfile.write(self.fault(f"HTTP/1.1 {status} -\r\n{head}\r\n".encode() + body))
             self.send_response(status)
             for name, value in {"Content-Length": len(body), **headers}.items():
                 self.send_header(name, value)

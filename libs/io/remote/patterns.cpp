@@ -24,8 +24,18 @@ std::size_t first_wildcard(const std::string& url, std::size_t from) {
   return url.substr(0, url.find('?')).find_first_of("*[", from);
 }
 
-void add_links(const std::string& folder, std::set<std::string>& names) {
-  const std::string page = objects::Client().get(folder).value_or(objects::Contents()).bytes;
+struct Names {
+  std::set<std::string> all;
+  std::set<std::string> linked_as_folders;
+};
+
+// A folder to which its parent's page links must have a page too, or its files would be left out.
+Names links_of(const std::string& folder, bool is_linked) {
+  const std::optional<objects::Contents> found = objects::Client().get(folder);
+  if (!found && is_linked)
+    refuse(folder, "the server links to this folder, but has no page for it; name its files");
+  const std::string page = found ? found->bytes : "";
+  Names names;
   const std::string path = folder.substr(folder.find('/', folder.find("://") + 3));
   constexpr std::string_view mark = "href=\"";
   for (std::size_t at = page.find(mark); at != none; at = page.find(mark, at)) {
@@ -34,28 +44,49 @@ void add_links(const std::string& folder, std::set<std::string>& names) {
     for (const std::string& start : {folder, path, std::string("./")}) {
       if (link.starts_with(start)) link.erase(0, start.size());
     }
-    if (link.ends_with('/')) link.pop_back();
-    if (!link.empty() && link != ".." && link.find_first_of("/?#:") == none) names.insert(link);
+    const bool is_folder = link.ends_with('/');
+    if (is_folder) link.pop_back();
+    if (link.empty() || link == ".." || link.find_first_of("/?#:") != none) continue;
+    names.all.insert(link);
+    if (is_folder) names.linked_as_folders.insert(link);
   }
+  return names;
 }
 
-// `from` is where the part of the URL that is still a pattern begins.
-std::vector<std::string> matches_of(const std::string& url, std::size_t from) {
+Names names_in(const std::string& folder, const std::string& start, bool is_linked) {
+  if (!objects::is_s3(folder)) return links_of(folder, is_linked);
+  Names names;
+  const objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
+  for (const objects::Object& object : listing.objects)
+    names.all.insert(object.url.substr(folder.size()));
+  for (const std::string& url : listing.folders) {
+    names.all.insert(url.substr(folder.size(), url.size() - folder.size() - 1));
+  }
+  names.all.erase("");  // Some tools mark a folder with an empty object.
+  return names;
+}
+
+// `from` is where the part of the URL that is still a pattern begins. `is_linked` says that a page
+// has named the part before it as a folder.
+std::vector<std::string> matches_of(const std::string& url, std::size_t from, bool is_linked) {
   constexpr std::size_t max_threads = 16;
   const std::size_t wildcard = first_wildcard(url, from);
   const std::size_t begin = url.rfind('/', wildcard) + 1;
   const std::size_t end = std::min(url.find('/', begin), url.size());
   const std::string folder = url.substr(0, begin);
   const std::string pattern = url.substr(begin, end - begin);
-  std::vector<std::string> names = names_beneath(folder, pattern.substr(0, wildcard - begin));
+  const Names listed =
+      names_in(folder, pattern.substr(0, wildcard - begin), is_linked && begin == from + 1);
+  std::vector<std::string> names(listed.all.begin(), listed.all.end());
   std::erase_if(names, [&](const std::string& name) {
     return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD | FNM_NOESCAPE) != 0;
   });
   std::vector<std::vector<std::string>> found(names.size());
   in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {
     const std::string known = folder + names[i];
-    found[i] =
-        end == url.size() ? std::vector{known} : matches_of(known + url.substr(end), known.size());
+    found[i] = end == url.size() ? std::vector{known}
+                                 : matches_of(known + url.substr(end), known.size(),
+                                              listed.linked_as_folders.contains(names[i]));
   });
   std::vector<std::string> all;
   for (const std::vector<std::string>& some : found)
@@ -66,18 +97,7 @@ std::vector<std::string> matches_of(const std::string& url, std::size_t from) {
 }  // namespace
 
 std::vector<std::string> names_beneath(const std::string& folder, const std::string& start) {
-  std::set<std::string> names;
-  if (objects::is_s3(folder)) {
-    const objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
-    for (const objects::Object& object : listing.objects)
-      names.insert(object.url.substr(folder.size()));
-    for (const std::string& url : listing.folders) {
-      names.insert(url.substr(folder.size(), url.size() - folder.size() - 1));
-    }
-    names.erase("");  // Some tools mark a folder with an empty object.
-  } else {
-    add_links(folder, names);
-  }
+  const std::set<std::string> names = names_in(folder, start, false).all;
   return {names.begin(), names.end()};
 }
 
@@ -92,7 +112,7 @@ std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) 
       continue;
     }
     const std::vector<std::string> found =
-        io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0);
+        io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0, false);
     all.insert(all.end(), found.begin(), found.end());
     if (!found.empty()) continue;
     // A key may itself have such a letter.
