@@ -100,7 +100,9 @@ def _has_other_cells(leaf: Any, stored: Any, boxes: Iterator[tuple[slice, ...]])
         ours = View(stored, ((),)).read([along.start for along in box], [along.stop for along in box])
         try:
             theirs = np.asarray(leaf[BasicIndexer(box)])
-        except (OSError, RuntimeError):  # it was overwritten in place, and HDF5 looks where the old chunks lay
+        except (OSError, RuntimeError) as error:  # it was overwritten in place, and HDF5 looks where the old chunks lay
+            if isinstance(error, (ConnectionError, TimeoutError)) or type(error).__module__.startswith("aiohttp"):
+                raise  # which says nothing about the file
             return True
         if not np.array_equal(ours, theirs.astype(ours.dtype), equal_nan=True):
             return True

@@ -10,12 +10,14 @@ import functools
 import json
 import os
 import re
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from . import _engine
+from ._errors import BadInput, JobFailed
 from ._identity import is_url
-from ._lazy import require
+from ._lazy import NOT_RECOGNISED, require
 
 _ALIASES_VARIABLE = "BLOCKWORK_S3_ALIASES"
 _SIGNED_URLS_VARIABLE = "BLOCKWORK_SIGNED_URLS"
@@ -106,6 +108,25 @@ def url_of_zarr(array: Any) -> str:
     openers[url.rpartition("/")[0]] = functools.partial(
         xarray.open_dataset, store, engine="zarr", group=array.path.rpartition("/")[0] or None)
     return url
+
+
+def patiently(url: str, ask: Callable[[], Any]) -> Any:
+    """Repeats a request of fsspec or obstore for as long as the engine would one of its own."""
+    answers, errors = [], []
+
+    def has_answered(seconds: float) -> bool:
+        try:
+            answers.append(ask())
+        except (BadInput, JobFailed, *NOT_RECOGNISED):
+            raise
+        except Exception as error:  # each library has its own
+            errors[:] = [type(error).__name__]  # its text may hold a signature
+            time.sleep(seconds)
+        return bool(answers)
+
+    if not _engine.wait_for_input(has_answered):
+        raise JobFailed(f"cannot read {url} ({errors[0]}): {_engine.describe_timeout()}")
+    return answers[0]
 
 
 def etag_of(file: Any) -> str | None:

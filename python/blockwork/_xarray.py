@@ -144,13 +144,16 @@ class Files:
         return self._files[path] if name else _engine.Dataset([os.path.dirname(path)]).files()[0]
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
-        with contextlib.suppress(*NOT_RECOGNISED):
-            path, name = _array_in_file(stack[-1])
+        def is_replaced() -> bool:
             if name and is_url(path) and (as_opened := _urls.etag_of(stack[-1].datastore._manager._args[0])):
-                return path if as_opened != self._files[path].etag() else None
+                return as_opened != self._files[path].etag()
             remembered = variable.attrs | variable.encoding if variable.encoding.get("source") == path else None
             stored = name and self._stored(path, name)  # a Zarr array is compared by Zarr itself
-            return path if check().is_replaced(stack, path, stored, remembered) else None
+            return check().is_replaced(stack, path, stored, remembered)
+
+        with contextlib.suppress(*NOT_RECOGNISED):
+            path, name = _array_in_file(stack[-1])
+            return path if (_urls.patiently(path, is_replaced) if is_url(path) else is_replaced()) else None
         return None
 
     @staticmethod

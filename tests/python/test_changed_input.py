@@ -118,6 +118,24 @@ def test_cells_that_the_script_has_moved_are_not_taken_for_a_new_store(move):
     np.testing.assert_array_equal(bw.reduce(moved, "mean", "x", processes=1), moved.mean("x"))
 
 
+@pytest.mark.parametrize("version, statuses", [(2, []), (3, [None, 503, None, 503])], ids=["Zarr 2", "503s"])
+def test_a_store_that_xarray_has_opened_from_the_web_is_read(tmp_path, script, version, statuses):
+    forecast(1).to_zarr("a.zarr", zarr_format=version)
+    job, left = script("""
+        import sys, xarray as xr, blockwork as bw
+        sst = xr.open_zarr(sys.argv[1]).sst
+        open("is opened", "w").close()
+        print(bw.reduce(sst, "mean", "x", processes=1).values.tolist())
+        """), list(statuses)
+
+    def fault(path):
+        return left.pop(0) if left and path.endswith("sst/zarr.json") and (tmp_path / "is opened").exists() else None
+
+    with serving(tmp_path, fault=fault) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.stdout == "[1.0, 2.0, 3.0]\n" and not left, done.stderr
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("opening", [
     "bw.open(url, 'sst')", "xr.open_zarr(url, chunks=None, storage_options={'allow_redirects': True}).sst"],
