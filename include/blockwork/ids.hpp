@@ -29,6 +29,10 @@ using Round = Id<struct RoundTag, std::uint64_t>;
 // Rises whenever members, placement or coordinator change.
 using Epoch = Id<struct EpochTag, std::uint32_t>;
 
+// A random number that is drawn for the first record of a job's ledger, and so survives a resume.
+// The same job on another ledger, or on one that has been emptied, is another run.
+using RunId = Id<struct RunTag, std::uint64_t>;
+
 }  // namespace bw
 
 template <class Tag, class Number>

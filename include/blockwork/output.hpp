@@ -83,6 +83,7 @@ struct OutputContext {
   std::string job;      // a word that is the same on every machine and after a resume
   std::string machine;  // the launcher's name, which is unique within the job
   int launchers = 1;    // how many the job has: one for each machine, or one for a local cluster
+  RunId run{};          // known from Output::on_run on
 };
 
 // A piece whose bytes a worker has stored beside the output, in place of sending them.
@@ -109,6 +110,11 @@ class Output {
   virtual void check_for(const Provenance& /*job*/) {}
   // Called in every launcher before it starts its workers. Throws BadInput.
   virtual void prepare(const OutputContext& context) = 0;
+
+  // Called in a launcher once it has the run's first record, and in a worker in each epoch. There
+  // `members` has the OutputContext::instance of each live machine, unless the job has only one
+  // host.
+  virtual void on_run(RunId /*run*/, const std::vector<std::uint64_t>& /*members*/) {}
 
   // Called in a worker with each piece that it emits, and returns what the log is to hold. If every
   // machine can read what is stored beside the output, that is only a note of where the bytes are.

@@ -8,6 +8,7 @@
 
 namespace bw {
 
+std::vector<fs::path> stores_of(const PreparedJob& job);  // on this host
 std::vector<std::string> result_holders(const Record& record);
 
 // Checks that the outputs can be written. Call it before the nodes are started. Throws BadInput.

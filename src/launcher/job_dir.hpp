@@ -11,7 +11,7 @@
 //   shown-record  likewise, the last that status itself read
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   logs/         m0.jsonl and so on, and a profile for each launch
-//   m0/, m1/      the machines' stores
+//   m0/, m1/      the machines' stores, each marked with the run that it serves
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
 //   from-start    the job's commit is to be dropped when the program next comes to it
 //

@@ -295,10 +295,13 @@ void JobSequence::wait_for_leader(bool has_run) {
 // a result.
 void JobSequence::check_published(const Outputs& outputs) const {
   if (outputs.empty() || (job_ >= jobs_begun_before_ && !dir_.has_result(job_ + 1))) return;
-  const std::unique_ptr<Registers> ledger =
-      storage::open_registers(dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with);
+  const LedgerPlace place = dir_.ledger_of(job_, first_.node->ledger);
+  const std::unique_ptr<Registers> ledger = storage::open_registers(place, first_.node->share_with);
+  LedgerClient records(place);
+  while (!records.refresh()) std::this_thread::sleep_for(Timeouts::ledger_retry);
+  if (!records.latest().record) return;
   std::optional<std::vector<Bytes>> summaries;
-  while (!(summaries = Publisher::published_summaries(*ledger))) {
+  while (!(summaries = Publisher::published_summaries(*ledger, records.latest().record->run))) {
     std::this_thread::sleep_for(Timeouts::ledger_retry);
   }
   for (std::size_t i = 0; i < std::min(outputs.size(), summaries->size()); ++i) {

@@ -4,10 +4,12 @@
 
 #include <thread>
 
+#include "launcher/delivery.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace bw {
 namespace {
@@ -49,11 +51,34 @@ void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
   const std::optional<Record> seen = last_known(job.dir).record;
   const std::uint64_t version = reading.record ? reading.record->version : 0;
   if (!seen || seen->fingerprint != job.file.fingerprint) return;
+  if (reading.record && reading.record->run != seen->run) return;  // versions do not compare
   if (!seen->commit || is_done(*seen) || version >= seen->version) return;
   throw JobFailed(
       fmt::format("the ledger has gone back from version {} to {}: put the right one in its place, "
                   "or drop the commit with: {}",
                   seen->version, version, job.resume_command(/*drops_commit=*/true)));
+}
+
+// Lets this host's stores serve the ledger's run, unless they may hold all that is left of another.
+// Only their marks are sure to have outlasted a loss of power, so the copy of the record can say
+// that the other run is over, but not that it had saved nothing.
+void hand_over_stores(const PreparedJob& job, const std::optional<Record>& record) {
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  for (const fs::path& store : stores_of(job)) {
+    const std::optional<RunId> run = storage::run_of_store(store);
+    if (!run || (record && record->run == run)) continue;
+    const bool is_over =
+        seen && seen->run == run && seen->outcome && (is_done(*seen) || !seen->commit);
+    if (!is_over && !job.from_start) {
+      throw JobFailed(fmt::format(
+          "the ledger has gone back: it {}, and this machine has replicas of an earlier one; put "
+          "the right ledger in its place, or drop them with: {}",
+          record ? "holds another run of the job" : "holds no run",
+          job.resume_command(/*drops_commit=*/true)));
+    }
+    std::error_code ignored;  // the node then refuses to start
+    fs::remove(through_held(storage::run_mark(store, *run)), ignored);
+  }
 }
 
 // Whether the coordinator is a process that this machine had not heard of when it stopped.
@@ -123,7 +148,9 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   if (const Joining& joining = job.setup.joining;
       joining.peer && joining.record && !job.from_start) {
     const std::optional<Record> seen = read_record_copy(job.dir.last_record());
-    if (!seen || (!seen->outcome && seen->version <= joining.record->version)) return {};
+    if (!seen || (!seen->outcome && seen->run == joining.record->run &&
+                  seen->version <= joining.record->version))
+      return {};
   }
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
@@ -132,13 +159,18 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
     fs::remove(through_held(job.dir.shown_record()),
                ignored);  // it may be of a ledger that has been lost
     const bool has_acted = start_over(job, ledger);
+    hand_over_stores(job, ledger.latest().record);
     if (!job.file.node) job.dir.unmark_from_start();
     if (has_acted) return ledger.latest();
     say("--from-start is ignored here: other machines have gone on with the job since this one "
         "stopped");
   }
+  if (!job.from_start) {
+    if (!job.file.node) ledger.amend([](Record& /*record*/) { return false; });  // only reads it
+    check_not_gone_back(job, ledger.latest());
+    hand_over_stores(job, ledger.latest().record);
+  }
   if (job.resumed) clear_failure(job, ledger);
-  if (!job.from_start) check_not_gone_back(job, ledger.latest());
   return ledger.latest();
 }
 

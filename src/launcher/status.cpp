@@ -115,7 +115,8 @@ LedgerReading last_known(const JobDir& dir) {
   LedgerReading known;
   for (const fs::path& copy : {dir.last_record(), dir.shown_record()}) {
     std::optional<Record> record = read_record_copy(copy);
-    if (record && (!known.record || record->version > known.record->version)) {
+    if (record && (!known.record ||
+                   (record->run == known.record->run && record->version > known.record->version))) {
       known.record = std::move(record);
     }
   }

@@ -41,6 +41,9 @@ class Store {
   // Allows every other blob to be deleted, now or later. A blob that a later `put` or `lacking`
   // finds present stays until the next call of this function.
   virtual void keep_only(std::vector<Hash> hashes) = 0;
+
+  // From now on no sync succeeds before the store durably says that it serves this run.
+  virtual void dedicate(RunId /*run*/) {}
 };
 
 // One versioned value that is changed only by compare-and-swap, with the coordinator's status
@@ -189,6 +192,8 @@ class NodeHost : public Host {
  public:
   virtual std::uint64_t random() = 0;
   virtual Store& store() = 0;
+  // The run to which an earlier process has dedicated the store, if any has.
+  virtual std::optional<RunId> stored_run() { return std::nullopt; }
   virtual Ledger& ledger() = 0;
 
   // The destination may be the node itself.

@@ -96,7 +96,7 @@ bool keeps_every_schedule(const Record& before, const Record& next) {
 
 void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count) {
   if (!before.view) return;
-  BW_REQUIRE(!before.outcome);
+  BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
   BW_REQUIRE(counters_rise_with_each_change(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));

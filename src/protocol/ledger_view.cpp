@@ -14,6 +14,9 @@ void LedgerView::learn(Record record) {
         {OutcomeKind::bad_input,
          "the ledger belongs to a job with another program, plan, input or secret"});
   }
+  const std::optional<RunId> own = record_.view ? record_.run : context_.host.stored_run();
+  if (own && record.run != own) return refuse_other_run();
+  if (!record_.view) context_.host.store().dedicate(record.run);
   if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance) {
     status_ = {};
     status_seen_at_.reset();
@@ -28,6 +31,14 @@ bool LedgerView::refuses_writes() const {
   constexpr int min_failed_swaps = 3;
   return failed_swaps_ >= min_failed_swaps &&
          context_.now - swap_failed_at_ < 3 * Timeouts::ledger_call;
+}
+
+// Another run's records would make garbage of this machine's replicas.
+void LedgerView::refuse_other_run() {
+  context_.host.refuse(
+      {OutcomeKind::failed,
+       "the ledger has gone back: it does not hold the run of which this machine has replicas; put "
+       "the right one in its place, or drop them with: blockwork resume --from-start"});
 }
 
 void LedgerView::refresh(Duration age) {
@@ -55,6 +66,7 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
                      "acknowledged, and cannot be trusted",
                      known, entry.version)});
   }
+  if (entry.version == 0 && context_.host.stored_run()) return refuse_other_run();
   read_at_ = asked_at;
   if (write_ == Write::unsure) write_ = Write::idle;
   if (entry.version > record_.version) {

@@ -47,6 +47,7 @@ class LedgerView {
     unsure,  // A compare-and-swap did not win, and nothing has been read since.
   };
 
+  void refuse_other_run();
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
   void on_status(const Bytes& bytes, Time asked_at);
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import socket
 import sys
@@ -27,6 +28,18 @@ def test_one_holder_delivers_and_either_can_again(jobs, start_node):
         assert given[name] or json.loads(nodes[name].stdout)["delivered_by"] in NAMES
     again = answers({name: start_node(name, probe.command("--json")) for name in NAMES})
     assert [answer for answer in again.values() if answer] == [probe.answer()] * 2
+
+
+def test_the_registers_of_an_earlier_run_do_not_say_that_this_one_is_published(jobs, start_node):
+    for rounds in [20, 21]:
+        probe = Probe(jobs, rounds)
+        given = answers({name: start_node(name, probe.command("--json"), machines=2) for name in NAMES[:2]})
+        assert set(given.values()) == {None, probe.answer()}
+        for name in NAMES[:2]:
+            shutil.rmtree(jobs.folder / name)
+        for file in (jobs.folder / "ledger").iterdir():
+            if file.is_file():
+                file.unlink()
 
 
 def test_a_node_can_start_late_and_again(jobs, start_node):

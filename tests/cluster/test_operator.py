@@ -164,3 +164,40 @@ def test_a_map_does_not_replace_the_input(jobs):
     (jobs.folder / "map.png").symlink_to("ocean.nc")
     refusal = blockwork("census ocean.nc -o catalog.csv --map map.png", LAYOUT, cwd=jobs.folder)
     assert refusal.returncode == 2 and "would replace the input" in refusal.stderr
+
+
+def stopped_after_a_commit(start_node, command, name):
+    node = start_node(name, command, machines=1)
+    node.wait_for(lambda status: status["commits"] > 0)
+    node.kill()
+    return node
+
+
+def test_a_store_knows_its_run_without_the_files_that_were_never_synced(jobs, probe, start_node):
+    command = probe.command("--json --commit 3")
+    node = stopped_after_a_commit(start_node, command, "ash")
+    for copy in ["last-record", "shown-record"]:
+        (node.dir / copy).write_bytes(b"")  # as XFS leaves them after a loss of power
+    away = (jobs.folder / "ledger").rename(jobs.folder / "away")
+    probe.clear("slow")
+    assert "the ledger has gone back" in start_node("ash", command, machines=1).outcome(exit_status=1)["reason"]
+    away.rename(jobs.folder / "ledger")
+    outcome = jobs.resume(node).outcome()
+    assert (outcome["answer"], outcome["recoveries"] > 0) == (probe.answer(), True)
+
+
+def test_a_machine_does_not_join_a_run_that_others_have_begun_on_a_wrong_ledger(jobs, probe, start_node):
+    command = probe.command("--json --commit 3")
+    node = stopped_after_a_commit(start_node, command, "ash")
+    ledger = jobs.folder / "ledger"
+    newest = max(ledger.glob("record-????????")).name
+    away = ledger.rename(jobs.folder / "away")
+    other = start_node("birch", command, machines=1)
+    wait_until(lambda: any(record.name > newest for record in ledger.glob("record-????????")), "a higher version")
+    probe.clear("slow")
+    assert "another run" in start_node("ash", command, machines=1).outcome(exit_status=1)["reason"]
+    other.kill()
+    shutil.rmtree(ledger)
+    away.rename(ledger)
+    outcome = jobs.resume(node).outcome()
+    assert (outcome["answer"], outcome["recoveries"] > 0) == (probe.answer(), True)

@@ -323,6 +323,15 @@ TEST_P(Staging, AFilesNameTellsWhichPieceOfTheLogItIs) {
   launcher.write(log)->publish();
 }
 
+TEST_P(Staging, ThePiecesOfAnotherRunAreNotRemoved) {
+  const Launcher launcher(path);
+  const std::vector<Bytes> log = launcher.emit();
+  const Launcher other(path);
+  other.output().on_run(RunId(7), {});
+  other.clean_up();
+  launcher.write(log)->publish();
+}
+
 TEST_P(Staging, AWriterThatHasCaughtUpDoesWithoutPiecesThatWereStagedAgain) {
   const Launcher launcher(path);
   const std::vector<Bytes> first = launcher.emit(Epoch(1));

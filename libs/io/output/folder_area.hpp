@@ -4,7 +4,7 @@
 //
 //   .blockwork-JOB-OUTPUT-staged/
 //     markers/MACHINE                      one from each launcher, so that sharing is seen
-//     pieces-RANDOM/EPOCH-BLOCK-HASH.N     one folder for each worker
+//     pieces-RUN-RANDOM/EPOCH-BLOCK-HASH.N one folder for each worker
 //     attempt-RANDOM/output.part           one folder for each attempt
 //
 // The names inside cannot be guessed. So even if another account makes a folder of this name after

@@ -31,9 +31,12 @@ std::string name_of_file(const Receipt& receipt, Hash piece, std::size_t index) 
                      receipt.block.value, piece.high, piece.low, index);
 }
 
+std::string prefix_of_folders(RunId run) { return fmt::format("pieces-{:016x}-", run.value); }
+
 }  // namespace
 
-std::optional<StagedPiece> piece_of_file(const std::string& file) {
+std::optional<StagedPiece> piece_of_file(const std::string& file, RunId run) {
+  if (!file.starts_with(prefix_of_folders(run))) return std::nullopt;
   std::uint64_t epoch = 0;
   std::uint64_t block = 0;
   Hash hash;
@@ -85,11 +88,12 @@ void fail_for_bad_part(const Destination& destination, const Part& part, std::si
       part.file, bytes_found == 0 ? "missing" : "damaged"));
 }
 
-Bytes PieceStager::stage(StagingArea& area, Bytes piece, Epoch epoch, BlockId block) {
+Bytes PieceStager::stage(const Destination& destination, Bytes piece, Epoch epoch, BlockId block) {
+  StagingArea& area = destination.area();
   if (!area.is_shared()) return piece;
   auto logged = from_bytes<LoggedPiece>(piece);
   if (logged.use == Use::copy && !area.is_worth_copying(piece.size())) return piece;
-  if (folder_.empty()) folder_ = "pieces-" + random_word();
+  if (folder_.empty()) folder_ = prefix_of_folders(destination.context().run) + random_word();
   Receipt& receipt = logged.receipt.emplace(Receipt{epoch, block, folder_, pieces_++, {}});
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
   for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));

@@ -36,7 +36,7 @@ Bytes read_part(const Destination& destination, const Part& part);
 class PieceStager {
  public:
   // Returns the piece as it is if its parts must travel, as they also do if the storage is full.
-  Bytes stage(StagingArea& area, Bytes piece, Epoch epoch, BlockId block);
+  Bytes stage(const Destination& destination, Bytes piece, Epoch epoch, BlockId block);
 
  private:
   std::string folder_;
@@ -46,7 +46,8 @@ class PieceStager {
 // For Output::contents_of. Parts that are adopted stay in use, so they have none.
 std::optional<Hash> contents_of_copy(const Bytes& piece);
 
-// The piece that a staged file belongs to, from the file's name.
-std::optional<StagedPiece> piece_of_file(const std::string& file);
+// The piece that a staged file belongs to, from the file's name. Nothing if it is another run's,
+// whose commit may need it.
+std::optional<StagedPiece> piece_of_file(const std::string& file, RunId run);
 
 }  // namespace bw::io

@@ -37,8 +37,12 @@ class StagedOutput : public Interface {
     destination_.area().enter();
   }
 
+  void on_run(RunId run, const std::vector<std::uint64_t>& /*members*/) final {
+    destination_.set_run(run);
+  }
+
   Bytes stage(Bytes piece, Epoch epoch, BlockId block) final {
-    return stager_.stage(destination_.area(), std::move(piece), epoch, block);
+    return stager_.stage(destination_, std::move(piece), epoch, block);
   }
 
   std::optional<Hash> contents_of(const Bytes& piece) const final {
@@ -47,7 +51,7 @@ class StagedOutput : public Interface {
 
   void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) final {
     destination_.area().remove_files_if([&](const std::string& file) {
-      const std::optional<StagedPiece> piece = piece_of_file(file);
+      const std::optional<StagedPiece> piece = piece_of_file(file, destination_.context().run);
       return piece && is_garbage(*piece);
     });
   }

@@ -277,7 +277,10 @@ void LeaderElection::bootstrap() {
       (!is_bootstrap_node_ || context_.settings.machines > max_machines_to_bootstrap_unread))
     return;
 
+  if (context_.host.stored_run()) return;  // LedgerView refuses a ledger that turns out to be empty
+
   Record first;
+  first.run = RunId(context_.self.instance.value);  // a process proposes no other first record
   first.fingerprint = context_.settings.fingerprint;
   first.generation = Generation(1);
   first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});

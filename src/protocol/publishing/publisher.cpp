@@ -1,13 +1,13 @@
 #include "protocol/publishing/publisher.hpp"
 
+#include <fmt/format.h>
+
 #include <blockwork/errors.hpp>
 #include <ranges>
 
 namespace bw {
 
 using Answer = RoleLease::Answer;
-
-constexpr const char* role_name = "publisher";
 
 void refuse_if_superseded(const Output& output, const Bytes& summary) {
   if (output.is_published(summary) || !output.is_occupied()) return;
@@ -17,12 +17,16 @@ void refuse_if_superseded(const Output& output, const Bytes& summary) {
       "with: blockwork resume --from-start. Give each job a path of its own");
 }
 
+RoleLease::Role Publisher::role_in(RunId run) {
+  return {fmt::format("publisher-{:016x}", run.value)};
+}
+
 Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
                      PublisherHost& host)
     : job_(std::move(job)),
       attempts_(attempts),
       host_(host),
-      lease_(registers, {role_name}, job_.machine, process),
+      lease_(registers, role_in(job_.run), job_.machine, process),
       has_head_start_(job_.is_first_holder && !attempts.own().empty()) {}
 
 Publisher::Status Publisher::step() {
@@ -189,8 +193,8 @@ bool Publisher::read_to_the_end(RoleLease& lease, const std::function<Time()>& n
   return answer != Answer::unanswered;
 }
 
-std::optional<std::vector<Bytes>> Publisher::published_summaries(Registers& registers) {
-  RoleLease lease(registers, {role_name}, "", 0);
+std::optional<std::vector<Bytes>> Publisher::published_summaries(Registers& registers, RunId run) {
+  RoleLease lease(registers, role_in(run), "", 0);
   if (!read_to_the_end(lease, [] { return Time(); })) return std::nullopt;
   std::vector<Bytes> summaries;
   for (const RoleLease::Entry& entry : lease.entries()) {

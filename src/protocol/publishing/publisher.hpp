@@ -46,13 +46,14 @@ class Publisher {
  public:
   struct Job {
     std::string machine;
-    Epoch epoch;  // of the record that has the outcome. It tells one run of the job from the next.
+    Epoch epoch;  // of the record that has the outcome. It differs after a new start of the job.
     bool is_first_holder = false;
     // The launcher was started after the job had ended. If that has been published too, the user
     // wants the result again here, with any output that is missing.
     bool is_late = false;
     // A later job of the same program may have used an output's path, and then its file must stay.
     bool may_be_superseded = false;
+    RunId run{};
   };
   enum class Status : std::uint8_t {
     working,
@@ -62,6 +63,9 @@ class Publisher {
     not_needed,     // it has been published by another
     started_again,  // a later run of the job is being published
   };
+
+  // Epochs begin again in each run, and registers may outlast the records beside them.
+  static RoleLease::Role role_in(RunId run);
 
   // `process` is a random number.
   Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
@@ -79,7 +83,7 @@ class Publisher {
   std::string machine() const;
 
   // The outputs' summaries in the ledger's latest publication. Nothing if it does not answer.
-  static std::optional<std::vector<Bytes>> published_summaries(Registers& registers);
+  static std::optional<std::vector<Bytes>> published_summaries(Registers& registers, RunId run);
 
  private:
   enum class Stage : std::uint8_t {

@@ -13,6 +13,7 @@
 #include "runtime/machine/greeter.hpp"
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/workers.hpp"
+#include "storage/store/run_mark.hpp"
 #include "transport/tcp/tcp_transport.hpp"
 #include "transport/udp/probe_socket.hpp"
 
@@ -48,6 +49,7 @@ class NodeProcess final : public NodeHost {
               Address{machine.network.advertise, bound_port(listening)}, machine.store, getpid()},
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
+        stored_run_(storage::run_of_store(machine.store)),
         ledger_(open_ledger(job.ledger, post())),
         probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
                 [this](const Probe& probe) {
@@ -80,6 +82,7 @@ class NodeProcess final : public NodeHost {
   Time now() override { return Clock::now().time_since_epoch(); }
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
+  std::optional<RunId> stored_run() override { return stored_run_; }
   Ledger& ledger() override { return *ledger_; }
   void send_probe(const Address& node, const Probe& probe) override {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
@@ -209,6 +212,7 @@ class NodeProcess final : public NodeHost {
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;
+  std::optional<RunId> stored_run_;
   std::unique_ptr<Ledger> ledger_;
   ProbeSocket probes_;
   TcpTransport transport_;

@@ -71,7 +71,7 @@ std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
 
 bool PackSet::sync() {
   ++syncs_;
-  bool ok = claim_directory() && sync_names();
+  bool ok = claim_directory() && mark_run() && sync_names();
   for (auto& [number, pack] : packs_) ok = ok && sync_pack(number, pack);
   if (!ok) drop_unsynced();
   notice_losses();  // last, to see whatever was deleted while the disk worked
@@ -230,6 +230,13 @@ bool PackSet::sync_pack(PackNumber number, Pack& pack) {
   }
   if (number != growing_) pack.writer = {};
   return true;
+}
+
+// It is looked for each time, since the store may have been wiped.
+bool PackSet::mark_run() {
+  if (!run_ || status_of(run_mark(dir_, *run_))) return true;
+  names_synced_ = false;
+  return static_cast<bool>(File(run_mark(dir_, *run_), O_WRONLY | O_CREAT));
 }
 
 bool PackSet::sync_names() {

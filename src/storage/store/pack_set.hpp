@@ -5,6 +5,7 @@
 
 #include "storage/lock.hpp"
 #include "storage/store/pack.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace bw::storage {
 
@@ -24,6 +25,7 @@ class PackSet {
   std::vector<Hash> lacking(const std::vector<Hash>& hashes);
   bool sync();
   void keep_only(const std::vector<Hash>& hashes);
+  void dedicate(RunId run) { run_ = run; }
 
  private:
   using PackNumber = std::uint64_t;
@@ -57,6 +59,7 @@ class PackSet {
   std::optional<Bytes> read(Hash hash);
   bool append(std::span<const Blob> blobs);
   bool sync_pack(PackNumber number, Pack& pack);
+  bool mark_run();
   bool sync_names();
   void drop_unsynced();
   void compact(const std::vector<PackNumber>& sparse);
@@ -64,6 +67,7 @@ class PackSet {
   Path dir_;
   std::uint64_t full_pack_bytes_;
   Lock lock_;
+  std::optional<RunId> run_;
   std::map<PackNumber, Pack> packs_;
   Index index_;
   PackNumber next_pack_ = 1;

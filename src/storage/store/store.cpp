@@ -73,6 +73,10 @@ class DiskStore final : public Store {
     thread_.run([packs = packs_, hashes = std::move(hashes)] { packs->keep_only(hashes); });
   }
 
+  void dedicate(RunId run) override {
+    thread_.run([packs = packs_, run] { packs->dedicate(run); });
+  }
+
  private:
   template <class Result>
   void call(auto work, std::function<void(Result)> done) {

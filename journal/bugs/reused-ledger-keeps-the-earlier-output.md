@@ -1,0 +1,13 @@
+# A job on a reused ledger exited with 0, and left the earlier job's catalog
+
+Group: commits. Kind: wrong answer. Rank: 1. State: fixed.
+
+**How it showed.** After `rm ledger/*`, which leaves the folder `registers`, a job with other input wrote nothing and exited with 0.
+
+**Cause.** A publication was matched by its epoch alone, and epochs begin again with each first record.
+
+**Fix.** The publisher's registers are named with the run's id.
+
+**Test.** `test_node.py::test_the_registers_of_an_earlier_run_do_not_say_that_this_one_is_published`
+
+**Cost.** The registers have new names.
