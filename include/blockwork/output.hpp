@@ -82,8 +82,9 @@ class RowChunker {
 struct OutputContext {
   std::string job;      // a word that is the same on every machine and after a resume
   std::string machine;  // the launcher's name, which is unique within the job
-  int launchers = 1;    // how many the job has: one for each machine, or one for a local cluster
-  RunId run{};          // known from Output::on_run on
+  // A random number by which the record knows this launcher's node, or 0 on local machines.
+  std::uint64_t instance = 0;
+  RunId run{};  // known from Output::on_run on
 };
 
 // A piece whose bytes a worker has stored beside the output, in place of sending them.
@@ -116,8 +117,8 @@ class Output {
   // host.
   virtual void on_run(RunId /*run*/, const std::vector<std::uint64_t>& /*members*/) {}
 
-  // Called in a worker with each piece that it emits, and returns what the log is to hold. If every
-  // machine can read what is stored beside the output, that is only a note of where the bytes are.
+  // Called in a worker with each piece that it emits, and returns what the log is to hold. If what
+  // is stored beside the output outlasts any machine, that is only a note of where the bytes are.
   virtual Bytes stage(Bytes piece, Epoch /*epoch*/, BlockId /*block*/) { return piece; }
   // A block that runs again stages the same bytes under another name. If this gives one hash for
   // both pieces, a writer that has had the first can go on without the second.

@@ -91,6 +91,12 @@ class Cluster:
         self.machines = {f"m{i}": Machine(self, f"m{i}") for i in range(machines)}
         return self
 
+    def on_nfs(self, *exporters):
+        """The others take every folder for one on a file server."""
+        for machine in self:
+            machine.shim.is_nfs = machine.name not in exporters
+        return self
+
     def start(self):
         for machine in self:
             machine.start()

@@ -10,6 +10,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -31,6 +32,7 @@ struct Dials {
   std::atomic<std::int64_t> syncs_delayed;
   std::atomic<std::int64_t> fork_delay_ms;  // in a node and in its new worker
   std::array<char, 64> slow_files;          // a part of their path, in which * stands for anything
+  std::atomic<std::int64_t> is_nfs;         // every file system says that it is NFS
 };
 
 int forks_deep = 0;  // a launcher forks nodes, which fork workers
@@ -118,6 +120,12 @@ int epoll_wait(int poller, epoll_event* events, int most, int timeout_ms) {
 int fsync(int file) {
   delay_sync(file);
   return original(fsync, "fsync")(file);
+}
+
+int fstatfs(int file, struct statfs* about) noexcept {
+  const int failed = original(fstatfs, "fstatfs")(file, about);
+  if (dials().is_nfs != 0) about->f_type = 0x6969;
+  return failed;
 }
 
 int fdatasync(int file) {

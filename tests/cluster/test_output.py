@@ -142,14 +142,12 @@ def test_a_finished_job_leaves_the_files_that_it_has_published_alone(jobs, table
     assert leftovers(jobs.folder) == []
 
 
-def test_a_finished_job_whose_workers_wrote_the_chunks_keeps_its_store(jobs):
+def test_a_finished_job_writes_a_zarr_field_again(jobs):
     load = Writing(field="field.zarr")
     job = run(jobs, load, LAYOUT)
     assert load.check(jobs.resume(job).outcome(), jobs.folder)
     shutil.rmtree(jobs.folder / "field.zarr")
-    again = jobs.resume(job)
-    assert again.wait() == 1 and "--from-start" in again.stderr
-    assert not (jobs.folder / "field.zarr").exists()
+    assert load.check(jobs.resume(job).outcome(), jobs.folder)
 
 
 def start_one_machine_held(jobs, load):
@@ -218,7 +216,7 @@ def test_without_a_shared_path_one_machine_writes_and_either_of_two_can_again(cl
 
 def test_with_a_shared_path_every_machine_writes_its_own_chunks(cluster, jobs):
     load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(30, 21, 30))
-    cluster.build(load).start()
+    cluster.build(load).on_nfs().start()
 
     def workers_that_stage():
         cluster.allow(load.stride)
@@ -232,7 +230,7 @@ def test_with_a_shared_path_every_machine_writes_its_own_chunks(cluster, jobs):
 @pytest.mark.parametrize("is_shared", [False, True])
 def test_the_blocks_finish_the_chunks_of_a_zarr_table(cluster, jobs, is_shared):
     load = Writing(jobs.folder / "table.zarr" if is_shared else "table.zarr", "-", (4, 12, 12), (4, 4), 100_000)
-    cluster.build(load).start()
+    cluster.build(load).on_nfs().start()
     for machine in cluster:
         machine.shim.slow_syncs(1, "/pieces-*/")
     assert len(givers_of(cluster)) == 1
@@ -243,7 +241,7 @@ def test_the_blocks_finish_the_chunks_of_a_zarr_table(cluster, jobs, is_shared):
 def test_the_writer_dies_in_mid_job(cluster, jobs, is_shared):
     place = jobs.folder if is_shared else ""
     load = Writing(*(place and place / name or name for name in ["table.csv", "field.zarr"]), flaw="dice")
-    writer = writer_of(cluster.build(load, 4).start())
+    writer = writer_of(cluster.build(load, 4).on_nfs().start())
     cluster.wait_for_commit()
     writer.lose_power()
     assert writer not in givers_of(cluster)
@@ -253,7 +251,7 @@ def test_the_writer_dies_in_mid_job(cluster, jobs, is_shared):
 @pytest.mark.parametrize("table, field", FORMATS[:2])
 def test_an_evicted_writer_that_returns_after_the_rename_changes_nothing(cluster, jobs, table, field):
     load = Writing(jobs.folder / table, jobs.folder / field, cells=(20, 21, 30), flaw="dice")
-    writer = writer_of(cluster.build(load, 4).start())
+    writer = writer_of(cluster.build(load, 4).on_nfs().start())
     writer.signal(signal.SIGSTOP)
     cluster.finish(without=[writer])
     before = read_output(load.table), read_output(load.field)
@@ -265,7 +263,7 @@ def test_an_evicted_writer_that_returns_after_the_rename_changes_nothing(cluster
 
 def test_a_writer_that_pauses_as_it_publishes_is_replaced_and_spoils_nothing(cluster, jobs):
     load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", flaw="dice")
-    writer = writer_of(cluster.build(load).start())
+    writer = writer_of(cluster.build(load).on_nfs().start())
     writer.shim.slow_syncs(FOR_EVER, ".part")
     cluster.release()
     cluster.wait_for(lambda status: status["state"] == "done")
@@ -312,32 +310,89 @@ def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
 
 # ---- Pieces that the workers store beside the output
 
-def test_every_staged_file_is_synced_before_the_log_names_it(jobs):
-    load = Writing("table.csv", "field.zarr", cells=(2, 20, 30), blocks=(2, 3))
-    shim = Shim.create(jobs.folder / "dials")
-    shim.allow(FOR_EVER)
-    shim.slow_syncs(1, "/pieces-*/")
-    job = jobs.spawn([*shim.prefix, *load.command, *words(LAYOUT, "--json --dir", jobs.folder / "job")],
-                     jobs.folder / "job")
-    assert load.check(job.outcome(), jobs.folder)
+def test_every_staged_file_is_synced_before_the_log_names_it(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(2, 20, 30), blocks=(2, 3))
+    for machine in cluster.build(load, 4).on_nfs():
+        machine.shim.slow_syncs(1, "/pieces-*/")
+    assert givers_of(cluster.start())
     chunks = [*jobs.folder.glob("field.zarr/cell/c.*"), *jobs.folder.glob("field.zarr/roll/c.*")]
-    assert shim.syncs_delayed >= len(chunks) > 0
+    assert sum(machine.shim.syncs_delayed for machine in cluster) >= len(chunks) > 0
 
 
-def test_pieces_that_a_recovery_took_back_are_removed_while_the_job_runs(jobs):
-    load = Writing(field="field.zarr", cells=(60, 21, 30))
-    job, shim = start_held(jobs, load, LAYOUT, "--commit 100000 --recovery rollback")
-    advance_until(shim, lambda: len(staged_files(jobs.folder)) > 100, "pieces")
+def test_pieces_that_a_recovery_took_back_are_removed_while_the_job_runs(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(60, 21, 30))
+    load.commits = "--commit 100000"
+    cluster.build(load, 4, "--recovery rollback").on_nfs().start()
+    advance_until(cluster, lambda: len(staged_files(jobs.folder)) > 100, "pieces")
     taken_back = set(staged_files(jobs.folder))
-    send_signal(job.status()["machines"][3]["pids"], signal.SIGKILL)
-    advance_until(shim, lambda: not taken_back & set(staged_files(jobs.folder)), "their removal")
-    assert job.status()["state"] != "done"
-    shim.allow(FOR_EVER)
-    assert load.check(job.outcome(), jobs.folder) and leftovers(jobs.folder) == []
+    cluster.machines["m3"].kill()
+    advance_until(cluster, lambda: not taken_back & set(staged_files(jobs.folder)), "their removal")
+    assert cluster.status()["state"] != "done"
+    assert givers_of(cluster) and leftovers(jobs.folder) == []
 
 
 @pytest.mark.parametrize("flaw", ["", "dice"])
-def test_a_death_after_the_writer_has_copied_the_staged_pieces(jobs, flaw):
-    load = Writing(cells=(8, 300, 300), blocks=(2, 2), rows=40_000, flaw=flaw)
-    job = run(jobs, load, LAYOUT, "--commit 100000 --kill m3@6")
-    assert job.outcome()["recoveries"] >= 1 and "trying again" not in job.stderr
+def test_a_death_after_the_writer_has_copied_the_staged_pieces(cluster, jobs, flaw):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.nc", (8, 300, 300), (2, 2), 40_000, flaw)
+    load.commits = "--commit 100000"
+    first, *others = cluster.build(load, 4, "--kill m3@6").on_nfs()
+    first.start()
+    assert cluster.coordinator() is first  # so that m1 writes, as on local machines
+    for machine in others:
+        machine.start()
+    cluster.release()
+    (giver,) = cluster.answers([machine for machine in cluster if machine.name != "m3"])
+    assert giver.node.outcome()["recoveries"] >= 1
+    assert not any("trying again" in machine.node.stderr for machine in cluster)
+
+
+def commit_some_output(cluster, folder):
+    wait_until(lambda: cluster.wait_for_commit()["committed_round"] >= 6 and temporaries_in(folder), "a commit with rows")
+
+
+def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_missing(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
+    commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
+    for machine in cluster:
+        machine.kill()
+    first = min(staged_files(jobs.folder), key=lambda file: file.stat().st_mtime_ns)
+    away = first.rename(jobs.folder / "away")
+    cluster.start().release()
+    assert all(machine.node.wait() == 1 and "is missing" in machine.node.stderr for machine in cluster)
+    assert not load.field.exists()
+    away.rename(first)
+    assert cluster.start().answers(cluster) and leftovers(jobs.folder) == []
+
+
+def test_a_folder_that_a_machine_of_the_job_exports_holds_no_only_copy(cluster, jobs):
+    folder = jobs.folder / "exported"
+    folder.mkdir()
+    load = Writing(folder / "table.csv", folder / "field.zarr", cells=(40, 21, 30))
+    commit_some_output(cluster.build(load).on_nfs("m0").start(), folder)
+    assert staged_files(folder) == []
+    cluster.machines["m0"].lose_power()
+    folder.rename(jobs.folder / "lost")
+    folder.mkdir()
+    assert givers_of(cluster)
+
+
+def test_the_disk_of_a_machine_that_began_alone_holds_no_only_copy(jobs, start_node):
+    shim = Shim.create(jobs.folder / "dials")
+    shim.is_nfs = True
+    shim.slow_syncs(1, "/pieces-*/")
+    load = Writing(field="field.zarr")
+    node = start_node("ash", [*shim.prefix, *load.command, "--json"], machines=1)
+    assert load.check(node.outcome(), jobs.folder) and shim.syncs_delayed == 0
+
+
+def test_the_markers_of_killed_launchers_do_not_make_a_folder_look_shared(cluster):
+    load = Writing(field="field.zarr", cells=(40, 21, 30))
+    first, second = cluster.build(load, 2).on_nfs().start()
+    cluster.wait_for_commit()
+    for machine in cluster:
+        machine.kill()
+    first.home, second.home = second.home, first.home  # as when a scheduler numbers the hosts anew
+    for machine in cluster:
+        machine.shim.slow_syncs(1, "/pieces-*/")
+    assert givers_of(cluster.start())
+    assert not any(machine.shim.syncs_delayed for machine in cluster)

@@ -82,16 +82,14 @@ def test_a_failed_job_leaves_the_earlier_output_and_nothing_that_opens(run, tmp_
     check(output, ocean + 1)
 
 
-def test_a_lost_chunk_fails_the_job(run, tmp_path, ocean):
-    def lose_a_chunk(tile, block):
-        if block.id == 0:
-            next(tmp_path.glob(".blockwork-*staged/pieces-*/*.1")).unlink()
+def test_no_chunk_is_kept_only_beside_the_output(run, tmp_path, ocean):
+    def look_for_chunks(tile):
+        assert not list(tmp_path.glob(".blockwork-*staged/pieces-*"))
 
     job = doubling(ocean, tmp_path / "out.zarr", blocks=(1, 2, 2))
-    job.each(lose_a_chunk)
-    with pytest.raises(bw.JobFailed, match=r"\.1 in the staging area beside it is missing"):
-        run(job)
-    assert not (tmp_path / "out.zarr").exists()
+    job.each(look_for_chunks)
+    run(job)
+    check(tmp_path / "out.zarr", ocean)
 
 
 def test_masked_cells_are_written_as_nan(run, tmp_path):

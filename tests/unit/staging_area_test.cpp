@@ -27,6 +27,18 @@ using testing::ThrowsMessage;
 
 constexpr uid_t another_account = 61002;
 
+// Makes the markers say that the folder is on a file server, so that pieces are staged there.
+void pretend_network(const fs::path& folder) {
+  for (const std::string& area : storage::names_in(folder).value_or(std::vector<std::string>())) {
+    const fs::path markers = folder / area / "markers";
+    for (const std::string& name :
+         storage::names_in(markers).value_or(std::vector<std::string>())) {
+      if (name.starts_with("local-"))
+        fs::rename(markers / name, markers / ("network-" + name.substr(6)));
+    }
+  }
+}
+
 // One launcher of a job that writes a table of noise, and its one worker.
 class Launcher {
  public:
@@ -35,7 +47,9 @@ class Launcher {
       : table_(TableFile::make(path, "row")) {
     table_->add_column({column, DataType::int64});
     table_->check_for(provenance);
-    table_->prepare({"job", "m0"});
+    table_->prepare({"job", "m0", 1});
+    table_->on_run(RunId(1), {1});
+    pretend_network(path.parent_path());
   }
 
   Output& output() const { return *table_; }
@@ -231,7 +245,7 @@ TEST_P(Staging, AFencedWriterPublishesNothing) {
 TEST(StagingOfAStore, ADraftThatHasLostAChunkIsNotPublished) {
   const storage_rig::Scratch dir;
   const Launcher launcher(dir / "out.zarr");
-  launcher.output().prepare({"job", "m0", 2});  // the other launcher does not see the folder
+  launcher.output().on_run(RunId(1), {1, 2});  // the other launcher does not see the folder
   const auto writer = launcher.write(launcher.emit());
   const auto remove_chunk = [&] {
     for (const auto& entry : fs::recursive_directory_iterator(dir / "")) {

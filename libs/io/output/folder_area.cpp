@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -31,6 +32,32 @@ constexpr std::uint64_t min_bytes_to_stage_a_copy = 16 << 10;
 constexpr std::uint64_t min_free_bytes_for_copies = 1 << 30;
 
 constexpr std::string_view attempt_prefix = "attempt-";
+
+// A marker's name says on what its launcher has found the area.
+constexpr std::string_view on_network = "network-";
+constexpr std::string_view on_own_disk = "local-";
+
+std::string name_of_marker(std::string_view kind, std::uint64_t instance) {
+  return fmt::format("{}{:016x}", kind, instance);
+}
+
+// FUSE is left out, since it may just as well keep its files on this machine.
+bool is_on_network(const fs::path& folder) {
+  constexpr std::array<std::uint32_t, 8> kinds{
+      0x6969,      // NFS
+      0x0bd00bd0,  // Lustre
+      0x47504653,  // GPFS
+      0x19830326,  // BeeGFS
+      0x00c36400,  // Ceph
+      0xff534d42,  // CIFS
+      0xfe534d42,  // SMB2
+      0xaad7aaea,  // PanFS
+  };
+  const Fd opened(::open(folder.c_str(), O_PATH | O_CLOEXEC));
+  struct statfs about {};
+  return opened && ::fstatfs(opened.get(), &about) == 0 &&
+         std::ranges::count(kinds, static_cast<std::uint32_t>(about.f_type)) > 0;
+}
 
 // Linux refuses the same links, but only if fs.protected_symlinks is set. Elsewhere than in a
 // folder with the sticky bit, a colleague's link to a project's folder is nothing unusual.
@@ -78,10 +105,19 @@ class FolderArea final : public StagingArea {
   // If the marker cannot be made, nothing is staged.
   void enter() override {
     if (is_anothers()) throw BadInput(distrust());
+    const std::uint64_t instance = destination_.context().instance;
+    const bool is_safe = instance != 0 && is_on_network(target_.parent_path());
+    const std::string machine = "-" + short_hash(destination_.context().machine);
+    marker_name_ = name_of_marker(is_safe ? on_network : on_own_disk, instance) + machine;
     has_entered_ = make_inside([&] {
       ::mkdir(marker().parent_path().c_str(), 0777);
       return !!Fd(::open(marker().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
     });
+    if (!has_entered_) return;
+    const fs::path markers = marker().parent_path();
+    for (const std::string& name : names_in(markers)) {  // those of launchers that were killed
+      if (name.ends_with(machine) && name != marker_name_) ::unlink((markers / name).c_str());
+    }
   }
 
   void leave(bool is_over) noexcept override {
@@ -150,12 +186,26 @@ class FolderArea final : public StagingArea {
     in_parallel(garbage.size(), threads, [&](std::size_t i) { ::unlink(garbage[i].c_str()); });
   }
 
-  // If this is ever wrong, the writer misses a piece and the job fails. No answer is wrong.
+  void on_members(const std::vector<std::uint64_t>& members) override {
+    members_ = members;
+    is_shared_ = false;
+    next_look_ = {};
+  }
+
+  // A machine that exports the folder finds it on its own disk. Its marker counts against the
+  // folder also while that machine is no member.
   bool is_shared() override {
     const auto now = std::chrono::steady_clock::now();
-    if (is_shared_ || !has_entered_ || now < next_look_) return is_shared_;
+    if (is_shared_ || !has_entered_ || members_.empty() || now < next_look_) return is_shared_;
     next_look_ = now + marker_check_interval;
-    is_shared_ = std::ssize(names_in(marker().parent_path())) >= destination_.context().launchers;
+    std::set<std::string> names;  // without their machines
+    for (const std::string& name : names_in(marker().parent_path()))
+      names.insert(name.substr(0, name.rfind('-')));
+    const auto is_local = [](const std::string& name) { return name.starts_with(on_own_disk); };
+    const auto sees_it = [&](std::uint64_t member) {
+      return names.contains(name_of_marker(on_network, member));
+    };
+    is_shared_ = std::ranges::none_of(names, is_local) && std::ranges::all_of(members_, sees_it);
     return is_shared_;
   }
 
@@ -204,9 +254,7 @@ class FolderArea final : public StagingArea {
     return through_held(name_of_root());
   }
 
-  fs::path marker() const {
-    return root() / "markers" / short_hash(destination_.context().machine);
-  }
+  fs::path marker() const { return root() / "markers" / marker_name_; }
 
   // Whether the area is there, and nobody else can write to it.
   bool is_own() const { return held().is_own() && !is_anothers(); }
@@ -257,7 +305,9 @@ class FolderArea final : public StagingArea {
   mutable std::mutex mutex_;  // guards the next two
   mutable HeldFolder held_;
   mutable fs::path held_name_;
+  std::string marker_name_ = "none";  // until it has entered
   bool has_entered_ = false;
+  std::vector<std::uint64_t> members_;
   bool is_shared_ = false;
   std::chrono::steady_clock::time_point next_look_{};
   std::set<fs::path> folders_;  // that this worker has made

@@ -3,7 +3,7 @@
 // The staging area of an output in a file system: a folder beside it that only this user can enter.
 //
 //   .blockwork-JOB-OUTPUT-staged/
-//     markers/MACHINE                      one from each launcher, so that sharing is seen
+//     markers/KIND-INSTANCE-MACHINE        one from each launcher, so that sharing is seen
 //     pieces-RUN-RANDOM/EPOCH-BLOCK-HASH.N one folder for each worker
 //     attempt-RANDOM/output.part           one folder for each attempt
 //

@@ -37,8 +37,9 @@ class StagedOutput : public Interface {
     destination_.area().enter();
   }
 
-  void on_run(RunId run, const std::vector<std::uint64_t>& /*members*/) final {
+  void on_run(RunId run, const std::vector<std::uint64_t>& members) final {
     destination_.set_run(run);
+    destination_.area().on_members(members);
   }
 
   Bytes stage(Bytes piece, Epoch epoch, BlockId block) final {

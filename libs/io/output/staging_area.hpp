@@ -89,7 +89,9 @@ class StagingArea {
 
   // ---- In a worker
 
-  // Whether every machine of the job sees the area.
+  virtual void on_members(const std::vector<std::uint64_t>& /*members*/) {}  // see Output::on_run
+  // Whether every live machine sees the area, and it lies on none of their disks. Only then may it
+  // hold the one copy of a piece.
   virtual bool is_shared() = 0;
   // Whether to stage a piece of this size, given that the output will be a copy of it.
   virtual bool is_worth_copying(std::uint64_t bytes) const = 0;

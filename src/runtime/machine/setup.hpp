@@ -47,6 +47,8 @@ struct JobSetup {
   std::uint64_t memory_bytes = 0;              // of each machine
   std::vector<FaultTrigger> fault_triggers{};  // by rising round
   Joining joining{};
+  // Of the one node under `blockwork node`, whose launcher marks the staging areas with it.
+  NodeInstanceId instance{random_number()};
 
   int cores_per_worker() const { return std::max(1, static_cast<int>(1.001 / workers_per_core)); }
   // How many threads each worker may give to OpenMP and the like.
