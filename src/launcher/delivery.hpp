@@ -16,13 +16,19 @@ OutputFiles prepare_outputs(const PreparedJob& job);
 
 struct Delivery {
   std::optional<Result> result;  // if it was given here
-  std::string machine;           // otherwise the one that has written the output, or is to
+  std::string machine;           // otherwise the one that has written the output
 };
 
-// Reads the result from this host's stores, publishes the plan's outputs, and calls `write_output`,
-// unless another machine does so. `is_late` says that the job had ended before this launch. Throws
-// JobFailed if this machine's replica is gone, or it cannot write.
-Delivery deliver(const PreparedJob& job, const Record& record, OutputFiles& outputs, bool is_late,
-                 const std::function<void(Result&)>& write_output);
+// When this machine came to the job.
+struct Arrival {
+  bool is_late = false;    // the job had ended before this launch
+  bool took_part = false;  // in this launch or an earlier one, it saw the run before that ended
+};
+
+// Reads the result from this host's stores, publishes the plan's outputs, and calls `write_output`;
+// or waits until another machine has done so. Throws JobFailed if this machine's replica is gone,
+// it cannot write, or no holder is left to; and BadInput if it has only found an old outcome.
+Delivery deliver(const PreparedJob& job, const Record& record, OutputFiles& outputs,
+                 Arrival arrival, const std::function<void(Result&)>& write_output);
 
 }  // namespace bw

@@ -67,7 +67,8 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   machines.warn_of_faults_not_reached(options.faults);
 
   bool has_printed = false;  // a launcher that loses its role and regains it runs `finish` again
-  Delivery delivery = deliver(job, record, outputs, before.ended(), [&](Result& ours) {
+  const Arrival arrival{before.ended(), took_part_in(job, record)};
+  Delivery delivery = deliver(job, record, outputs, arrival, [&](Result& ours) {
     if (!job.setup.plan.outputs.empty()) log.write(Event::published, "");
     ours.input_counts = total_input_counts(machines.input_counters());
     ours.spilled_bytes = machines.spilled_bytes();

@@ -1,5 +1,6 @@
 #include "launcher/resumption.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -138,6 +139,22 @@ EarlierWork find_earlier_work(const PreparedJob& job) {
       ledger.latest().record ? ledger.latest().record : last_known(job.dir).record;
   const bool is_saved = record && (is_done(*record) || (record->commit && !record->start_over));
   return is_saved ? EarlierWork::saved : EarlierWork::none;
+}
+
+// A name in the record is not enough, since a new machine may have the name of an old one.
+bool took_part_in(const PreparedJob& job, const Record& record) {
+  if (!job.file.node) return true;
+  const std::optional<MachineId> self = record.view->find(job.file.node->name);
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  return (self && record.view->member(*self).node.instance == job.setup.instance) ||
+         (seen && seen->run == record.run && !seen->outcome) ||
+         storage::run_of_store(stores_of(job).front()) == record.run;
+}
+
+void note_part_taken(const PreparedJob& job, const Record& record) {
+  if (!job.file.node || !is_done(record) || !took_part_in(job, record)) return;
+  const storage::File mark(storage::run_mark(stores_of(job).front(), record.run),
+                           O_WRONLY | O_CREAT);
 }
 
 LedgerReading read_earlier_launches(const PreparedJob& job) {

@@ -22,4 +22,9 @@ enum class EarlierWork : std::uint8_t {
 };
 EarlierWork find_earlier_work(const PreparedJob& job);  // it changes nothing
 
+// Whether this machine saw the run before it ended with this record, now or in an earlier launch.
+bool took_part_in(const PreparedJob& job, const Record& record);
+// Keeps that known. Call it before the record replaces the copy in the job's directory.
+void note_part_taken(const PreparedJob& job, const Record& record);
+
 }  // namespace bw

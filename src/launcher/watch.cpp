@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launcher/progress_display.hpp"
+#include "launcher/resumption.hpp"
 #include "launcher/stop_signals.hpp"
 #include "runtime/dependency_file.hpp"
 
@@ -86,6 +87,7 @@ class Watch {
     }
     if (record && std::exchange(seen_version_, record->version) != record->version) {
       outputs_.on_record(*record);
+      note_part_taken(job_, *record);
       try {
         replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
                      Readers::as_directory);

@@ -224,6 +224,8 @@ struct Timeouts {
   // first of these, or has got no further with its work for the second.
   static constexpr Duration role_timeout = 2s;
   static constexpr Duration role_stall_timeout = 10s;
+  // The other machines give up on a job's publication once no holder has been alive for this long.
+  static constexpr Duration holders_timeout = 2 * role_stall_timeout;
   // How often each of this many launchers asks whether the holder has finished.
   static constexpr Duration role_poll(int machines) { return 20ms + machines * 2ms; }
   // An older result of bw::share_work may be from before the files were changed, and is not used.

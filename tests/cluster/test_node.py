@@ -42,6 +42,17 @@ def test_the_registers_of_an_earlier_run_do_not_say_that_this_one_is_published(j
                 file.unlink()
 
 
+@pytest.mark.parametrize("names", [NAMES, ["dogwood", "elm", "fir"]], ids=["wiped", "new"])
+def test_machines_that_only_find_an_old_outcome_do_not_call_the_job_done(jobs, start_node, names):
+    command = Probe(jobs, 20).command("--json")
+    answers({name: start_node(name, command) for name in NAMES})
+    for name in NAMES:
+        shutil.rmtree(jobs.folder / name)
+    for _ in range(2):
+        for node in [start_node(name, command) for name in names]:
+            assert node.wait() != 0 and re.search("another ledger|--from-start", node.stderr)
+
+
 def test_a_node_can_start_late_and_again(jobs, start_node):
     probe = Probe(jobs).set("slow")
     command = probe.command("--json --commit 5")

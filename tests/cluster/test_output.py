@@ -289,6 +289,18 @@ def test_the_other_replica_writes_if_the_first_has_no_room(cluster):
     resource.prlimit(writer.node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
     cluster.finish(without=[writer])
     assert writer.node.wait() == 1 and load.is_absent(writer.home)
+    (giver,) = [machine for machine in cluster if not load.is_absent(machine.home)]
+    (other,) = set(cluster) - {writer, giver}
+    assert other.node.outcome()["delivered_by"] == giver.name
+
+
+@pytest.mark.long
+def test_no_machine_calls_a_job_done_whose_output_nobody_can_write(cluster):
+    writer_of(cluster.build(Writing()).start())
+    for machine in cluster:
+        (machine.home / "table.csv").mkdir()
+    cluster.release()
+    assert [machine.node.wait() for machine in cluster] == [1, 1, 1]
 
 
 def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):

@@ -40,7 +40,7 @@ def test_the_others_get_the_resources_the_index_and_the_record_from_a_peer(jobs,
     outcome = delivered([*nodes, start(0, program)])
     assert (outcome["sum"], outcome["workers"]) == (total, 1)
     assert not any(FALLBACK in node.stderr for node in nodes)
-    # Only the holders of the result use a register, to agree on who publishes it.
+    # They use registers only to learn who publishes the result.
     traces = "".join((jobs.folder / f"trace{number}").read_text() for number in (1, 2))
     assert ".nc" in traces and not re.search("ledger/registers/(?!publish)", traces)
 

@@ -64,6 +64,12 @@ class Publisher {
     started_again,  // a later run of the job is being published
   };
 
+  struct Note {
+    Epoch epoch;
+    std::vector<Bytes> summaries{};  // of the outputs, once it is done
+  };
+
+  static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
   // Epochs begin again in each run, and registers may outlast the records beside them.
   static RoleLease::Role role_in(RunId run);
 
@@ -97,12 +103,7 @@ class Publisher {
     recording,
     failing,
   };
-  struct Note {
-    Epoch epoch;
-    std::vector<Bytes> summaries{};  // of the outputs, once it is done
-  };
 
-  static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
   const RoleLease::Entry* publication() const;  // the latest of this run, if any
   bool refresh() {
     return read_to_the_end(lease_, [&] { return host_.now(); });

@@ -1,0 +1,44 @@
+#pragma once
+
+// A machine that does not publish a finished job may call it done only once the ledger says who
+// has.
+
+#include "protocol/publishing/publisher.hpp"
+
+namespace bw {
+
+class Onlooker {
+ public:
+  enum class Status : std::uint8_t {
+    waiting,
+    published,
+    abandoned,  // no holder has shown a sign of life for Timeouts::holders_timeout
+  };
+
+  Onlooker(RunId run, Epoch epoch, Registers& registers);
+
+  // What a holder renews for as long as it tries. Unlike a claim it needs no progress, since the
+  // program may take any time over its result.
+  static LeaseRenewal presence_in(RunId run);
+
+  // Reads the ledger once. A publication after a later start of the job counts too.
+  Status look(Time now);
+
+  // These three are for when it is published.
+  const std::string& machine() const { return publication_->machine; }
+  bool was_published_before() const { return !has_waited_; }  // the first answer of the ledger
+  bool sees(const Outputs& outputs) const;  // whether all of them, and at least one, are here
+
+ private:
+  const RunId run_;
+  const Epoch epoch_;
+  Registers& registers_;
+  RoleLease lease_;
+  std::optional<RoleLease::Entry> publication_;
+  bool has_waited_ = false;
+  Bytes sign_of_life_;
+  Duration silent_for_{};
+  std::optional<Time> looked_at_;
+};
+
+}  // namespace bw
