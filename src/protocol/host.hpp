@@ -35,7 +35,8 @@ class Store {
   virtual void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) = 0;
 
   // Makes every blob that is there durable, including those left by an earlier process. After a
-  // failure, those that were not durable before count as absent.
+  // failure, those that were not durable before count as absent. It also fails, once, if the store
+  // has been wiped or has found damage by itself, so any other blob may be gone too.
   virtual void sync(std::function<void(bool ok)> done) = 0;
 
   // Allows every other blob to be deleted, now or later. A blob that a later `put` or `lacking`

@@ -18,7 +18,8 @@ FileStatus status_from(const struct stat& found) {
   return {.device = found.st_dev,
           .inode = found.st_ino,
           .bytes = static_cast<std::uint64_t>(found.st_size),
-          .regular = S_ISREG(found.st_mode)};
+          .regular = S_ISREG(found.st_mode),
+          .modified_ns = found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
 }
 
 // Repeats pread or pwrite, which move less than 2 GiB at a time.

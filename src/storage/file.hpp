@@ -25,6 +25,7 @@ struct FileStatus {
   std::uint64_t inode = 0;
   std::uint64_t bytes = 0;
   bool regular = false;
+  std::int64_t modified_ns = 0;
 
   bool same_file(const FileStatus& other) const {
     return device == other.device && inode == other.inode;

@@ -277,6 +277,7 @@ Action slow_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.s
 
 Action disk_rot(World& world, Machine& victim) {
   victim.disk.damage(world.random.pick({2, 8}));
+  if (world.random.one_in(3)) victim.disk.wipe();
   return nothing;
 }
 

@@ -125,6 +125,22 @@ TEST(PackSet, KeepsWhatItOwesThroughDamageAndReopening) {
   }
 }
 
+TEST(PackSet, FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept) {
+  for (const bool keeps_time : {false, true}) {
+    const Scratch scratch;
+    const Blob blob = make_blobs(1, 1).front();
+    const auto packs = open_packs(scratch / "store");
+    ASSERT_TRUE(packs->put({blob}) && packs->sync() && packs->sync());
+    const fs::path path = pack_paths(scratch / "store").front();
+    const auto written_at = fs::last_write_time(path);
+    overwrite(path, std::string(fs::file_size(path), 'x'));
+    fs::last_write_time(path, written_at + std::chrono::seconds(keeps_time ? 0 : 1));
+    if (keeps_time) packs->keep_only({blob.hash});
+    EXPECT_FALSE(packs->sync());
+    EXPECT_EQ(packs->lacking({blob.hash}).size(), 1);
+  }
+}
+
 TEST(PackSet, GivesBackTheRoomOfPacksThatAreMostlyDead) {
   const Scratch scratch;
   const auto blobs = make_blobs(1, 1000);

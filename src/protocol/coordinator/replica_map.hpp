@@ -15,8 +15,8 @@ class ReplicaMap {
 
   // The machines that hold this manifest, by rising id.
   const std::vector<MachineId>& holders(Hash manifest) const;
-  // Only those of them that know the present generation. A node that is behind may hold the same
-  // content for an earlier checkpoint, and be about to delete it.
+  // Only those of them that have confirmed it in the present generation. A node that is behind may
+  // hold the same content for an earlier checkpoint, and be about to delete it.
   std::vector<MachineId> lasting_holders(Hash manifest) const;
 
   // A target is a live member that is present and can take replicas. Its Standing may make it a

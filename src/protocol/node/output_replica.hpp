@@ -36,6 +36,11 @@ class OutputReplica {
     growing,
   };
 
+  // A commit counts this replica only after a sync that began for its generation and round. That
+  // fails if the store's files are not as they were, and costs far less than reading the log.
+  using Claim = std::pair<Generation, Round>;
+  Claim present_claim() const { return {record_.generation, collector_->through()}; }
+
   Hash committed_head() const { return record_.commit ? record_.commit->output.manifest : Hash(); }
   Round committed_round() const { return record_.commit ? record_.commit->round : Round(); }
   bool is_listed() const;
@@ -52,6 +57,8 @@ class OutputReplica {
   void count_stored();
   void sync();
   void notice_failed_syncs();
+  void read_back();
+  void on_damage(const std::function<bool(Hash)>& is_suspect);
 
   NodeContext& context_;
   ReplicaManager& replica_manager_;
@@ -69,6 +76,9 @@ class OutputReplica {
   std::size_t stored_ = 0;
   std::size_t stored_pieces_ = 0;
   std::size_t synced_ = 0;
+  std::optional<Claim> confirmed_;
+  std::vector<Hash> to_read_back_;  // after a failed sync
+  CallbackGuard read_back_guard_;
 
   bool is_waiting_for_store_ = false;  // to read a segment, or to sync
   std::uint64_t failed_syncs_ = 0;     // of the store, as last seen

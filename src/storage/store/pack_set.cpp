@@ -89,6 +89,7 @@ void PackSet::keep_only(const std::vector<Hash>& hashes) {
   }
   index_ = std::move(kept);
   if (!claim_directory()) return;  // the packs that are there now are not ours to delete
+  read_some_back(hashes);
 
   // What is written from now on will become garbage later than what this pack holds, so it gets a
   // pack of its own. A small pack is continued, since a new file costs one more wait for the disk
@@ -157,7 +158,7 @@ void PackSet::forget_beyond(PackNumber number, std::uint64_t bytes) {
   pack.synced_bytes = std::min(pack.synced_bytes, bytes);
 }
 
-// Someone may have deleted the pack, cut it short, or put another file in its place.
+// Someone may have deleted the pack, cut it short, written to it, or put another file in its place.
 void PackSet::notice_loss(PackNumber number) {
   Pack& pack = packs_.at(number);
   const auto found = status_of(path_of(number));
@@ -166,7 +167,15 @@ void PackSet::notice_loss(PackNumber number) {
     return;
   }
   const bool same = found && found->same_file(pack.identity);
-  if (same && found->bytes >= pack.bytes) return;
+  if (same && found->bytes >= pack.bytes) {
+    if (std::exchange(pack.identity.modified_ns, found->modified_ns) == found->modified_ns) return;
+    std::vector<Hash> suspects;
+    for (const auto& [hash, place] : index_) {
+      if (place.pack == number) suspects.push_back(hash);
+    }
+    for (const Hash hash : suspects) read_back(hash);
+    return;
+  }
   if (pack.bytes > 0) lost_blobs_ = true;
   if (last_read_.first == number) last_read_ = {};
   forget_beyond(number, found ? std::min(found->bytes, pack.bytes) : 0);
@@ -186,6 +195,26 @@ void PackSet::notice_losses() {
   }
 }
 
+// Nobody has asked for the blob, so the next sync must tell of its loss.
+void PackSet::read_back(Hash hash) {
+  const auto found = index_.find(hash);
+  if (found != index_.end() && found->second.is_vouched_for && !read(hash)) lost_blobs_ = true;
+}
+
+// Damage that leaves no trace on a file is found only by reading. So each commit reads the next few
+// of the blobs that were kept from earlier ones.
+void PackSet::read_some_back(const std::vector<Hash>& hashes) {
+  constexpr std::uint64_t max_bytes = 4 << 20;
+  constexpr std::uint64_t overhead_bytes = 16 << 10;
+  std::uint64_t bytes = 0;
+  for (std::size_t left = hashes.size(); left > 0 && bytes < max_bytes; --left) {
+    const auto found = index_.find(hashes[next_read_back_++ % hashes.size()]);
+    if (found == index_.end() || syncs_ < found->second.trusted_before_sync) continue;
+    bytes += found->second.extent.bytes + overhead_bytes;
+    read_back(found->first);
+  }
+}
+
 bool PackSet::holds(Hash hash) {
   const auto found = index_.find(hash);
   return found != index_.end() && (syncs_ < found->second.trusted_before_sync || read(hash));
@@ -194,13 +223,14 @@ bool PackSet::holds(Hash hash) {
 std::optional<Bytes> PackSet::read(Hash hash) {
   const auto found = index_.find(hash);
   if (found == index_.end()) return std::nullopt;
-  const Place& place = found->second;
+  Place& place = found->second;
   if (last_read_.first != place.pack) {
     File file(path_of(place.pack), O_RDONLY);
     if (!file) return std::nullopt;  // which says nothing against the blob: descriptors run out
     last_read_ = {place.pack, std::move(file)};
   }
   auto bytes = read_extent(last_read_.second, place.extent);
+  place.is_vouched_for = true;
   if (!bytes) index_.erase(found);
   return bytes;
 }
@@ -216,9 +246,10 @@ bool PackSet::append(std::span<const Blob> blobs) {
     return false;
   }
   for (const Extent& extent : *extents) {
-    index_[extent.hash] = Place{number, extent, syncs_ + 2};  // as Store::lacking promises
+    index_[extent.hash] = Place{number, extent, syncs_ + 2, true};  // as Store::lacking promises
     pack.bytes = extent.offset + extent.bytes;
   }
+  pack.identity = pack.writer.status().value_or(pack.identity);
   return true;
 }
 
@@ -277,6 +308,8 @@ void PackSet::compact(const std::vector<PackNumber>& sparse) {
       blobs.push_back({hash, std::move(*bytes)});
     } else if (index_.contains(hash)) {
       return;  // not known to be damaged, so it must not go
+    } else if (place.is_vouched_for) {
+      lost_blobs_ = true;
     }
   }
 
@@ -285,8 +318,9 @@ void PackSet::compact(const std::vector<PackNumber>& sparse) {
   Pack& pack = packs_.at(*number);
   const auto extents = append_to_pack(pack.writer, 0, blobs);
   if (extents && !extents->empty()) pack.bytes = extents->back().offset + extents->back().bytes;
+  pack.identity = pack.writer.status().value_or(pack.identity);
   if (!extents || !sync_names() || !sync_pack(*number, pack)) return delete_pack(*number);
-  for (const Extent& extent : *extents) index_[extent.hash] = Place{*number, extent};
+  for (const Extent& extent : *extents) index_[extent.hash] = Place{*number, extent, 0, true};
   for (const PackNumber old : sparse) delete_pack(old);
 }
 

@@ -41,6 +41,7 @@ class PackSet {
     PackNumber pack = 0;
     Extent extent;
     std::uint64_t trusted_before_sync = 0;  // once `syncs_` reaches this, `holds` reads it first
+    bool is_vouched_for = false;            // this process has written it, or has read it intact
   };
   struct HashBits {
     std::size_t operator()(Hash hash) const noexcept { return hash.low; }
@@ -54,6 +55,9 @@ class PackSet {
   void forget_beyond(PackNumber number, std::uint64_t bytes);
   void notice_loss(PackNumber number);
   void notice_losses();
+
+  void read_back(Hash hash);
+  void read_some_back(const std::vector<Hash>& hashes);
 
   bool holds(Hash hash);
   std::optional<Bytes> read(Hash hash);
@@ -74,9 +78,10 @@ class PackSet {
   std::optional<PackNumber> growing_;  // the pack that takes new blobs
   std::pair<PackNumber, File> last_read_;
   std::uint64_t syncs_ = 0;
+  std::size_t next_read_back_ = 0;
   bool path_synced_ = false;
   bool names_synced_ = false;
-  bool lost_blobs_ = false;  // someone deleted or cut a pack, so the next sync must fail
+  bool lost_blobs_ = false;  // a pack was deleted, cut or damaged, so the next sync must fail
 };
 
 }  // namespace bw::storage

@@ -29,6 +29,7 @@ class Truth : public Observer {
   // Null if no disk has ever had it.
   const Bytes* blob(Hash hash) const;
   ReadBlob reader() const;
+  bool is_log(const Shard& shard) const { return log_heads_.contains(shard.manifest); }
   Manifest manifest(const Shard& shard) const;  // empty if no disk has ever had it
   // The manifest itself, and all that it names.
   std::vector<Hash> blobs_of(const Shard& shard) const;

@@ -232,6 +232,24 @@ TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasD
       << "so a commit would have had one replica";
 }
 
+TEST_F(HeldReplica, CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain) {
+  const Hash manifest = add_shard(host.disk, {to_bytes(1)});
+  const auto commit = std::make_shared<Commit>(
+      Commit{.shards = {{manifest, {{BlockId(0), BlockId(1)}}, {MachineId(0)}}}});
+  const auto counts = [&] {
+    return replica_manager.holds().contains(manifest) && replica_manager.unconfirmed().empty();
+  };
+  for (const int generation : {2, 3, 4}) {
+    if (generation == 4) host.disk.erase(hash_of(to_bytes(1)));
+    replica_manager.on_record(
+        {.generation = Generation(generation), .view = view, .commit = commit});
+    EXPECT_FALSE(counts());
+    replica_manager.on_replicate_requests({{manifest, {Address{"m1"}}}});
+    answer_all();
+    EXPECT_EQ(counts(), generation < 4);
+  }
+}
+
 // Answers to a machine that has restarted behind a congested link are lost, and it asks twice more
 // before it learns of the congestion. Its next wait was three times one that had been lengthened
 // for it, which left a block with one replica for 18 s.
@@ -289,6 +307,33 @@ TEST_F(HeldReplica, OfTheOutputIsNotClaimedForAnotherLogOfTheSameLength) {
   const Hash other = add_log(host.elsewhere, "ax");
   host.elsewhere.erase(hash_of(to_bytes('x')));
   EXPECT_FALSE(is_claimed(other, Generation(5))) << "it lacks the last piece";
+}
+
+class HeldLog : public HeldReplica {
+ protected:
+  Heartbeat in_generation(int generation) {
+    replica.on_record({.generation = Generation(generation), .view = view, .commit = commit});
+    replica.on_assignment(OutputAssignment{.through = Round(2)});
+    return heartbeat();
+  }
+  Heartbeat heartbeat() {
+    answer_all();
+    Heartbeat made;
+    replica.add_to(made);
+    return made;
+  }
+
+  OutputReplica replica{context, replica_manager, [] {}};
+  const Hash head = add_log(host.disk, "ab");
+  const std::shared_ptr<Commit> commit =
+      std::make_shared<Commit>(Commit{.round = Round(2), .output = {head, {}, {MachineId(0)}}});
+};
+
+TEST_F(HeldLog, IsNotClaimedAfterItsStoreWasWiped) {
+  ASSERT_TRUE(in_generation(2).output.synced);
+  host.lost_in_next_sync = {hash_of(to_bytes('a'))};
+  const Heartbeat later = in_generation(3);
+  EXPECT_FALSE(later.output.synced || later.holds.contains(head));
 }
 
 }  // namespace

@@ -86,7 +86,8 @@ void Disk::lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash
 
 void Disk::sync(std::function<void(bool)> done) {
   enqueue([=, this] {
-    const bool ok = full == 0 || world_.random.one_in(2);
+    const bool has_room = full == 0 || world_.random.one_in(2);
+    const bool ok = !std::exchange(must_fail_a_sync_, false) && has_room;
     if (!ok) last_refusal_ = world_.now();
     if (!ok) std::erase_if(blobs_, [](const auto& entry) { return !entry.second.synced; });
     for (auto& [hash, blob] : blobs_) blob.synced = true;
@@ -136,6 +137,17 @@ void Disk::damage(std::uint32_t one_in) {
 void Disk::replace(Contents contents) {
   for (const auto& [hash, blob] : blobs_) destroyed(hash);
   blobs_ = std::move(contents);
+}
+
+void Disk::wipe() {
+  replace({});
+  wipes_.push_back(world_.now());
+  must_fail_a_sync_ = true;
+}
+
+std::optional<Time> Disk::wiped_before(Time time) const {
+  const auto later = std::ranges::lower_bound(wipes_, time);
+  return later == wipes_.begin() ? std::nullopt : std::optional(*std::prev(later));
 }
 
 void Disk::destroyed(Hash hash) {

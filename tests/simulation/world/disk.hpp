@@ -42,10 +42,12 @@ class Disk : public Store {
   void lose_power();
   void damage(std::uint32_t one_in);
   void replace(Contents contents);
+  void wipe();  // under a live node
 
   // ---- For checkers
   const Contents& contents() const { return blobs_; }
   std::optional<Time> last_refusal() const { return last_refusal_; }  // of a write or a sync
+  std::optional<Time> wiped_before(Time time) const;                  // the last such wipe
   bool readable(Hash hash) const;
   // Whether the blob is intact, synced and not discarded.
   bool keeps(Hash hash) const;
@@ -66,6 +68,8 @@ class Disk : public Store {
   Contents blobs_;
   std::map<Hash, Time> destroyed_at_;
   std::optional<Time> last_refusal_;
+  std::vector<Time> wipes_;
+  bool must_fail_a_sync_ = false;
   InOrder operations_;
   std::deque<std::pair<Process*, Action>> waiting_;  // for a disk that hangs, with who asked
 };

@@ -1,0 +1,17 @@
+# Later commits counted a replica that had been wiped
+
+Group: commits. Kind: lost data. Rank: 1. State: fixed.
+
+**How it showed.** A running machine's packs were deleted or overwritten. Five more commits named it as a holder, and then one death lost committed
+blocks.
+
+**Cause.** A replica whose shard came again unchanged was never verified or synced again. The simulator excused any replica that was destroyed since
+its node had started.
+
+**Fix.** A heartbeat says which replicas are unconfirmed in this generation, and those do not count. A request, or saving the same shard, verifies and
+syncs one again. After a failed sync all are verified. The simulator now wipes stores under live nodes, and excuses only damage from the commit's own
+generation.
+
+**Test.** `HeldReplica.CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain`
+
+**Cost.** Both holders read an unchanged shard at each commit, which also waits for one more message. Heartbeats have a new field.
