@@ -38,6 +38,8 @@ struct Settings {
   // The most nodes that talk to the coordinator as a rule. A larger job has relays (relay.hpp).
   std::uint32_t relay_width = 32;
   Timeouts timeouts{};
+  // This much of the output in flight hides the round trips without flooding a replica's link.
+  std::uint64_t output_window_bytes = std::uint64_t{32} << 20;
 
   bool has_relays() const { return machines > relay_width; }
 };

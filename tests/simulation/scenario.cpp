@@ -67,6 +67,7 @@ Settings draw_settings(Random& random, const Scenario& scenario) {
   settings.relay_width = random.pick({1, 2, 16, 16});
   settings.chunk_bytes = scenario.seed % 3 == 0 ? 24 : broadcast_chunk_bytes;
   if (scenario.seed % 4 == 1) settings.restore_window_bytes = scenario.seed % 8 == 1 ? 1 : 200;
+  if (scenario.seed % 5 == 2) settings.output_window_bytes = scenario.seed % 10 == 2 ? 1 : 100'000;
   return settings;
 }
 

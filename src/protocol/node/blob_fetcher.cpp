@@ -3,8 +3,6 @@
 namespace bw {
 namespace {
 
-// This much in flight hides the round trips without flooding the link.
-constexpr std::uint64_t window_bytes = std::uint64_t{32} << 20;
 // Each blob counts as this much larger, so that the window also bounds the number of blobs.
 constexpr std::uint64_t overhead_bytes = 32 << 10;
 
@@ -16,12 +14,18 @@ bool BlobFetcher::make_pending(Hash hash, Round round) {
   blob.round = std::max(blob.round, round);
   if (blob.state != State::unknown) return false;
   blob.state = State::pending;
+  blob.awaits_maker = false;
   return true;
 }
 
 void BlobFetcher::want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source) {
-  if (make_pending(hash, place.round))
-    queue_.emplace(place, Wanted{hash, bytes, std::move(source)});
+  Blob& blob = blobs_[hash];
+  // A maker that is asked for the same blob may be dead.
+  const bool overtakes = !source && blob.state == State::pending && blob.awaits_maker;
+  if (!make_pending(hash, place.round) && !overtakes) return;
+  blob.awaits_maker = source.has_value();
+  Lane& lane = source ? from_makers_ : committed_;
+  lane.queue.emplace(place, Wanted{hash, bytes, std::move(source)});
 }
 
 void BlobFetcher::put(Hash hash, Bytes blob, Round round) {
@@ -38,21 +42,31 @@ void BlobFetcher::set_committed_sources(std::vector<Address> sources) {
   if (transfer != transfers_.end()) transfer->second.set_sources(committed_sources_);
 }
 
-// Waiting for half of the window makes few large requests, and lets the store join its writes.
 void BlobFetcher::start() {
-  if (bytes_in_flight_ > window_bytes / 2) return;
+  start(committed_);
+  start(from_makers_);
+}
+
+// Waiting for half of the window makes few large requests, and lets the store join its writes.
+void BlobFetcher::start(Lane& lane) {
+  const std::uint64_t window_bytes = context_.settings.output_window_bytes;
+  if (lane.bytes_in_flight > window_bytes / 2) return;
   std::vector<Wanted> batch;
   std::vector<Hash> hashes;
-  for (; !queue_.empty() && bytes_in_flight_ < window_bytes; queue_.erase(queue_.begin())) {
-    const Wanted& wanted = batch.emplace_back(std::move(queue_.begin()->second));
+  for (auto& queue = lane.queue; !queue.empty() && lane.bytes_in_flight < window_bytes;
+       queue.erase(queue.begin())) {
+    Wanted& wanted = queue.begin()->second;
+    if (has(wanted.hash) || !lane.in_flight.emplace(wanted.hash, wanted).second) continue;
+    lane.bytes_in_flight += wanted.bytes + overhead_bytes;
     hashes.push_back(wanted.hash);
-    in_flight_.emplace(wanted.hash, wanted);
-    bytes_in_flight_ += wanted.bytes + overhead_bytes;
+    batch.push_back(std::move(wanted));
   }
   if (batch.empty()) return;
+  ++lane.lookups;
   replica_manager_.store().lacking(
       std::move(hashes),
-      guard_.guard([this, batch = std::move(batch)](const std::vector<Hash>& lacking) {
+      guard_.guard([this, &lane, batch = std::move(batch)](const std::vector<Hash>& lacking) {
+        --lane.lookups;
         on_checked(batch, lacking);
       }));
 }
@@ -86,9 +100,11 @@ Transfer& BlobFetcher::transfer_from(const Source& source) {
 }
 
 void BlobFetcher::on_stored(Hash hash) {
-  blobs_.at(hash).state = State::stored;
-  if (const auto wanted = in_flight_.extract(hash)) {
-    bytes_in_flight_ -= wanted.mapped().bytes + overhead_bytes;
+  blobs_[hash].state = State::stored;
+  for (Lane* lane : {&committed_, &from_makers_}) {
+    if (const auto wanted = lane->in_flight.extract(hash)) {
+      lane->bytes_in_flight -= wanted.mapped().bytes + overhead_bytes;
+    }
   }
 }
 
@@ -106,9 +122,7 @@ void BlobFetcher::cancel() {
   for (auto& [hash, blob] : blobs_) {
     if (blob.state == State::pending) blob.state = State::unknown;
   }
-  queue_.clear();
-  in_flight_.clear();
-  bytes_in_flight_ = 0;
+  committed_ = from_makers_ = {};
   transfers_.clear();
   guard_ = {};
 }

@@ -28,6 +28,7 @@ class BlobFetcher {
 
   bool has(Hash hash) const;
   bool is_fetching_committed() const;  // If so, the store lacks some of the commit's log.
+  bool is_looking_for_committed() const { return committed_.lookups > 0; }  // in the store
 
   // Drops all that is wanted and has not been stored.
   void cancel();
@@ -45,13 +46,22 @@ class BlobFetcher {
   struct Blob {
     State state = State::unknown;
     Round round{};  // the latest for which it was wanted
+    bool awaits_maker = false;
   };
   struct Wanted {
     Hash hash;
     std::uint64_t bytes = 0;
     Source source;
   };
+  // The commit's log has a window of its own, since pieces from a dead machine may fill the other.
+  struct Lane {
+    std::multimap<PiecePlace, Wanted> queue;
+    std::map<Hash, Wanted> in_flight;  // being looked for, fetched or written
+    std::uint64_t bytes_in_flight = 0;
+    std::size_t lookups = 0;  // that the store has yet to answer
+  };
 
+  void start(Lane& lane);
   bool make_pending(Hash hash, Round round);
   void on_checked(const std::vector<Wanted>& batch, const std::vector<Hash>& lacking);
   Transfer& transfer_from(const Source& source);
@@ -61,9 +71,8 @@ class BlobFetcher {
   ReplicaManager& replica_manager_;
   std::function<void()> on_progress_;
   std::map<Hash, Blob> blobs_;
-  std::multimap<PiecePlace, Wanted> queue_;
-  std::map<Hash, Wanted> in_flight_;  // being looked for, fetched or written
-  std::uint64_t bytes_in_flight_ = 0;
+  Lane committed_;
+  Lane from_makers_;
   std::map<Source, Transfer> transfers_;
   std::vector<Address> committed_sources_;
   CallbackGuard guard_;

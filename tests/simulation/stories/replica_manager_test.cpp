@@ -42,6 +42,7 @@ struct Surroundings : NodeHost, Store {
   void keep_only(std::vector<Hash> /*hashes*/) override {}
 
   void send(const Address& /*node*/, Lane /*lane*/, NodeMessage message) override {
+    if (std::holds_alternative<PiecesWanted>(message)) return;
     for (const Hash hash : std::get<BlobsWanted>(message).hashes) {
       pending.emplace_back([=, this] { on_blob({hash, find(elsewhere, hash)}); });
     }
@@ -328,6 +329,17 @@ class HeldLog : public HeldReplica {
   const std::shared_ptr<Commit> commit =
       std::make_shared<Commit>(Commit{.round = Round(2), .output = {head, {}, {MachineId(0)}}});
 };
+
+// Both holders die while this machine reads the log's index, and so does a machine whose pieces
+// have filled the window by then.
+TEST_F(HeldLog, ThatIsLostIsNotSaidToBeBeingCheckedForEver) {
+  host.disk.erase(hash_of(to_bytes('a')));
+  replica.on_record({.generation = Generation(2), .view = view, .commit = commit});
+  replica.on_assignment(OutputAssignment{.through = Round(2), .makers = {{{"m1"}, 1}}});
+  replica.on_pieces({{"m1"}, Generation(2), 0, {{{Round(3)}, 0, Hash{1, 1}, 64 << 20}}});
+  host.on_blob = [](const BlobGiven&) {};
+  EXPECT_FALSE(heartbeat().checking);
+}
 
 TEST_F(HeldLog, IsNotClaimedAfterItsStoreWasWiped) {
   ASSERT_TRUE(in_generation(2).output.synced);
