@@ -27,7 +27,7 @@ class Store {
   virtual void put(Hash hash, Bytes blob, std::function<void(bool ok)> done) = 0;
 
   // Gives nothing if the blob is absent or no longer matches its hash, after which it counts as
-  // absent.
+  // absent; or if it cannot be read for now.
   virtual void get(Hash hash, std::function<void(std::optional<Bytes>)> done) = 0;
 
   // Gives the hashes of those blobs that are absent or damaged. The store reads and verifies each,

@@ -54,6 +54,17 @@ class FailedSync : public testing::TestWithParam<unsigned> {
 INSTANTIATE_TEST_SUITE_P(Of, FailedSync, testing::Values(SYS_fdatasync, SYS_fsync),
                          [](const auto& call) { return call.index == 0 ? "Files" : "Names"; });
 
+TEST_P(FailedSync, AFailedReadLosesNothing) {
+  const Blob blob = blob_of(1);
+  auto packs = open_packs();
+  ASSERT_TRUE(packs->put({blob}) && packs->sync());
+  with_failing(SYS_pread64, [&] { EXPECT_FALSE(packs->get(blob.hash)); });
+  EXPECT_TRUE(packs->get(blob.hash) == blob.bytes);
+  packs.reset();
+  with_failing(SYS_pread64, [&] { packs = open_packs(); });
+  EXPECT_TRUE(packs->lacking({blob.hash}).empty());
+}
+
 TEST_P(FailedSync, LosesExactlyTheBlobsThatWereNotDurable) {
   const std::vector all = {blob_of(1).hash, blob_of(2).hash, blob_of(3).hash};
   const std::vector unsynced(all.begin() + 1, all.end());

@@ -118,6 +118,24 @@ bool BlobFetcher::is_fetching_committed() const {
   return transfer != transfers_.end() && !transfer->second.is_idle();
 }
 
+void BlobFetcher::look_again(std::function<void()> if_found) {
+  if (!is_fetching_committed() || is_looking_for_committed())
+    look_again_at_ = context_.now + Timeouts::disk_retry;
+  if (context_.now < look_again_at_) return;
+  std::vector<Hash> hashes;
+  for (const auto& [hash, wanted] : committed_.in_flight) hashes.push_back(hash);
+  ++committed_.lookups;
+  replica_manager_.store().lacking(
+      hashes, guard_.guard(
+                  [this, hashes, if_found = std::move(if_found)](const std::vector<Hash>& lacking) {
+                    --committed_.lookups;
+                    const auto is_found = [&](Hash hash) {
+                      return !has(hash) && std::ranges::count(lacking, hash) == 0;
+                    };
+                    if (std::ranges::any_of(hashes, is_found)) if_found();
+                  }));
+}
+
 void BlobFetcher::cancel() {
   for (auto& [hash, blob] : blobs_) {
     if (blob.state == State::pending) blob.state = State::unknown;

@@ -30,6 +30,10 @@ class BlobFetcher {
   bool is_fetching_committed() const;  // If so, the store lacks some of the commit's log.
   bool is_looking_for_committed() const { return committed_.lookups > 0; }  // in the store
 
+  // Calls `if_found` if the store has some of the commit's log after all, as it may after a read
+  // that failed.
+  void look_again(std::function<void()> if_found);
+
   // Drops all that is wanted and has not been stored.
   void cancel();
   // The blobs for which `is_suspect` holds no longer count as stored.
@@ -71,6 +75,7 @@ class BlobFetcher {
   ReplicaManager& replica_manager_;
   std::function<void()> on_progress_;
   std::map<Hash, Blob> blobs_;
+  Time look_again_at_{};
   Lane committed_;
   Lane from_makers_;
   std::map<Source, Transfer> transfers_;

@@ -82,13 +82,15 @@ std::vector<std::uint64_t> packs_in(const Path& dir) {
   return numbers;
 }
 
-std::vector<Extent> scan_pack(const File& pack, std::uint64_t start) {
+std::vector<Extent> scan_pack(const File& pack, std::uint64_t start, bool* is_whole) {
   std::vector<Extent> extents;
   const auto status = pack.status();
+  if (!status && is_whole != nullptr) *is_whole = false;
   if (!status || !status->regular) return extents;
   for (std::uint64_t at = start; at + sizeof(Header) <= status->bytes;) {
     const std::uint64_t size = std::min(scan_window_bytes, status->bytes - at);
     const auto window = pack.read(at, size);
+    if (!window && is_whole != nullptr) *is_whole = false;
     at = window ? scan_window(window->text(), at, status->bytes, extents) : at + size;
   }
   return extents;

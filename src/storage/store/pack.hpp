@@ -29,8 +29,8 @@ struct Extent {
 std::vector<std::uint64_t> packs_in(const Path& dir);
 
 // Every extent that has a sound header and ends inside the file, from offset `start` on. Contents
-// are not checked.
-std::vector<Extent> scan_pack(const File& pack, std::uint64_t start = 0);
+// are not checked. What cannot be read is passed over, and then `is_whole` is set to false.
+std::vector<Extent> scan_pack(const File& pack, std::uint64_t start = 0, bool* is_whole = nullptr);
 
 // Reads a blob. Returns nothing unless the content matches the hash.
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent);

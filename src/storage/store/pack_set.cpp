@@ -26,14 +26,18 @@ PackSet::PackSet(Path dir, std::uint64_t full_pack_bytes)
 void PackSet::load() {
   for (const PackNumber number : packs_in(dir_)) {
     next_pack_ = number + 1;
-    const File file(path_of(number), O_RDONLY);
-    const auto status = file.status();
+    const auto status = status_of(path_of(number));
     if (!status || !status->regular) continue;
     packs_[number] = Pack{.identity = *status, .bytes = status->bytes, .inherited = true};
-    for (const Extent& extent : scan_pack(file)) {
-      // If a blob is in two packs, the index keeps the first one that is intact.
-      if (!holds(extent.hash)) index_[extent.hash] = Place{number, extent};
-    }
+    scan(number);
+  }
+}
+
+void PackSet::scan(PackNumber number) {
+  bool& is_indexed = packs_.at(number).is_indexed = true;
+  for (const Extent& extent : scan_pack(File(path_of(number), O_RDONLY), 0, &is_indexed)) {
+    // If a blob is in two packs, the index keeps the first one that is intact.
+    if (!holds(extent.hash)) index_[extent.hash] = Place{number, extent};
   }
 }
 
@@ -64,6 +68,11 @@ std::optional<Bytes> PackSet::get(Hash hash) {
 
 std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
   notice_losses();
+  if (!std::ranges::all_of(hashes, [&](Hash hash) { return index_.contains(hash); })) {
+    for (const auto& [number, pack] : packs_) {
+      if (!pack.is_indexed) scan(number);
+    }
+  }
   std::vector<Hash> absent;
   std::ranges::copy_if(hashes, std::back_inserter(absent), [&](Hash hash) { return !holds(hash); });
   return absent;
@@ -229,9 +238,16 @@ std::optional<Bytes> PackSet::read(Hash hash) {
     if (!file) return std::nullopt;  // which says nothing against the blob: descriptors run out
     last_read_ = {place.pack, std::move(file)};
   }
-  auto bytes = read_extent(last_read_.second, place.extent);
-  place.is_vouched_for = true;
-  if (!bytes) index_.erase(found);
+  auto bytes = last_read_.second.read(place.extent.offset, place.extent.bytes);
+  if (!bytes) {  // nor does this: the disk, or its server, may work again
+    place.trusted_before_sync = 0;
+    last_read_ = {};
+  } else if (hash_of(*bytes) == hash) {
+    place.is_vouched_for = true;
+  } else {
+    index_.erase(found);
+    bytes.reset();
+  }
   return bytes;
 }
 

@@ -36,6 +36,7 @@ class PackSet {
     std::uint64_t synced_bytes = 0;
     bool inherited = false;  // this process did not write it
     File writer;  // open until all is synced, since only it is sure to hear of a failed write
+    bool is_indexed = true;  // false if a read failed while it was scanned
   };
   struct Place {
     PackNumber pack = 0;
@@ -49,6 +50,7 @@ class PackSet {
   using Index = std::unordered_map<Hash, Place, HashBits>;
 
   Path path_of(PackNumber number) const;
+  void scan(PackNumber number);
   bool claim_directory();
   std::optional<PackNumber> create_pack();
   void delete_pack(PackNumber number);

@@ -158,6 +158,14 @@ TEST_F(DamagedReplica, IsRepairedByACheckpointThatIsOnlyPartlyFetched) {
   EXPECT_TRUE(is_held_in_the_end());
 }
 
+TEST_F(DamagedReplica, IsHeldAgainOnceItsDiskCanBeRead) {
+  ASSERT_FALSE(is_held_in_the_end());
+  host.disk.emplace(hash_of(unchanged), unchanged);
+  context.now += Timeouts::disk_retry;
+  replica_manager.tick();
+  EXPECT_TRUE(is_held_in_the_end());
+}
+
 // As when the other holder has come back with an empty disk.
 TEST_F(DamagedReplica, IsRepairedWhileARequestAsksForItInVain) {
   ASSERT_FALSE(is_held_in_the_end());
@@ -339,6 +347,15 @@ TEST_F(HeldLog, ThatIsLostIsNotSaidToBeBeingCheckedForEver) {
   replica.on_pieces({{"m1"}, Generation(2), 0, {{{Round(3)}, 0, Hash{1, 1}, 64 << 20}}});
   host.on_blob = [](const BlobGiven&) {};
   EXPECT_FALSE(heartbeat().checking);
+}
+
+TEST_F(HeldLog, IsHeldAgainOnceItsDiskCanBeRead) {
+  auto unreadable = host.disk.extract(hash_of(to_bytes('a')));
+  ASSERT_FALSE(in_generation(2).holds.contains(head));
+  host.disk.insert(std::move(unreadable));
+  context.now += Timeouts::disk_retry;
+  replica.tick();
+  EXPECT_TRUE(heartbeat().holds.contains(head));
 }
 
 TEST_F(HeldLog, IsNotClaimedAfterItsStoreWasWiped) {
