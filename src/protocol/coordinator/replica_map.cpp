@@ -1,10 +1,28 @@
 #include "protocol/coordinator/replica_map.hpp"
 
+#include <numeric>
+
 namespace bw {
+namespace {
+
+std::vector<std::size_t> places_by_name(const View& view) {
+  std::vector<std::size_t> order(view.members.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto name = [&](std::size_t i) -> const std::string& { return view.members[i].node.name; };
+  if (std::ranges::is_sorted(order, {}, name)) return order;
+  std::ranges::sort(order, {}, name);
+  std::vector<std::size_t> places(order.size());
+  for (std::size_t place = 0; place < order.size(); ++place) places[order[place]] = place;
+  return places;
+}
+
+}  // namespace
 
 ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
                        const View& view, const Record& record, Time now)
-    : present_(view.members.size()), up_to_date_(view.members.size()) {
+    : present_(view.members.size()),
+      up_to_date_(view.members.size()),
+      places_(places_by_name(view)) {
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const PeerState& peer = detector.of(view.member(machine));
     if (!detector.present(peer)) continue;
@@ -32,6 +50,16 @@ std::vector<MachineId> ReplicaMap::lasting_holders(Hash manifest) const {
     return peer(holder)->heartbeat->unconfirmed.contains(manifest);
   });
   return lasting;
+}
+
+std::vector<MachineId> ReplicaMap::by_name(std::vector<MachineId> machines) const {
+  const auto place = [&](MachineId machine) { return place_of(machine); };
+  if (!std::ranges::is_sorted(machines, {}, place)) std::ranges::sort(machines, {}, place);
+  return machines;
+}
+
+bool ReplicaMap::share_a_host(MachineId one, MachineId other) const {
+  return peer(one)->node.address.host == peer(other)->node.address.host;
 }
 
 const PeerState* ReplicaMap::peer(MachineId machine) const { return present_.at(machine.value); }

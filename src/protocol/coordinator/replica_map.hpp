@@ -25,6 +25,11 @@ class ReplicaMap {
   const std::vector<MachineId>& preferred() const { return preferred_; }
   const std::vector<MachineId>& flapping() const { return flapping_; }
 
+  // A machine's place in the order of names, which the ids have only until a machine joins late.
+  std::size_t place_of(MachineId machine) const { return places_[machine.value]; }
+  std::vector<MachineId> by_name(std::vector<MachineId> machines) const;
+  bool share_a_host(MachineId one, MachineId other) const;  // both must be present
+
   const PeerState* peer(MachineId machine) const;  // null unless it is present
 
   // Returns the commit with these holders added to its lists, or the same one if none is new.
@@ -34,6 +39,7 @@ class ReplicaMap {
   std::map<Hash, std::vector<MachineId>> holders_;
   std::vector<const PeerState*> present_;  // by machine; null if it is not
   std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation
+  std::vector<std::size_t> places_;
   std::vector<MachineId> targets_;
   std::vector<MachineId> preferred_;
   std::vector<MachineId> flapping_;

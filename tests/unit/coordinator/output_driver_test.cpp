@@ -26,6 +26,12 @@ TEST(OutputDriver, ChoosesTwoReplicasThatAreFarApartAndNotTheCoordinator) {
        {"one has died", [](TestCluster& c) { c.kill({1}); }, "m3 m2"},
        {"one's store is failing", [](TestCluster& c) { c.heartbeats[3].store_failing = true; },
         "m1 m2"},
+       {"two share a host",
+        [](TestCluster& c) {
+          c.heartbeats[3].node.address = c.view->members[3].node.address = {"m1", 1};
+          c.detector.emplace(c.context, *c.view, PreviousCoordinator());
+        },
+        "m1 m2"},
        {"one is avoided", [](TestCluster& c) { c.cut_off(1); }, "m3 m2"},
        {"one has no blocks",
         [](TestCluster& c) { c.view->placement.ranges[2].worker.machine = MachineId(3); }, "m2 m1"},

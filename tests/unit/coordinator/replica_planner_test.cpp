@@ -15,6 +15,18 @@ TEST(ReplicaPlanner, SendsACheckpointsShardAcrossTheRingToAMachineInGoodStanding
           for (const int machine : {1, 2}) c.cut_off(machine);
         },
         "m3<m0"},
+       {"that machine is on the same host",
+        [](TestCluster& c) {
+          c.heartbeats[2].node.address = c.view->members[2].node.address = {"m0", 1};
+          c.detector.emplace(c.context, *c.view, PreviousCoordinator());
+        },
+        "m3<m0"},
+       {"a machine that joined late has the next name",
+        [](TestCluster& c) {
+          c.heartbeats[2].node.name = c.view->members[2].node.name = "m0a";
+          c.detector.emplace(c.context, *c.view, PreviousCoordinator());
+        },
+        "m1<m0"},
        {"no other machine is left",
         [](TestCluster& c) {
           c.kill({1, 2, 3});
