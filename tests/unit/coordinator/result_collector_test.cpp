@@ -69,6 +69,16 @@ TEST(ResultCollector, WaitsForTheFirstReplicaOnlyIfThatWritesFiles) {
                           [](TestCluster& c) { return collect(c, 1s); });
 }
 
+TEST(ResultCollector, TriesLongerForASecondHolderOnACongestedLink) {
+  const auto congested = [](TestCluster& c) {
+    fill_other_disks(c);
+    c.heartbeats[3].congestion.rtt_ms = 4000;
+  };
+  check_rows<std::string>(
+      {{"calm", fill_other_disks, "done on m1"}, {"congested", congested, "last try"}},
+      [](TestCluster& c) { return collect(c, 3s); });
+}
+
 TEST(ResultCollector, EndsWithOneHolderOnlyIfNoSecondCanBeHad) {
   check_rows<std::string>({{"a second can be had", finish, "waits for m1 m3"},
                            {"no other disk works", fill_other_disks, "done on m1"},
