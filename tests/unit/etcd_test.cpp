@@ -5,6 +5,7 @@
 
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
 #include "launcher/etcd_supervisor/member_process.hpp"
+#include "launcher/etcd_supervisor/wal_check.hpp"
 #include "ledger_rig.hpp"
 
 namespace bw::storage_rig {
@@ -157,6 +158,37 @@ TEST_F(Etcd, ResumesWithoutADiskThatWasSwappedMeanwhile) {
   }));
   restart_cluster();  // in the middle of the replacement
   EXPECT_TRUE(serves(0));
+}
+
+TEST_F(Etcd, ADiskThatWasRolledBackInPlaceElectsNoLeaderWithOneThatLagged) {
+  copy_disk(1, scratch / "old");
+  signal(2, SIGSTOP);
+  for (int writes = 0; writes < 5; ++writes) advance();
+  const fs::path rolled_back = disk(1) / "member";
+  cluster.reset();
+  for (const auto& file : fs::recursive_directory_iterator(scratch / "old")) {
+    const fs::path target = rolled_back / fs::relative(file, scratch / "old");
+    if (file.is_regular_file()) overwrite(target, content_of(file));
+  }
+  EXPECT_GT(storage::end_of_log(disk(0)), storage::end_of_log(disk(1)));
+  EXPECT_GT(storage::end_of_log(disk(0)), storage::end_of_log(disk(2)));
+  cluster = EtcdCluster::start(dir);
+  for (int seat = 0; seat < 3; ++seat) EXPECT_TRUE(serves(seat));
+}
+
+TEST_F(Etcd, ReplacesAMemberWhoseDatabaseIsDamagedAtAResume) {
+  const std::string record = "a record that can be found in the database";
+  ASSERT_TRUE(ledger.wins(version++, record));
+  const fs::path database = disk(0) / "member/snap/db";
+  ASSERT_TRUE(eventually([&] { return content_of(database).find(record) != std::string::npos; }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // for the rest of that transaction
+  cluster.reset();
+  std::string bytes = content_of(database);
+  for (auto at = bytes.find(record); at != std::string::npos; at = bytes.find(record, at))
+    bytes[at] ^= 1;
+  overwrite(database, bytes);
+  cluster = EtcdCluster::start(dir);
+  for (int seat = 0; seat < 3; ++seat) EXPECT_TRUE(serves(seat));
 }
 
 TEST_F(Etcd, WaitsForADiskWhenTwoAreGone) {

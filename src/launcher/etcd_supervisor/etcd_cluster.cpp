@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <map>
 
 #include "launcher/etcd_supervisor/certificates.hpp"
 #include "launcher/etcd_supervisor/members.hpp"
@@ -125,11 +126,58 @@ class LocalCluster final : public EtcdCluster {
           "two of the three etcd disks in {} are lost or replaced: bring one back, or run anew",
           dir_.native()));
     }
-    for (Seat& seat : members_.seats) {
-      if (seat.launched && seat.disk.is_intact(seat.data_dir)) launch(seat, "existing");
-    }
+    start_longest_logs_first();
     members_.save();
-    has_quorum(Clock::now() + 5s);  // spares the first reader a wait; without one, the job waits
+    // This spares the first reader a wait. Without a quorum, the job waits.
+    if (has_quorum(Clock::now() + 5s)) stop_odd_member();
+  }
+
+  // A disk may have been rolled back in place while nobody watched. With a member that had lagged,
+  // it would elect a leader that lacks commits. The longest log has them all, and wins among any
+  // two.
+  void start_longest_logs_first() {
+    std::multimap<std::pair<std::uint64_t, std::uint64_t>, Seat*, std::greater<>> by_log;
+    for (Seat& seat : members_.seats) {
+      if (seat.launched && seat.disk.is_intact(seat.data_dir))
+        by_log.emplace(end_of_log(seat.data_dir), &seat);
+    }
+    const auto deadline = Clock::now() + 60s;  // for a member that hangs on its disk
+    for (const auto& [end, seat] : by_log) {
+      while (end < by_log.begin()->first && count_running() == 2 && Clock::now() < deadline &&
+             !has_quorum(Clock::now() + call_time)) {
+        for (Seat& each : members_.seats) watch(each);
+      }
+      launch(*seat, "existing");
+    }
+  }
+
+  // etcd checks its log, but not its database. Nobody writes before the job has resumed, so all
+  // members must give the same answer. One that differs from both others is replaced.
+  void stop_odd_member() {
+    if (count_running() < std::ssize(members_.seats)) return;
+    const auto deadline = Clock::now() + 10s;
+    std::vector<std::optional<std::string>> contents;
+    for (Seat& seat : members_.seats) {
+      LedgerPlace alone = place();
+      alone.endpoints = {seat.client_url()};
+      std::optional<std::string> body;
+      for (; !body && seat.process.running() && Clock::now() < deadline; watch(seat)) {
+        body = Gateway(alone, 1s)
+                   .call("/v3/kv/range", R"({"key":"AA==","range_end":"AA=="})", Clock::now() + 1s)
+                   .body;
+      }
+      contents.push_back(parse_contents(body.value_or("")));
+    }
+    for (std::size_t odd = 0; odd < contents.size(); ++odd) {
+      const std::optional<std::string>& next = contents[(odd + 1) % 3];
+      if (!contents[odd] || !next || next != contents[(odd + 2) % 3] || next == contents[odd])
+        continue;
+      members_.seats[odd].process.kill();
+      members_.seats[odd].quick_failures = max_quick_failures;
+      has_quorum(Clock::now() + 5s);
+      repair(members_.seats[odd]);
+      members_.save();
+    }
   }
 
   static void watch(Seat& seat) {

@@ -11,6 +11,9 @@ namespace bw::storage {
 // same name. Empty if there is no file.
 std::string identity_of(const Path& path);
 
+// The term and the index of the last entry in a member's log, by which Raft compares logs.
+std::pair<std::uint64_t, std::uint64_t> end_of_log(const Path& data_dir);
+
 // Watches the write-ahead log in a member's data directory.
 class WalCheck {
  public:

@@ -60,7 +60,9 @@ class EtcdLedger final : public BlockingLedger {
       const auto answer = reads_.call(transaction_path, request, deadline);
       if (!answer.body) return std::nullopt;
       reply = parse_reply(*answer.body);
-      if (reply && accept(*reply, earlier)) return entry_in(*reply, known_version);
+      // A record that fails its checksum may be damaged on this member alone.
+      auto entry = reply ? entry_in(*reply, known_version) : std::nullopt;
+      if (entry && accept(*reply, earlier)) return entry;
       reads_.turn_to_next_member();
     }
     // No member's history continues the one that we have seen, so etcd has lost writes. Returning

@@ -116,6 +116,15 @@ std::optional<EtcdReply> parse_reply(std::string_view body) {
   });
 }
 
+std::optional<std::string> parse_contents(std::string_view body) {
+  try {
+    const nlohmann::json reply = nlohmann::json::parse(body);
+    return reply.at("header").at("revision").dump() + reply.value("kvs", nlohmann::json()).dump();
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
 std::optional<std::vector<EtcdPeer>> parse_peers(std::string_view body) {
   return parse<std::vector<EtcdPeer>>(body, [](const json& root) {
     std::vector<EtcdPeer> peers;

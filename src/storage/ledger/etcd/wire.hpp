@@ -44,6 +44,9 @@ std::string status_request(const EtcdKeys& keys, const Bytes& coordinator_status
 // Parses the reply to a read or a compare-and-swap. Returns nothing if it is anything else.
 std::optional<EtcdReply> parse_reply(std::string_view body);
 
+// What the reply to a range says of the keys and the revision, in a form that members can compare.
+std::optional<std::string> parse_contents(std::string_view body);
+
 struct EtcdPeer {
   std::uint64_t id = 0;
   std::string url;
