@@ -49,7 +49,7 @@ class Pauses : public Checker {
                !record.commit->replicated,
            "one fault has lost committed blocks");
 
-    if (truth_.faults.hindered()) return;  // then a replica may be live and still out of reach
+    if (may_be_out_of_reach()) return;
 
     // The protocol keeps track of shards, so one block with no replica holds up all of its shard.
     std::vector<BlockRange> gone;
@@ -74,6 +74,15 @@ class Pauses : public Checker {
     expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
            "the pause names blocks {}, but only {} lack a live replica",
            describe(coordinator_status.missing), describe(most));
+  }
+
+  // A replica may be live and still out of reach, but not because a disk is full.
+  bool may_be_out_of_reach() const {
+    const auto leaves_links_alone = [](const std::string& fault) {
+      return fault.ends_with("-disk") || fault.starts_with("fail-") || fault == "disk-rot";
+    };
+    return truth_.faults.hindered() &&
+           !std::ranges::all_of(truth_.faults.struck(), leaves_links_alone);
   }
 
   const Disk& disk_of(MachineId machine) const {
