@@ -376,6 +376,17 @@ def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_miss
     assert cluster.start().answers(cluster) and leftovers(jobs.folder) == []
 
 
+@pytest.mark.known_issue("a-lost-staged-piece-is-not-made-again")
+def test_a_staged_piece_that_is_lost_is_made_again(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
+    commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
+    for machine in cluster:
+        machine.kill()
+    min(staged_files(jobs.folder), key=lambda file: file.stat().st_mtime_ns).unlink()
+    cluster.start().release()
+    assert [machine.node.wait() for machine in cluster] == [0, 0]
+
+
 def test_a_folder_that_a_machine_of_the_job_exports_holds_no_only_copy(cluster, jobs):
     folder = jobs.folder / "exported"
     folder.mkdir()

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "known_issue.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {
@@ -139,6 +140,22 @@ TEST(PackSet, FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept) {
     EXPECT_FALSE(packs->sync());
     EXPECT_EQ(packs->lacking({blob.hash}).size(), 1);
   }
+}
+
+// Where a word's low half equals XXH3's public secret, its high half is merely added up.
+TEST(PackSet, KeepsCraftedBlobsApart) {
+  known_issue("crafted-states-with-one-hash-replace-each-other", [] {
+    const Scratch scratch;
+    const auto packs = open_packs(scratch / "store");
+    for (const char shift : {0, 1}) {
+      std::string text(1000, '\0');
+      text.replace(64, 5, {'\x7c', '\x01', '\x81', '\x2c', static_cast<char>(10 + shift)});
+      text.replace(128, 5, {'\xde', '\xd4', '\x6d', '\xe9', static_cast<char>(20 - shift)});
+      const Bytes state = Bytes::copy_of(text);
+      packs->put({{hash_of(state), state}});
+      EXPECT_TRUE(packs->get(hash_of(state)) == state);
+    }
+  });
 }
 
 TEST(PackSet, GivesBackTheRoomOfPacksThatAreMostlyDead) {
