@@ -1,4 +1,4 @@
-"""Committed pieces of an output, from one launch of a local job to the next."""
+"""Committed pieces of an output: where they are kept, and from one launch of a job to the next."""
 
 import json
 import shutil
@@ -9,7 +9,8 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from harness import BLOCKWORK
+from harness import BLOCKWORK, blockwork
+from shim import FOR_EVER, Shim
 
 JOB = """
 import os, sys, numpy as np, blockwork as bw
@@ -86,29 +87,59 @@ def test_the_output_of_an_earlier_run_does_not_stand_in_for_that_of_a_later_one(
 NOISE = """
 import sys, numpy as np, blockwork as bw
 
-job, path = bw.Job({"x": 660_000}, blocks=6), sys.argv[2]
-job.load(lambda block: np.random.default_rng(1).random(660_000)[block.bounds], rereadable=True)
-if sys.argv[1] == "table":
+kind, path, cells = sys.argv[1], sys.argv[2], int(sys.argv[3])
+job = bw.Job({"x": cells}, blocks=6)
+job.load(lambda block: np.random.default_rng(1).random(cells)[block.bounds], rereadable=True)
+if kind == "table":
     job.write_table(bw.Table(path, {"cells": "f8"}), lambda cells: {"cells": cells})
 else:
     job.write_field(path, cells=lambda cells: cells)
-job.run(machines=3, processes=1, dir="job")
+job.run(%s)
 """
+OUTPUTS = ["table.csv", "table.nc", "table.zarr", "field.nc", "field.zarr"]
 
 
-@pytest.mark.parametrize("output", ["table.csv", "table.nc", "table.zarr", "field.nc", "field.zarr"])
-def test_on_local_machines_the_replicas_have_the_bytes(tmp_path, script, output):
-    def run(*command):
-        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+def holds_noise(path, cells):
+    written = pd.read_csv(path, float_precision="round_trip") if path.suffix == ".csv" else xr.load_dataset(path)
+    return np.array_equal(written["cells"], np.random.default_rng(1).random(cells))
 
-    def is_right():
-        path = tmp_path / output
-        written = pd.read_csv(path, float_precision="round_trip") if path.suffix == ".csv" else xr.load_dataset(path)
-        return np.array_equal(written["cells"], np.random.default_rng(1).random(660_000))
 
-    assert run(sys.executable, script(NOISE), output.partition(".")[0], output).returncode == 0 and is_right()
+def bytes_in(folder):
+    return sum(file.stat().st_size for file in folder.glob("**/*") if file.is_file())
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_on_local_machines_two_replicas_have_the_bytes_and_either_is_enough(tmp_path, script, output):
+    def gives_the_output(*command):
+        subprocess.run(command, cwd=tmp_path, check=True)
+        return holds_noise(tmp_path / output, cells) and not list(tmp_path.glob(".blockwork-*"))
+
+    cells = 600_000
+    program = script(NOISE % 'machines=3, processes=1, dir="job"')
+    assert gives_the_output(sys.executable, program, output.partition(".")[0], output, str(cells))
+    holders = [store for store in tmp_path.glob("job/m?") if bytes_in(store) > 6 * cells]  # noise hardly shrinks
+    assert len(holders) >= 2
+
+    assert gives_the_output(BLOCKWORK, "resume", "job")
+    for store in holders:
+        (tmp_path / output).rename(tmp_path / f"moved-{store.name}")
+        away = store.rename(tmp_path / "away")
+        assert gives_the_output(BLOCKWORK, "resume", "job")
+        shutil.rmtree(store, ignore_errors=True)
+        away.rename(store)
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_on_a_file_server_the_bytes_of_large_pieces_pass_through_no_replica(jobs, tmp_path, script, output):
+    cells, names = 660_000, ["a", "b", "c"]  # which leaves no piece under 16 KiB
+    shim = Shim.create(tmp_path / "dials")
+    shim.allow(FOR_EVER)
+    shim.is_nfs = True
+    assert blockwork("secret", tmp_path / "secret").returncode == 0
+    program = [sys.executable, script(NOISE % ""), output.partition(".")[0], tmp_path / output, str(cells)]
+    nodes = [jobs.spawn([*shim.prefix, BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", "3",
+                         "--processes", "1", "--store", tmp_path / name, "--secret", tmp_path / "secret",
+                         "--ledger", tmp_path / "ledger", "--", *program], tmp_path / name) for name in names]
+    assert [node.wait() for node in nodes] == [0, 0, 0] and holds_noise(tmp_path / output, cells)
+    assert 0 < sum(bytes_in(tmp_path / name / name) for name in names) < 100_000
     assert not list(tmp_path.glob(".blockwork-*"))
-
-    assert run(BLOCKWORK, "resume", "job").returncode == 0 and is_right()
-    (tmp_path / output).rename(tmp_path / "moved")
-    assert run(BLOCKWORK, "resume", "job").returncode == 0 and is_right()
