@@ -8,7 +8,7 @@ function(add_layer name)
   set_property(GLOBAL APPEND PROPERTY blockwork_layers blockwork_${name})
 endfunction()
 
-add_layer(core blockwork_base external::xxhash fmt::fmt)
+add_layer(core blockwork_base external::xxhash fmt::fmt OpenSSL::Crypto)
 add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol blockwork_objects Threads::Threads external::asio external::json OpenSSL::Crypto)

@@ -6,7 +6,7 @@
 
 namespace bw {
 
-// Names a blob by its content. It guards against accidents, not against an adversary.
+// Names a blob by its content: the first half of its SHA-256.
 struct Hash {
   std::uint64_t high = 0;
   std::uint64_t low = 0;

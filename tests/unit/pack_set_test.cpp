@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "known_issue.hpp"
 #include "storage_rig.hpp"
 
 namespace bw::storage_rig {
@@ -144,18 +143,16 @@ TEST(PackSet, FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept) {
 
 // Where a word's low half equals XXH3's public secret, its high half is merely added up.
 TEST(PackSet, KeepsCraftedBlobsApart) {
-  known_issue("crafted-states-with-one-hash-replace-each-other", [] {
-    const Scratch scratch;
-    const auto packs = open_packs(scratch / "store");
-    for (const char shift : {0, 1}) {
-      std::string text(1000, '\0');
-      text.replace(64, 5, {'\x7c', '\x01', '\x81', '\x2c', static_cast<char>(10 + shift)});
-      text.replace(128, 5, {'\xde', '\xd4', '\x6d', '\xe9', static_cast<char>(20 - shift)});
-      const Bytes state = Bytes::copy_of(text);
-      packs->put({{hash_of(state), state}});
-      EXPECT_TRUE(packs->get(hash_of(state)) == state);
-    }
-  });
+  const Scratch scratch;
+  const auto packs = open_packs(scratch / "store");
+  for (const char shift : {0, 1}) {
+    std::string text(1000, '\0');
+    text.replace(64, 5, {'\x7c', '\x01', '\x81', '\x2c', static_cast<char>(10 + shift)});
+    text.replace(128, 5, {'\xde', '\xd4', '\x6d', '\xe9', static_cast<char>(20 - shift)});
+    const Bytes state = Bytes::copy_of(text);
+    packs->put({{hash_of(state), state}});
+    EXPECT_TRUE(packs->get(hash_of(state)) == state);
+  }
 }
 
 TEST(PackSet, GivesBackTheRoomOfPacksThatAreMostlyDead) {

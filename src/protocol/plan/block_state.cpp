@@ -1,15 +1,16 @@
 #include "protocol/plan/block_state.hpp"
 
 #include "base/require.hpp"
+#include "core/hash.hpp"
 
 namespace bw {
 
 SpilledBytes::SpilledBytes(SpillHost& host, const Bytes& bytes)
-    : host_(host), hash_(hash_of(bytes)), extent_(host.write(bytes)) {}
+    : host_(host), digest_(digest_of(bytes)), extent_(host.write(bytes)) {}
 
 Bytes SpilledBytes::read() const {
   Bytes bytes = host_.read(extent_);
-  if (hash_of(bytes) == hash_) return bytes;
+  if (digest_of(bytes) == digest_) return bytes;
   throw SpillFailed("a state that was spilled to the machine's disk came back damaged");
 }
 

@@ -21,7 +21,7 @@ class SpilledBytes {
 
  private:
   SpillHost& host_;
-  Hash hash_;
+  std::uint64_t digest_;
   SpillExtent extent_;
 };
 
