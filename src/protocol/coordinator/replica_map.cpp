@@ -47,7 +47,7 @@ std::vector<MachineId> ReplicaMap::lasting_holders(Hash manifest) const {
   std::vector<MachineId> lasting = holders(manifest);
   std::erase_if(lasting, [&](MachineId holder) { return !up_to_date_[holder.value]; });
   std::erase_if(lasting, [&](MachineId holder) {
-    return peer(holder)->heartbeat->unconfirmed.contains(manifest);
+    return peer(holder)->heartbeat->store.unconfirmed.contains(manifest);
   });
   return lasting;
 }
