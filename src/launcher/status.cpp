@@ -9,6 +9,8 @@
 #include <set>
 #include <thread>
 
+#include "storage/ledger/checked_value.hpp"
+
 namespace bw {
 namespace {
 
@@ -88,7 +90,7 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
 void remember_shown(const JobDir& dir, const Record& record) {
   if (!dir.is_own()) return;
   try {
-    replace_file(dir.shown_record(), to_bytes(record).text(), Durable::no, Readers::as_directory);
+    write_record_copy(dir.shown_record(), record);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk
   }
 }
@@ -123,9 +125,15 @@ LedgerReading last_known(const JobDir& dir) {
   return known;
 }
 
+void write_record_copy(const fs::path& copy, const Record& record) {
+  replace_file(copy, storage::wrap_checked(0, to_bytes(record)).text(), Durable::no,
+               Readers::as_directory);
+}
+
 std::optional<Record> read_record_copy(const fs::path& copy) {
   try {
-    return decode_record(Bytes::copy_of(read_file(copy).value_or("")));
+    const Bytes checked = Bytes::copy_of(read_file(copy).value_or(""));
+    return decode_record(storage::unwrap_checked(0, checked).value_or(Bytes()));
   } catch (const Malformed&) {
     return std::nullopt;
   }

@@ -42,7 +42,8 @@ struct Status {
   std::optional<Record> record;
 };
 
-std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if it is absent or torn
+void write_record_copy(const fs::path& copy, const Record& record);  // throws JobFailed
+std::optional<Record> read_record_copy(const fs::path& copy);        // nothing if absent or damaged
 
 // The newest record that the launcher has seen, or that `blockwork status` has shown.
 LedgerReading last_known(const JobDir& dir);

@@ -89,8 +89,7 @@ class Watch {
       outputs_.on_record(*record);
       note_part_taken(job_, *record);
       try {
-        replace_file(job_.dir.last_record(), to_bytes(*record).text(), Durable::no,
-                     Readers::as_directory);
+        write_record_copy(job_.dir.last_record(), *record);
       } catch (const JobFailed& error) {
         log_.write(Event::record_not_copied, error.what());
       }

@@ -7,6 +7,9 @@
 #include "launcher/etcd_supervisor/member_process.hpp"
 #include "launcher/etcd_supervisor/wal_check.hpp"
 #include "ledger_rig.hpp"
+#include "storage/ledger/etcd/gateway.hpp"
+#include "storage/ledger/etcd/wire.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw::storage_rig {
 namespace {
@@ -189,6 +192,28 @@ TEST_F(Etcd, ReplacesAMemberWhoseDatabaseIsDamagedAtAResume) {
   overwrite(database, bytes);
   cluster = EtcdCluster::start(dir);
   for (int seat = 0; seat < 3; ++seat) EXPECT_TRUE(serves(seat));
+}
+
+TEST_F(Etcd, ResumesWithADamagedListOfMembers) {
+  cluster.reset();
+  overwrite(dir / "members.json", "");
+  cluster = EtcdCluster::start(dir);
+  for (int seat = 0; seat < 3; ++seat) EXPECT_TRUE(serves(seat));
+}
+
+TEST_F(Etcd, ADamagedRegisterIsNotBelieved) {
+  const LedgerPlace place = cluster->place();
+  const auto registers = storage::open_registers(place);
+  ASSERT_TRUE(eventually(
+      [&] { return registers->propose("sound", to_bytes(1), storage::Durable::yes).has_value(); }));
+  const storage::EtcdKeys damaged(place.key + "/registers/damaged");
+  ASSERT_TRUE(eventually([&] {
+    return storage::Gateway(place)
+        .call(storage::transaction_path, storage::cas_request(damaged, {}, to_bytes(1)),
+              Clock::now() + std::chrono::seconds(5))
+        .body.has_value();
+  }));
+  EXPECT_FALSE(registers->read("damaged"));
 }
 
 TEST_F(Etcd, WaitsForADiskWhenTwoAreGone) {

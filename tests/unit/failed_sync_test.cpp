@@ -65,6 +65,17 @@ TEST_P(FailedSync, AFailedReadLosesNothing) {
   EXPECT_TRUE(packs->lacking({blob.hash}).empty());
 }
 
+TEST_P(FailedSync, AFailedReadDuringCompactionLosesNothing) {
+  const auto packs = std::make_unique<PackSet>(dir, 2000);  // four blobs each
+  std::vector<Hash> kept;
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    ASSERT_TRUE(packs->put({blob_of(seed)}) && packs->sync());
+    if (seed % 4 == 0) kept.push_back(blob_of(seed).hash);
+  }
+  with_failing(SYS_pread64, [&] { packs->keep_only(kept); });
+  EXPECT_TRUE(packs->lacking(kept).empty());
+}
+
 TEST_P(FailedSync, LosesExactlyTheBlobsThatWereNotDurable) {
   const std::vector all = {blob_of(1).hash, blob_of(2).hash, blob_of(3).hash};
   const std::vector unsynced(all.begin() + 1, all.end());

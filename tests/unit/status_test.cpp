@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "fuzz/sample_record.hpp"
+#include "storage_rig.hpp"
+
 namespace bw {
 namespace {
 
@@ -22,6 +25,23 @@ TEST(Status, SaysHowMuchWorkIsUnsaved) {
   const Status status = status_of({record, coordinator_status});
   EXPECT_THAT(as_json(status), testing::HasSubstr(R"("unsaved_rounds":3,"unsaved_seconds":41.3)"));
   EXPECT_THAT(as_text(status), testing::HasSubstr("3 rounds, 41 s of work"));
+}
+
+// A resume asks the copy whether the ledger has gone back, and whether a run is over.
+TEST(Status, ACopyOfTheRecordWithAFlippedBitIsNotBelieved) {
+  const storage_rig::Scratch scratch;
+  const fs::path copy = scratch / "last-record";
+  write_record_copy(copy, fuzz::sample_record());
+  ASSERT_TRUE(read_record_copy(copy));
+  const std::string sound = storage_rig::content_of(copy);
+  int believed = 0;
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    std::string damaged = sound;
+    damaged[at] ^= 1;
+    storage_rig::overwrite(copy, damaged);
+    believed += read_record_copy(copy) ? 1 : 0;
+  }
+  EXPECT_EQ(believed, 0);
 }
 
 }  // namespace

@@ -11,6 +11,9 @@ namespace bw::storage {
 
 using nlohmann::json;
 
+// Without it, the loss of one small file would make three sound disks useless.
+constexpr std::string_view spare_copy = "members.spare.json";
+
 Members::Members(const Path& dir) : dir_(dir) {
   for (std::size_t i = 0; i < seats.size(); ++i) {
     seats[i].name = fmt::format("e{}", i);
@@ -19,11 +22,15 @@ Members::Members(const Path& dir) : dir_(dir) {
   const Path path = dir / "members.json";
   const auto has_disk = [](const Seat& seat) { return status_of(seat.data_dir).has_value(); };
   if (!status_of(path) && std::ranges::none_of(seats, has_disk)) return;
-  try {
-    load(File(path, O_RDONLY).read_whole(1 << 20).value_or(Bytes()).text());
-  } catch (const json::exception&) {
-    throw BadInput(fmt::format("{} is missing or damaged: run the job anew", path.native()));
+  for (const Path& copy : {path, dir / spare_copy}) {
+    try {
+      load(File(copy, O_RDONLY).read_whole(1 << 20).value_or(Bytes()).text());
+      return;
+    } catch (const json::exception&) {
+      continue;
+    }
   }
+  throw BadInput(fmt::format("{} is missing or damaged: run the job anew", path.native()));
 }
 
 void Members::load(std::string_view text) {
@@ -58,6 +65,7 @@ bool Members::save() {
   if (text != saved_ && !try_replace_file(dir_ / "members.json", text, Durable::yes)) {
     return false;
   }
+  if (text != saved_ && !try_replace_file(dir_ / spare_copy, text, Durable::yes)) return false;
   saved_ = std::move(text);
   return true;
 }

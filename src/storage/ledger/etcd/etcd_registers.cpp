@@ -19,7 +19,11 @@ class EtcdRegisters final : public Registers {
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
-    return reply ? std::optional(reply->record.bytes) : std::nullopt;
+    if (!reply) return std::nullopt;
+    if (reply->record.bytes.empty()) return Bytes();
+    std::optional<Bytes> value = unwrap_checked(version, reply->record.bytes);
+    if (!value) gateway_.turn_to_next_member();  // it may be damaged on this one alone
+    return value;
   }
 
   std::optional<Bytes> propose(const std::string& name, const Bytes& value, Durable) override {
@@ -27,7 +31,8 @@ class EtcdRegisters final : public Registers {
     // fails.
     std::optional<Bytes> found = read(name);
     if (!found || !found->empty()) return found;
-    const std::optional<EtcdReply> reply = call(cas_request(EtcdKeys(prefix_ + name), {}, value));
+    const std::optional<EtcdReply> reply =
+        call(cas_request(EtcdKeys(prefix_ + name), {}, wrap_checked(version, value)));
     if (!reply) return std::nullopt;
     found = reply->succeeded ? value : read(name);
     return found && !found->empty() ? found : std::nullopt;
@@ -56,6 +61,7 @@ class EtcdRegisters final : public Registers {
     return answer.body ? parse_reply(*answer.body) : std::nullopt;
   }
 
+  static constexpr std::uint64_t version = 1;
   const EtcdKeys job_;
   const std::string prefix_;
   Gateway gateway_;
