@@ -210,7 +210,7 @@ TEST_F(Etcd, ADamagedRegisterIsNotBelieved) {
   ASSERT_TRUE(eventually([&] {
     return storage::Gateway(place)
         .call(storage::transaction_path, storage::cas_request(damaged, {}, to_bytes(1)),
-              Clock::now() + std::chrono::seconds(5))
+              std::chrono::steady_clock::now() + std::chrono::seconds(5))
         .body.has_value();
   }));
   EXPECT_FALSE(registers->read("damaged"));

@@ -344,7 +344,9 @@ TEST_F(HeldLog, ThatIsLostIsNotSaidToBeBeingCheckedForEver) {
   host.disk.erase(hash_of(to_bytes('a')));
   replica.on_record({.generation = Generation(2), .view = view, .commit = commit});
   replica.on_assignment(OutputAssignment{.through = Round(2), .makers = {{{"m1"}, 1}}});
-  replica.on_pieces({{"m1"}, Generation(2), 0, {{{Round(3)}, 0, Hash{1, 1}, 64 << 20}}});
+  PiecesGiven given{{"m1"}, Generation(2), 0, {}};
+  given.pieces.push_back({{Round(3)}, 0, Hash{1, 1}, 64 << 20});
+  replica.on_pieces(given);
   host.on_blob = [](const BlobGiven&) {};
   EXPECT_FALSE(heartbeat().checking);
 }
