@@ -277,7 +277,11 @@ Action slow_disk(World& /*world*/, Machine& victim) { return raise(victim.disk.s
 
 Action disk_rot(World& world, Machine& victim) {
   victim.disk.damage(world.random.pick({2, 8}));
-  if (world.random.one_in(3)) victim.disk.wipe();
+  return nothing;
+}
+
+Action wiped_store(World& /*world*/, Machine& victim) {
+  victim.disk.wipe();
   return nothing;
 }
 
@@ -325,6 +329,7 @@ constexpr std::array fault_kinds{
     FaultKind{"ledger-slow", 0, true, ledger_slow},
     FaultKind{"ledger-read-only", 0, true, ledger_read_only},
     FaultKind{"inbound-partition", 0, true, cannot_be_dialled},
+    FaultKind{"wiped-store", 0, false, wiped_store},
     FaultKind{"save-soon", 1, false, save_soon},
 };
 

@@ -172,6 +172,11 @@ Scenario draw_scenario(std::uint64_t seed) {
   if (seed % 50 == 13) add_deadlock(random, scenario);
   if (seed % 250'000'000 >= first_seed_with_timeouts)
     scenario.settings.timeouts = draw_timeouts(random);
+  if (seed % 20 == 11) {
+    scenario.faults.insert(
+        scenario.faults.begin(),
+        {.kind = "wiped-store", .wait = random.between(0s, scenario.job_time / 2), .lasts = 0s});
+  }
   return scenario;
 }
 

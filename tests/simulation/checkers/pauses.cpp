@@ -79,7 +79,8 @@ class Pauses : public Checker {
   // A replica may be live and still out of reach, but not because a disk is full.
   bool may_be_out_of_reach() const {
     const auto leaves_links_alone = [](const std::string& fault) {
-      return fault.ends_with("-disk") || fault.starts_with("fail-") || fault == "disk-rot";
+      return fault.ends_with("-disk") || fault.starts_with("fail-") || fault == "disk-rot" ||
+             fault == "wiped-store";
     };
     return truth_.faults.hindered() &&
            !std::ranges::all_of(truth_.faults.struck(), leaves_links_alone);

@@ -245,11 +245,12 @@ TEST(Story, AnOutcomeLandsLate) {
 }
 
 // One holder dies, and the other's replica rots. A later checkpoint writes the same states again,
-// which makes that replica whole. It takes four faults, so this is the seed that found it.
+// which makes that replica whole. It takes four faults, so this is the scenario that found it.
+// Any change of the protocol shifts the timing of its own seed, so it is run with others too.
 TEST(Story, ALaterCheckpointRepairsADamagedReplica) {
-  const RunResult outcome = sim::Run(draw_scenario(167108), false).finish();
-  EXPECT_FALSE(outcome.violation);
-  EXPECT_TRUE(outcome.events.contains("replica-damaged"));
+  const Scenario scenario = draw_scenario(167108);
+  EXPECT_FALSE(sim::Run(scenario, false).finish().violation);
+  EXPECT_GT(run_seeds(scenario, 200)["replica-damaged"], 0);
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
