@@ -84,6 +84,7 @@ bool PackSet::sync() {
   for (auto& [number, pack] : packs_) ok = ok && sync_pack(number, pack);
   if (!ok) drop_unsynced();
   notice_losses();  // last, to see whatever was deleted while the disk worked
+  ok = std::exchange(damaged_, {}).empty() && ok;
   return !std::exchange(lost_blobs_, false) && ok;
 }
 
@@ -204,10 +205,10 @@ void PackSet::notice_losses() {
   }
 }
 
-// Nobody has asked for the blob, so the next sync must tell of its loss.
+// Nobody has asked for the blob, so the next sync must tell of its loss, unless it is put again.
 void PackSet::read_back(Hash hash) {
   const auto found = index_.find(hash);
-  if (found != index_.end() && found->second.is_vouched_for && !read(hash)) lost_blobs_ = true;
+  if (found != index_.end() && found->second.is_vouched_for && !read(hash)) damaged_.insert(hash);
 }
 
 // Damage that leaves no trace on a file is found only by reading. So each commit reads the next few
@@ -264,6 +265,7 @@ bool PackSet::append(std::span<const Blob> blobs) {
   for (const Extent& extent : *extents) {
     index_[extent.hash] = Place{number, extent, syncs_ + 2, true};  // as Store::lacking promises
     pack.bytes = extent.offset + extent.bytes;
+    damaged_.erase(extent.hash);
   }
   pack.identity = pack.writer.status().value_or(pack.identity);
   return true;
@@ -325,7 +327,7 @@ void PackSet::compact(const std::vector<PackNumber>& sparse) {
     } else if (index_.contains(hash)) {
       return;  // not known to be damaged, so it must not go
     } else if (place.is_vouched_for) {
-      lost_blobs_ = true;
+      damaged_.insert(hash);
     }
   }
 

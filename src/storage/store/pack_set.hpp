@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "storage/lock.hpp"
@@ -83,7 +84,8 @@ class PackSet {
   std::size_t next_read_back_ = 0;
   bool path_synced_ = false;
   bool names_synced_ = false;
-  bool lost_blobs_ = false;  // a pack was deleted, cut or damaged, so the next sync must fail
+  bool lost_blobs_ = false;  // someone deleted or cut a pack, so the next sync must fail
+  std::set<Hash> damaged_;   // likewise: found by reading back, and not written again since
 };
 
 }  // namespace bw::storage
