@@ -9,8 +9,8 @@ std::vector<std::size_t> places_by_name(const View& view) {
   std::vector<std::size_t> order(view.members.size());
   std::iota(order.begin(), order.end(), 0);
   const auto name = [&](std::size_t i) -> const std::string& { return view.members[i].node.name; };
-  if (std::ranges::is_sorted(order, {}, name)) return order;
-  std::ranges::sort(order, {}, name);
+  if (std::ranges::is_sorted(order, FailureDetector::ByName(), name)) return order;
+  std::ranges::sort(order, FailureDetector::ByName(), name);
   std::vector<std::size_t> places(order.size());
   for (std::size_t place = 0; place < order.size(); ++place) places[order[place]] = place;
   return places;

@@ -21,12 +21,12 @@ TEST(ReplicaPlanner, SendsACheckpointsShardAcrossTheRingToAMachineInGoodStanding
           c.detector.emplace(c.context, *c.view, PreviousCoordinator());
         },
         "m3<m0"},
-       {"a machine that joined late has the next name",
+       {"the machine with the opposite id has the last name",
         [](TestCluster& c) {
-          c.heartbeats[2].node.name = c.view->members[2].node.name = "m0a";
+          c.heartbeats[2].node.name = c.view->members[2].node.name = "m10";
           c.detector.emplace(c.context, *c.view, PreviousCoordinator());
         },
-        "m1<m0"},
+        "m3<m0"},
        {"no other machine is left",
         [](TestCluster& c) {
           c.kill({1, 2, 3});
