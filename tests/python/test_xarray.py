@@ -131,8 +131,8 @@ def test_the_output_of_other_input_is_not_taken_for_this_jobs(run, tmp_path):
     run(copying(4))
     job = copying(5)
     job.each(lose_the_temporaries)
-    with pytest.raises(bw.JobFailed, match="is missing"):
-        run(job)
+    run(job)  # from the replicas
+    assert xr.open_zarr(tmp_path / "out.zarr")["heat"].values.tolist() == [1, 2, 3, 4]
 
 
 def test_a_store_that_is_not_a_jobs_output_is_never_replaced(run, tmp_path, ocean):

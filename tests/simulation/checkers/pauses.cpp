@@ -78,12 +78,13 @@ class Pauses : public Checker {
 
   // A replica may be live and still out of reach, but not because a disk is full.
   bool may_be_out_of_reach() const {
-    const auto leaves_links_alone = [](const std::string& fault) {
-      return fault.ends_with("-disk") || fault.starts_with("fail-") || fault == "disk-rot" ||
-             fault == "wiped-store";
+    const auto hides_no_replica = [](const std::string& fault) {
+      return fault.starts_with("fail-") || fault == "full-disk" || fault == "slow-disk" ||
+             fault == "empty-disk" || fault == "corrupt-disk" || fault == "old-disk" ||
+             fault == "disk-rot" || fault == "wiped-store";
     };
     return truth_.faults.hindered() &&
-           !std::ranges::all_of(truth_.faults.struck(), leaves_links_alone);
+           !std::ranges::all_of(truth_.faults.struck(), hides_no_replica);
   }
 
   const Disk& disk_of(MachineId machine) const {
