@@ -173,6 +173,7 @@ These pages record what reviewers found. They are not decisions.
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
 | [input-search](reviews/input-search.md) | A second search of the input side. The bytes were read rightly, but 23 guesses about their meaning gave wrong answers. |
 | [output-search](reviews/output-search.md) | A second search of the output side. Publishing held under faults, but 18 defects lay around it, most of them in paths that are used twice. |
+| [findings-of-commits](reviews/findings-of-commits.md) | What became of the findings about commits that had no reproducer, and which tests were replaced. |
 | [findings-of-output](reviews/findings-of-output.md) | What became of the findings about output that had no reproducer. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |

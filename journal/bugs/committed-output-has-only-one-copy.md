@@ -10,7 +10,8 @@ Group: commits. Kind: lost data. Rank: 1. State: fixed.
 file system, and carries its node's instance. A piece is staged only if the job has several machines, every live member of the record has such a
 marker, and no launcher has found the folder on its own disk.
 
-**Test.** `test_staged_pieces.py::test_a_failed_job_keeps_its_committed_pieces_for_a_resume` and `test_on_local_machines_the_replicas_have_the_bytes`
+**Test.** `test_staged_pieces.py::test_a_failed_job_keeps_its_committed_pieces_for_a_resume` and 
+`test_on_local_machines_two_replicas_have_the_bytes_and_either_is_enough`
 
 **Cost.** The bytes pass through two stores, which need room for them, and one launcher writes all of a Zarr store. That holds for every job on local
 machines or on one machine, and for a folder on FUSE.

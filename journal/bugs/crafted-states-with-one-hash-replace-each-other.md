@@ -1,18 +1,17 @@
-# Crafted states with one hash replace each other
+# Crafted states with one hash replaced each other
 
-Group: commits. Kind: wrong answer. Rank: 2. State: open.
+Group: commits. Kind: wrong answer. Rank: 2. State: fixed.
 
-**How it showed.** States that differed in two bytes were saved as one, and after a death their blocks got each other's state. It takes eight chosen
+**How it showed.** States that differed in two bytes were saved as one, and after a death their blocks got each other's state. It took eight chosen
 bytes of input.
 
-**Cause.** A store keeps one blob for each hash, and the hash is XXH3 with its public secret.
+**Cause.** A store keeps one blob for each hash, and the hash was XXH3 with its public secret.
 
-**Attempts.** A design with one key for each process, derived from the job's secret, was drafted and not built: a program may run several jobs at once
-on its threads, and their launchers would share that key. The key must be passed to `StoreReader` and to `open_piece`, and set in each node after its
-fork.
-
-**To avoid it.** Do not analyse input that an adversary has made for the purpose.
+**Fix.** `hash_of` is the first half of SHA-256. A secret for XXH3 was the other choice. It would have to reach every reader of a store, in a
+process that may run several jobs, and XXH3 claims nothing against an adversary even with one. Spilled states, which are only compared with
+themselves, use the quick digest.
 
 **Test.** `PackSet.KeepsCraftedBlobsApart`
 
-**Cost.** None.
+**Cost.** Every state and piece is hashed where it is made, where it is received, and when it is read back. `openssl speed` gave 1.8 GB/s on one core
+with SHA instructions; without them it is several times less. The effect on a whole job was not measured. Every stored hash has changed.

@@ -9,8 +9,8 @@ blocks.
 its node had started.
 
 **Fix.** A heartbeat says which replicas are unconfirmed in this generation, and those do not count. A request, or saving the same shard, verifies and
-syncs one again. After a failed sync all are verified. The simulator now wipes stores under live nodes, and excuses only damage from the commit's own
-generation.
+syncs one again. After a failed sync all are verified. One seed of the simulator in twenty now wipes a store under a live node.
+The checker excuses only damage from the commit's own generation.
 
 **Test.** `HeldReplica.CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain`
 
