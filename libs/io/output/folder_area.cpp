@@ -107,7 +107,7 @@ class FolderArea final : public StagingArea {
     if (is_anothers()) throw BadInput(distrust());
     const std::uint64_t instance = destination_.context().instance;
     const bool is_safe = instance != 0 && is_on_network(target_.parent_path());
-    const std::string machine = "-" + short_hash(destination_.context().machine);
+    const std::string machine = fmt::format("-{}", short_hash(destination_.context().machine));
     marker_name_ = name_of_marker(is_safe ? on_network : on_own_disk, instance) + machine;
     has_entered_ = make_inside([&] {
       ::mkdir(marker().parent_path().c_str(), 0777);
