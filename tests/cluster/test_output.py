@@ -359,7 +359,8 @@ def test_a_death_after_the_writer_has_copied_the_staged_pieces(cluster, jobs, fl
 
 
 def commit_some_output(cluster, folder):
-    wait_until(lambda: cluster.wait_for_commit()["committed_round"] >= 6 and temporaries_in(folder), "a commit with rows")
+    wait_until(lambda: cluster.wait_for_commit()["committed_round"] >= 6 and temporaries_in(folder),
+               "a commit with rows")
 
 
 def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_missing(cluster, jobs):
