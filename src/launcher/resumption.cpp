@@ -137,6 +137,10 @@ EarlierWork find_earlier_work(const PreparedJob& job) {
   // An empty ledger may be one that is not mounted yet.
   const std::optional<Record> record =
       ledger.latest().record ? ledger.latest().record : last_known(job.dir).record;
+  for (const fs::path& store : stores_of(job)) {  // whose marks outlast that copy
+    const std::optional<RunId> run = storage::run_of_store(store);
+    if (run && (!record || record->run != run)) return EarlierWork::saved;
+  }
   const bool is_saved = record && (is_done(*record) || (record->commit && !record->start_over));
   return is_saved ? EarlierWork::saved : EarlierWork::none;
 }
