@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** One turn of a worker's loop may take 30 s of processor time outside callbacks, and twice as much after each such verdict.
 
-**Test.** `WorkerWatch.GivesUpOnlyAWorkerThatIsStoppedOrBlockedForTheWholeTimeout`
+**Test.** `WorkerWatch.GivesUpOnlyAWorkerThatIsStoppedOrBlockedForTheWholeTimeout`. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** A worker whose turn really takes so long is restarted once or twice.

@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 1. State: fixed.
 
 **Fix.** A request for blobs says whether the last one failed. Such a request keeps the outage open, however long the gap was.
 
-**Test.** `OutageTracker.AGapEndsNoOutageIfTheOtherNodeHasStillHadNothing`
+**Test.** `OutageTracker.AGapEndsNoOutageIfTheOtherNodeHasStillHadNothing`. In the reviewer's reproducer the job had noticed the black hole four times after 110 s, and had not yet finished. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** `BlobsWanted` has one more field.

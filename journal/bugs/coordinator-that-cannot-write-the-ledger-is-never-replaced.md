@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 1. State: fixed.
 
 **Fix.** After three swaps without effect it says so, in its replies and in its status, which then counts as stalled. `blockwork status` names the machine.
 
-**Test.** `Progress.ACoordinatorThatCannotWriteTheLedgerIsReplacedAndNobodyIsEvicted`
+**Test.** `Progress.ACoordinatorThatCannotWriteTheLedgerIsReplacedAndNobodyIsEvicted`. The reviewer's reproducer matches the ledger's path, which a job that holds its folders open no longer uses. A copy that resolves each path first had its writes refused, and passed.
 
 **Cost.** The status has one more field. A ledger that is full for all may cause a needless takeover when it recovers.

@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Fix.** For each step the record keeps the longest hang that has left that list, and every block gets eight times as long.
 
-**Test.** `HangDetector.ABlockGetsLongerEvenIfTooManyHaveHungToRememberEach`
+**Test.** `HangDetector.ABlockGetsLongerEvenIfTooManyHaveHungToRememberEach`. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** The record has two more fields.

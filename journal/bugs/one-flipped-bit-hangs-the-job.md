@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Fix.** A connection that is idle after a frame is sent 17 KB of padding, after 5 s and three more times. The receiver finds the damage and resets.
 
-**Test.** `Tcp.PaddingIsSkippedAndShowsAFrameThatIsStuckBehindADamagedLength`
+**Test.** `Tcp.PaddingIsSkippedAndShowsAFrameThatIsStuckBehindADamagedLength`. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** Frames have padding. A partition between two idle workers may now be noticed before they next exchange.

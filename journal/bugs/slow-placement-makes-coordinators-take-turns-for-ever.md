@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** [It now doubles](slow-ledger-lets-a-cut-off-machine-take-over-for-ever.md). Placing is no faster, so one that takes over 26 s still needs a longer `--failure-timeout`.
 
-**Test.** `Progress.AMachineThatIsCutOffStopsTakingOverFromASlowStatus`
+**Test.** `Progress.AMachineThatIsCutOffStopsTakingOverFromASlowStatus`. The reviewer's reproducer started after 11 takeovers.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** It also refers weakly to `omp_pause_resource_all`.
 
-**Test.** `test_threads.py::test_openmp_may_be_linked_statically`
+**Test.** `test_threads.py::test_openmp_may_be_linked_statically`. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** None.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer who [checked the promises](../reviews/promises-at-c3405da.md), with 300 ms for each request to an S3 ledger.
+
 **How it showed.** It said that nothing was running, and advised a resume.
 
 **Cause.** A read that timed out was taken to show that the status had not changed.

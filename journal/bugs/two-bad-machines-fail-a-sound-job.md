@@ -8,6 +8,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** It takes three, if there are so many; or eight failures on two, in case the block never gets to a third.
 
-**Test.** `Quarantine.TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped`
+**Test.** `Quarantine.TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped`. This test was not run without the fix; the reviewer's reproducer fails without it, and passes with it.
 
 **Cost.** A bug in one block is reported one recovery later.

@@ -109,6 +109,8 @@ void ProgressDisplay::announce_changes(const Status& status) {
     announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,
                          status.counters.blocks_moved - shown_.counters.blocks_moved));
   }
+  if (!status.waiting_for.empty() && status.waiting_for != shown_.waiting_for)
+    announce("waiting for " + status.waiting_for);
   if (!status.missing.empty() && status.missing != shown_.missing) announce_pause(status);
   if (!status.no_room.empty() && shown_.no_room.empty()) announce("paused: " + status.no_room);
   if (!status.saving && shown_.saving && status.no_room.empty()) {

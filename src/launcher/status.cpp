@@ -56,7 +56,11 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
     status.state = coordinator_status.state;  // only the record ends a job
   status.progress = coordinator_status.progress;
   status.saving = coordinator_status.saving;
-  status.cannot_write = coordinator_status.cannot_write;
+  status.waiting_for =
+      coordinator_status.cannot_write
+          ? fmt::format("the ledger to take writes from {}; is it full, or read-only there?",
+                        status.coordinator)
+          : coordinator_status.waiting_for;
   status.unsaved = coordinator_status.checkpoints.unsaved;
   if (!coordinator_status.full_stores.empty()) {
     status.no_room = describe_full_stores(coordinator_status.full_stores, *record.view);
@@ -219,6 +223,7 @@ Status look_up_status(const JobDir& dir) {
   if (status.state >= JobState::done) return status;
   if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
   if (!running) status.long_callbacks.clear();
+  if (!running) status.waiting_for.clear();
   const bool pids_are_here = !job.node && running && job.host == host_name();
   for (Status::Machine& machine : status.machines) {
     if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
@@ -298,6 +303,7 @@ std::string as_json(const Status& status) {
       {"commits", status.counters.commits},
       {"recoveries", status.counters.recoveries},
       {"blocks_moved", status.counters.blocks_moved}};
+  if (!status.waiting_for.empty()) all["waiting_for"] = status.waiting_for;
   if (!status.no_room.empty()) all["reason"] = status.no_room;
   if (status.state == JobState::failed) all["reason"] = status.reason;
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -315,9 +321,6 @@ std::string as_text(const Status& status) {
     line("note", "nothing is running; continue with blockwork resume");
   } else if (status.state < JobState::done && !status.ledger_answers) {
     line("note", "the ledger does not answer; this is the last that was known");
-  } else if (status.cannot_write) {
-    line("note", fmt::format("the ledger takes no writes from {}; is it full, or read-only there?",
-                             status.coordinator));
   } else if (!status.saving) {
     line("note", "nothing more is being saved");
   }
@@ -335,6 +338,7 @@ std::string as_text(const Status& status) {
                                 fmt::join(status.missing_holders, ", ")));
   }
   for (const Status::Quarantine& one : status.quarantines) line("quarantine", describe(one));
+  if (!status.waiting_for.empty()) line("waiting", "for " + status.waiting_for);
   for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));
   const std::string_view survivor = status.running ? "alive" : "ended";
   for (const Status::Machine& machine : status.machines) {

@@ -32,7 +32,7 @@ struct Status {
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
-  bool cannot_write = false;                 // the ledger refuses the coordinator's records
+  std::string waiting_for;                   // if nothing advances
   std::string no_room;  // why it is paused, if some blocks or the result fit nowhere
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;

@@ -174,6 +174,8 @@ struct Timeouts {
   static constexpr Duration max_quarantine = 2h;
   // A machine's failures are forgotten this long after the last one, or after its release.
   static constexpr Duration failures_remembered = 10min;
+  // Status says what a job waits for once nothing has advanced for this long.
+  static constexpr Duration standstill = 20s;
   // Once several machines have failed in one round, a recovery first waits this long for the next.
   static constexpr Duration failures_gather = 1s;
   // An uneven load counts only once it has lasted this long, since first iterations are slowed by

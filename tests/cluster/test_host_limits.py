@@ -83,3 +83,14 @@ def test_a_host_name_that_means_loopback_on_its_own_machine_stands_for_its_netwo
     finally:
         for host in hosts:
             host.close()
+
+
+@pytest.mark.long
+def test_status_and_the_terminal_name_the_machine_for_which_a_job_stands_still(jobs):
+    probe = Probe(jobs, 100).set("hold")
+    job = probe.start("--processes 1")
+    waiting_for = job.wait_for(lambda status: "waiting_for" in status)["waiting_for"]
+    assert waiting_for == "m0 to return from a callback"
+    wait_until(lambda: f"waiting for {waiting_for}" in job.stderr, "the terminal's line")
+    probe.clear("hold")
+    assert job.outcome()["answer"] == probe.answer()

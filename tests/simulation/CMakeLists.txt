@@ -24,6 +24,8 @@ set(first_seed_with_spilling 250000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
+set(first_seed_with_a_partial_fault 62500000)
+set(first_seed_with_a_partial_fault_and_output 5062500000)
 set(first_seed_with_everything_and_timeouts 5875000000)
 
 # A sanitizer makes all of this several times slower, and would find nothing new in the planted bugs
@@ -36,6 +38,7 @@ if(BLOCKWORK_SANITIZE)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
+  set(partial_campaign --seeds 100)
   set(publishing_campaign --seeds 2000)
   set(left_out Scale.*)
 else()
@@ -48,6 +51,7 @@ else()
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
+  set(partial_campaign --seeds 1500)
   set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
   add_subdirectory(planted)
 endif()
@@ -66,6 +70,10 @@ add_test(NAME Simulation.SeedsWithTimeouts
          COMMAND simulate --processes 8 --first ${first_seed_with_timeouts} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithEverythingAndTimeouts
          COMMAND simulate --processes 8 --first ${first_seed_with_everything_and_timeouts} ${timeouts_campaign})
+add_test(NAME Simulation.SeedsWithAPartialFault
+         COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault} ${partial_campaign})
+add_test(NAME Simulation.SeedsWithAPartialFaultAndOutput
+         COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault_and_output} ${partial_campaign})
 add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
 set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
@@ -73,6 +81,7 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
+                     Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 # These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.

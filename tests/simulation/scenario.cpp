@@ -95,6 +95,18 @@ void add_bad_machine(Random& random, Scenario& scenario) {
   scenario.faults.insert(scenario.faults.begin(), fault);
 }
 
+// Adds a fault after which its victim still seems to work. In half of the runs it is the only one.
+void add_partial_fault(Random& random, Scenario& scenario) {
+  Fault fault{
+      .kind = random.pick<const char*>({"hung-disk", "nearly-full-disk", "unreadable-disk",
+                                        "ledger-slow", "ledger-read-only", "inbound-partition"})};
+  if (random.one_in(2)) fault.wait = random.between(0s, scenario.job_time / 2);
+  fault.aim = random.pick({Aim::anyone, Aim::coordinator});
+  fault.lasts = random.between(0s, random.pick<Duration>({3s, 60s}));
+  if (random.one_in(2)) scenario.faults.clear();
+  scenario.faults.insert(scenario.faults.begin(), fault);
+}
+
 // Moves the faults to when a piece of output is on its way, or to just before the job ends.
 void aim_at_the_output(Random& random, FaultPlan& faults) {
   for (Fault& fault : faults) {
@@ -169,6 +181,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   }
   if (seed % 1'000'000'000 >= first_seed_with_a_bad_machine) add_bad_machine(random, scenario);
   if (seed % 500'000'000 >= first_seed_with_spilling) add_spilling(random, scenario);
+  if (seed % 125'000'000 >= first_seed_with_a_partial_fault) add_partial_fault(random, scenario);
   if (seed % 50 == 13) add_deadlock(random, scenario);
   if (seed % 250'000'000 >= first_seed_with_timeouts)
     scenario.settings.timeouts = draw_timeouts(random);

@@ -27,6 +27,8 @@ inline constexpr std::uint64_t first_seed_with_output = 5'000'000'000;
 inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 // From this seed on, within each quarter billion, the timeouts differ from their defaults.
 inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
+// From this seed on, within each eighth of a billion, a disk, the ledger or a firewall half works.
+inline constexpr std::uint64_t first_seed_with_a_partial_fault = 62'500'000;
 // From this seed on, a run is one of publishing/world.hpp instead.
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
 

@@ -19,6 +19,7 @@ LinkMonitor::Findings LinkMonitor::review(std::span<const Sample> members, Time 
   for (const BrokenLink& link : broken) {
     partitioned_from_[link.from->machine].insert(link.to->machine);
     partitioned_from_[link.to->machine].insert(link.from->machine);
+    broken_at_[std::minmax(link.from->machine, link.to->machine)] = now;
   }
 
   Findings findings{.partitioned = choose_ends(std::move(broken), /*only_those_away=*/false),
@@ -93,6 +94,11 @@ const std::set<MachineId>& LinkMonitor::partitioned_from(MachineId machine) cons
   static const std::set<MachineId> none;
   const auto found = partitioned_from_.find(machine);
   return found == partitioned_from_.end() ? none : found->second;
+}
+
+std::optional<Time> LinkMonitor::broken_at(MachineId one, MachineId other) const {
+  const auto found = broken_at_.find(std::minmax(one, other));
+  return found == broken_at_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace bw

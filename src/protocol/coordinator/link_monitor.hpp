@@ -49,6 +49,8 @@ class LinkMonitor {
 
   // The machines that it has ever been unable to reach, or that could not reach it.
   const std::set<MachineId>& partitioned_from(MachineId machine) const;
+  // When their link was last found broken, if it ever was.
+  std::optional<Time> broken_at(MachineId one, MachineId other) const;
 
  private:
   struct BrokenLink {
@@ -65,6 +67,7 @@ class LinkMonitor {
   Duration confirm_delay_;
   Duration max_report_delay_;
   std::map<MachineId, std::set<MachineId>> partitioned_from_;
+  std::map<std::pair<MachineId, MachineId>, Time> broken_at_;  // the lower id comes first
   // The key is the reporter, and the incarnation that it cannot reach.
   std::map<std::pair<IncarnationId, IncarnationId>, Time> reported_since_;
 };

@@ -30,10 +30,15 @@ Standing Standings::of(const std::string& machine, const Health& health, Time no
                                   Timeouts::checkpoint_interval);
   }
   const auto found = unrecorded_.find(machine);
-  if (found == unrecorded_.end() || now >= found->second.released_at()) return standing;
+  if (found == unrecorded_.end()) return standing;
   const MachineHistory& history = found->second.history;
-  unrecorded_seconds = history.quarantine_seconds;
-  if (history.last.kind == Kind::starved) return standing;
+  const bool is_released = now >= found->second.released_at();
+  // A broken link may take longer to find than a quarantine lasts. If machines got blocks back
+  // before the others had finished a round, those that can work together might never be found.
+  const bool awaits_round =
+      history.last.kind == Kind::cut_off && advanced_at_ <= found->second.since;
+  if (!is_released || awaits_round) unrecorded_seconds = history.quarantine_seconds;
+  if (is_released || history.last.kind == Kind::starved) return standing;
   standing.replicas = history.failures < failures_before_no_replicas
                           ? Standing::Replicas::if_no_other
                           : Standing::Replicas::none;
@@ -48,6 +53,12 @@ void Standings::add(const Incident& incident, Time now) {
   if (timed.is_forgotten(now)) timed.history = {};
   timed.history.add(incident);
   timed.since = now;
+}
+
+void Standings::on_round(Round round, Time now) {
+  if (round <= furthest_round_) return;
+  furthest_round_ = round;
+  advanced_at_ = now;
 }
 
 std::uint32_t Standings::count(Kind kind, Time now) const {

@@ -32,6 +32,8 @@ class Standings {
 
   // Counts an incident of a kind that the record does not hold.
   void add(const Incident& incident, Time now);
+  // Call it with the slowest block's round, as that is shown.
+  void on_round(Round round, Time now);
   // How many failures the machines whose last one was of that kind have lately had.
   std::uint32_t count(Incident::Kind kind, Time now) const;
 
@@ -57,6 +59,8 @@ class Standings {
 
   std::map<std::string, TimedHistory> recorded_;
   std::map<std::string, TimedHistory> unrecorded_;
+  Round furthest_round_{};
+  Time advanced_at_{};
 };
 
 }  // namespace bw

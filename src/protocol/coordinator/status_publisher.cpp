@@ -70,6 +70,11 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .no_room = std::move(no_room),
              .heard = cluster.detector.count_heard(),
              .cannot_write = situation.cannot_write};
+  if (state == JobState::running || state == JobState::recovering) {
+    status_.waiting_for = standstill_.review(cluster, total, situation.demands);
+  } else {
+    standstill_ = {};
+  }
   published_at_ = cluster.now;
   host_.ledger().write_status(to_bytes(status_));
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/coordinator/standstill.hpp"
 
 namespace bw {
 
@@ -16,6 +17,7 @@ class StatusPublisher {
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;
+    Standstill::Demands demands{};
   };
 
   StatusPublisher(NodeHost& host, const Record& record);
@@ -32,6 +34,7 @@ class StatusPublisher {
 
   NodeHost& host_;
   CoordinatorStatus status_;
+  Standstill standstill_;
   Time published_at_{};
 };
 

@@ -36,17 +36,17 @@ void DiskHealth::tick() {
   if (state_ != State::failed || context_.host_time < probe_at_) return;
   state_ = State::probing;
   const Bytes blob = make_probe();
-  store_.put(hash_of(blob), blob, [this, hash = hash_of(blob)](bool written) {
-    const auto is_durable = std::make_shared<bool>();
-    store_.sync([this, written, is_durable](bool synced) {
-      on_sync(synced);
-      *is_durable = written && synced;
-    });
-    store_.get(hash, [this, is_durable](const std::optional<Bytes>& read) {
-      state_ = State::writable;
-      if (!*is_durable || !read) schedule_probe();
-      on_probed_();
-    });
+  // They are asked for together, since a job may be paused for as long as a slow disk is probed.
+  const auto is_durable = std::make_shared<bool>();
+  store_.put(hash_of(blob), blob, [is_durable](bool written) { *is_durable = written; });
+  store_.sync([this, is_durable](bool synced) {
+    on_sync(synced);
+    *is_durable = *is_durable && synced;
+  });
+  store_.get(hash_of(blob), [this, is_durable](const std::optional<Bytes>& read) {
+    state_ = State::writable;
+    if (!*is_durable || !read) schedule_probe();
+    on_probed_();
   });
 }
 

@@ -146,8 +146,10 @@ void LeaderElection::challenge_other_side(Duration wait) {
     return node.name == context_.self.name && node.address == context_.self.address;
   };
   const bool is_outsider = std::ranges::any_of(record.outsiders, is_here);
+  // All of the sample may have died, so any other member may have to add itself too.
   const bool is_known =
-      is_outsider || std::ranges::any_of(record.view->members, is_here, &Member::node);
+      is_outsider ||
+      (is_in_sample_ && std::ranges::any_of(record.view->members, is_here, &Member::node));
   const std::size_t machines =
       std::max<std::size_t>(context_.settings.machines, record.view->members.size());
   if (!is_known && (is_paused || 2 * std::size_t{status.heard} < machines) &&

@@ -1,5 +1,6 @@
 // Once faults stop, the job ends and every live node learns of it. A machine that flaps, crashes or
-// hangs for good counts as a fault that has stopped: the job must get past it.
+// hangs for good counts as a fault that has stopped: the job must get past it. Meanwhile it may
+// not go long without a new round or commit.
 
 #include "checkers/checker.hpp"
 #include "jobs/watch.hpp"
@@ -12,8 +13,8 @@ class Liveness : public Checker {
   explicit Liveness(const Truth& truth) : Checker(truth, "liveness") {}
 
  private:
-  // Enough for one worker to do all the work twice, with a slow commit after every round.
-  Duration allowance() const {
+  // Enough for one worker to do all the work twice, and for a slow commit after so many rounds.
+  Duration allowance(std::size_t rounds) const {
     const Hardware& hardware = world_.hardware;
     std::size_t workers = 0;
     for (const std::uint16_t count : hardware.workers_by_machine) workers += count;
@@ -24,8 +25,7 @@ class Liveness : public Checker {
     const Duration disk_latency = slow ? Disk::slowest : hardware.disk_latency;
     const Duration round = 10 * (hardware.latency + hardware.ledger_latency) + 8 * Timeouts::tick +
                            4 * blocks * disk_latency;
-    return time_for_timeouts() +
-           2 * (truth_.scenario.job_time * workers + round * truth_.history.size()) +
+    return time_for_timeouts() + 2 * (truth_.scenario.job_time * workers + round * rounds) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
            time_to_notice_a_hang();
   }
@@ -48,9 +48,28 @@ class Liveness : public Checker {
 
   void on_second() override {
     const std::optional<Time> calm = truth_.person.calm_since();
-    expect(!calm || world_.now() < *calm + allowance(),
+    if (!calm) return;
+    expect(world_.now() < *calm + allowance(truth_.history.size()),
            "the job has not ended long after the last fault");
+    expect(world_.now() < std::max(*calm, advanced_at_) + allowance(1),
+           "the job has stood still long after the last fault");
   }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after) &&
+        after.commit->round > std::exchange(committed_, after.commit->round))
+      advanced_at_ = world_.now();
+  }
+
+  void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
+    if (call.block.round() <= furthest_) return;
+    furthest_ = call.block.round();
+    advanced_at_ = world_.now();
+  }
+
+  Round committed_{};
+  Round furthest_{};
+  Time advanced_at_{};  // when either of those last rose
 };
 
 }  // namespace

@@ -50,6 +50,7 @@ TEST(Progress, OneBadDiskStopsNoCommit) {
     for (const std::size_t machine : {0, 2}) {
       SCOPED_TRACE(kind);
       Scenario scenario = plain_job(4);
+      scenario.job_time = 15s;  // longer than a first quarantine
       scenario.faults = {{.kind = kind, .wait = 1s, .machine = machine, .lasts = for_good}};
       expect_end_within(90s, scenario);
     }
@@ -169,9 +170,8 @@ TEST(Progress, TheHalfThatHasEveryReplicaEndsThePause) { expect_end_after_cut(4,
 
 TEST(Progress, AMachineThatReachesTheOutputsHoldersEndsThePause) {
   expect_end_after_cut(
-      24, 2, [](World& world, std::set<std::string> holders, std::set<std::string> others) {
-        // All lose the holders and the spare, and all but the coordinator get them back.
-        holders.insert(others.extract("m17"));
+      24, 1, [](World& world, std::set<std::string> holders, std::set<std::string> others) {
+        // All lose the holders, and all but the coordinator get them back.
         world.timeline.after(10s, cut(world, holders, others));
         cut(world, {world.ledger.record()->view->coordinator.name}, holders);
       });
@@ -205,6 +205,45 @@ TEST(Progress, AStepThatFailsEverywhereCostsAFewRecoveriesHoweverManyMachinesThe
       EXPECT_LE(events["replay"] + events["rollback"], 6);
     });
   }
+}
+
+// Only one machine can then have blocks, and no other may get them back before that one is found.
+// Each broken link takes longer to find than a first quarantine lasts.
+TEST(Progress, AJobEndsOnOneMachineIfOnlyTheNodesReachEachOther) {
+  Scenario scenario = plain_job(8);
+  scenario.settings.timeouts.failure = 10s;
+  scenario.settings.commit_every = 1000;  // so that no blocks are moved
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  expect_end_within(
+      10min, scenario,
+      [](const Record& record, EventCounts&) { EXPECT_LE(record.counters.recoveries, 7); },
+      [](World& world) {
+        world.network.partition(
+            [&](const Process& from, const Machine& to, const Process* receiver) {
+              return &from.machine != &to && receiver != nullptr &&
+                     receiver != world.machines[to.index].node();
+            });
+      });
+}
+
+TEST(Progress, TheMachinesThatAreLeftOutvoteACoordinatorThoughAllOfTheSampleHaveDied) {
+  Scenario scenario = plain_job(20);
+  scenario.job_time = 60s;
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  expect_end_within(10min, scenario, {}, [](World& world) {
+    for (int death = 0; death < 16; ++death) {
+      world.timeline.after(2s + death * 4s, [&world, death] {
+        world.machine_named(world.ledger.record()->view->sample()[death]->node.name).kill();
+      });
+    }
+    world.timeline.after(70s, [&world] {
+      std::set<std::string> all;
+      for (const Machine& machine : world.machines) all.insert(machine.name);
+      const std::string coordinator = world.ledger.record()->view->coordinator.name;
+      all.erase(coordinator);
+      cut(world, {coordinator}, all);
+    });
+  });
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ bool is_probe(const Bytes& blob) { return blob.size() >= 4096 && blob.size() <= 
 // Operations that a dead node had asked for never happen.
 void Disk::enqueue(Action operation) {
   if (hung > 0 || !waiting_.empty()) {
+    if (hung > 0) last_refusal_ = world_.now();
     if (waiting_.empty()) world_.timeline.after(1s, [this] { run_waiting(); });
     waiting_.emplace_back(machine_.node(), std::move(operation));
     return;
@@ -24,6 +25,7 @@ void Disk::enqueue(Action operation) {
 }
 
 void Disk::run_waiting() {
+  if (hung > 0) last_refusal_ = world_.now();
   if (hung > 0) return world_.timeline.after(1s, [this] { run_waiting(); });
   for (auto& [node, operation] : std::exchange(waiting_, {})) {
     if (node == machine_.node()) enqueue(std::move(operation));

@@ -50,6 +50,30 @@ TEST(ReplicaPlanner, SendsACheckpointsShardAcrossTheRingToAMachineInGoodStanding
       });
 }
 
+TEST(ReplicaPlanner, TriesEachLinkInTurnOnceAllOfASourcesHaveBeenBroken) {
+  TestCluster c;
+  c.heartbeats[0].holds = {manifest};
+  const auto break_link_to = [&](int machine) {
+    const std::set<IncarnationId> none;
+    const std::set other{IncarnationId(100 + machine)};
+    for (int look = 0; look < 2; ++look) {
+      c.pass(1s);
+      const std::vector<LinkMonitor::Sample> samples{
+          {MachineId(0), IncarnationId(100), &other, c.context.now},
+          {MachineId(machine), *other.begin(), &none, c.context.now}};
+      c.links.review(samples, c.context.now);
+    }
+  };
+  for (const int machine : {1, 3, 2}) break_link_to(machine);
+  for (const int machine : {1, 3, 2, 1}) {
+    ReplicaPlanner planner(c.host, c.links);
+    Shard shard = c.shard_of(0);
+    planner.ensure_replicated(c.snapshot().replicas, shard, 2, MachineId(0), {0, 1});
+    EXPECT_EQ(describe(planner.requests()), fmt::format("m{}<m0", machine));
+    break_link_to(machine);
+  }
+}
+
 TEST(ReplicaPlanner, RepairsTheLastCommit) {
   const auto lose = [](std::vector<int> machines, void (*then)(TestCluster&) = nullptr) {
     return [=](TestCluster& c) {

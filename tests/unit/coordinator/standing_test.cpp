@@ -87,6 +87,8 @@ TEST(Standing, AMachineThatIsCutOffIsAvoidedForLongerEachTime) {
     EXPECT_EQ(before.replicas, length == 20s ? Replicas::none : Replicas::if_no_other);
     EXPECT_GT(before.demerits, Standing().demerits);
     EXPECT_EQ(standings.of("a", {}, now).replicas, Replicas::welcome);
+    EXPECT_GT(standings.of("a", {}, now).demerits, Standing().demerits);  // until a round ends
+    standings.on_round(Round(length / 1s), now);
     EXPECT_EQ(standings.of("a", {}, now).demerits, Standing().demerits);
   }
 }

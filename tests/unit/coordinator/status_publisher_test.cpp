@@ -55,5 +55,27 @@ TEST(StatusPublisher, ShowsNoProgressWhileAMemberHasNotReported) {
   EXPECT_EQ(Published(c).publish().round, c.record.commit->round);
 }
 
+TEST(StatusPublisher, SaysWhatAJobThatStandsStillWaitsFor) {
+  check_rows<std::string>(
+      {{"nothing else is known", {}, "m0, m1, m2, m3 to finish round 6"},
+       {"one is behind", [](TestCluster& c) { c.heartbeats[2].progress.slowest = Round(4); },
+        "m2 to finish round 5"},
+       {"a restore", [](TestCluster& c) { c.heartbeats[1].needs = {c.manifest_of(0)}; },
+        "m1 to read or fetch saved blocks"},
+       {"an old heartbeat",
+        [](TestCluster& c) { c.heartbeats[3].progress.generation = Generation(4); },
+        "m3 to answer"}},
+      [](TestCluster& c) {
+        Published published(c);
+        EXPECT_EQ(published.publish().waiting_for, "");
+        c.pass(Timeouts::standstill);
+        const std::string waiting_for = published.publish().waiting_for;
+        c.heartbeats[0].callbacks.busy_seconds += 1;
+        c.pass(Timeouts::standstill);
+        EXPECT_EQ(published.publish().waiting_for, "");
+        return waiting_for;
+      });
+}
+
 }  // namespace
 }  // namespace bw
