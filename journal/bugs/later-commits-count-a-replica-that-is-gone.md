@@ -12,6 +12,6 @@ its node had started.
 syncs one again. After a failed sync all are verified. One seed of the simulator in twenty now wipes a store under a live node.
 The checker excuses only damage from the commit's own generation.
 
-**Test.** `HeldReplica.CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain`
+**Test.** `HeldReplica.CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain`. Planted again, the bug is also caught by the random runs, in seed 3108.
 
 **Cost.** Both holders read an unchanged shard at each commit, which also waits for one more message. Heartbeats have a new field.

@@ -10,7 +10,8 @@ table.
 **Fix.** A log is claimed only after a sync for that generation and round, which fails if a pack is gone, cut short, or written to and damaged. After
 a failed sync the whole log is read back. The store also reads 4 MB of what it keeps at each commit, in turn.
 
-**Test.** `HeldLog.IsNotClaimedAfterItsStoreWasWiped`, `PackSet.FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept`
+**Test.** `HeldLog.IsNotClaimedAfterItsStoreWasWiped`, `PackSet.FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept`. Planted again, the bug is
+also caught by the random runs, in seed 5000001391.
 
 **Cost.** One more sync of the store in each round on the output's replicas, and 4 MB of reading for each commit. The whole log is not read for each
 commit, so rot that leaves no trace on a file is found only in its turn.
