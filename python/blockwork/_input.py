@@ -35,6 +35,7 @@ class Input:
 
     def __init__(self) -> None:
         self._files = Files()
+        self.listed: set[str] = set()  # with all the Zarr arrays that the engine has listed for the latest run
 
     def prepare(self, declared: Sequence[Any], named: Iterable[Any], digest: Digest) -> None:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
@@ -65,7 +66,10 @@ class Input:
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]
         stamps = _engine.stamps_of(more_paths)
         parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
-        return _engine.Rereadable(paths + more_paths, parts + more), [stamps, *(one.stamps() for one in more)]
+        rereadable = _engine.Rereadable(paths + more_paths, parts + more)
+        self.listed = {path for part in parts + more for path in part.paths()}
+        self.listed |= self._files.list_chunks(others, without=self.listed)
+        return rereadable, [stamps, *(one.stamps() for one in more)]
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""

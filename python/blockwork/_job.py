@@ -8,8 +8,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook, _options,
-               _pickling, _remote, _seeds, _sources, _state)
+from . import (_absent_chunks, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook,
+               _options, _pickling, _remote, _seeds, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -488,6 +488,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads, live)
             remote.start_worker()
+            _absent_chunks.start_worker(self.grid._input.listed)
             _state.save_with_states(self.grid._dimensions.axis_of)
             _state.check_before_saving(dependencies.before_saving)
             dependencies.start_worker()

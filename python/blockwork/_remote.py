@@ -10,7 +10,7 @@ import pickle
 from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
-from . import _reader_process, _state
+from . import _engine, _reader_process, _state
 from ._errors import BadInput, JobFailed, warn
 from ._stamps import Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
@@ -25,11 +25,14 @@ class _Place:
     name: str
     pickled: bytes  # what `stamp_of` takes
     is_watched_by_engine: bool
+    listed_as: tuple[str, str] | None  # of a Zarr array that the engine has listed: its URL, and its keys' prefix
     stamp: str = ""  # by one request
     whole_stamp: str = ""
     chunks: Chunks | None = None  # of a Zarr array, as the job began
 
     def had(self, key: str, version: Version | None) -> bool:
+        if self.listed_as:  # then only absent keys are noted
+            return not _engine.is_listed(self.listed_as[0], key.removeprefix(self.listed_as[1]))
         listed = self.chunks.get(key)
         return listed.is_same(version) if listed and version else listed is version
 
@@ -76,7 +79,8 @@ class RemoteInput(contextlib.AbstractContextManager):
     def _add(self, array: Any, name: str, where: Any, is_watched: bool) -> None:
         key = where if isinstance(where, (str, tuple)) else id(array)
         with _refusing(name := without_secrets(name)):
-            place = self._places.get(key) or _Place(name, _pickled(where), is_watched)
+            listed_as = (path_of(array), f"{array.path}/") if is_watched and where is array else None
+            place = self._places.get(key) or _Place(name, _pickled(where), is_watched, listed_as)
             if not is_watched:
                 self._places[key] = place
             # netCDF4's own variables have no pickle. Its library connects again, and their reads pass us by.
@@ -165,7 +169,8 @@ class RemoteInput(contextlib.AbstractContextManager):
                 raise BadInput(f"{place.name} is remote, and cannot be read with `out`: use what the call returns")
             try:
                 cells, seen = self._reader.call(place.name, _reader_process.read, pickled, place.pickled, place.stamp,
-                                                place.chunks is not None, method, arguments, keywords)
+                                                place.chunks is not None, place.listed_as is not None,
+                                                method, arguments, keywords)
             except _reader_process.Changed:
                 raise _changed(place) from None
             if not all(place.had(key, version) for key, version in seen):

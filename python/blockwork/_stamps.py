@@ -233,16 +233,17 @@ def stamp_of(place: Any, with_chunks: bool = False) -> tuple[str, Chunks | None]
 
 
 @contextlib.contextmanager
-def noting_chunks(array: Any) -> Iterator[list[tuple[str, Version | None]]]:
+def noting_chunks(array: Any, with_found: bool) -> Iterator[list[tuple[str, Version | None]]]:
     """Gives the keys that the Zarr array fetches meanwhile, each with the version that it had just afterwards, or
-    None if it was not found. Zarr itself takes that for the fill value."""
+    None if it was not found. Zarr itself takes that for the fill value. Without `with_found`, only those."""
     store, seen = unwrapped(array.store), []
     plain_get = store.get
 
     async def get(key: str, *arguments: Any, **keywords: Any) -> Any:
         value = await plain_get(key, *arguments, **keywords)
         try:
-            seen.append((key, None if value is None else await _version_of_key(store, key)))
+            if value is None or with_found:
+                seen.append((key, None if value is None else await _version_of_key(store, key)))
         except FileNotFoundError:
             seen.append((key, Version("gone")))
         return value

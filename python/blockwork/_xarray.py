@@ -13,7 +13,7 @@ import functools
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -172,6 +172,17 @@ class Files:
             with contextlib.suppress(*NOT_RECOGNISED):
                 found[path] = found.get(path) or self._stored(path, name)
         return found
+
+    def list_chunks(self, arrays: Iterable[Any], without: Container[str]) -> set[str]:
+        """Has the engine list those of these Zarr arrays that it may read. Returns their paths."""
+        listed = set()
+        paths = {path_of(array) for array in arrays if type(array).__module__.startswith("zarr")}
+        for path in sorted(paths & self._files.keys()):
+            with contextlib.suppress(BadInput, *NOT_RECOGNISED):  # the job may not even use it
+                if path not in without:
+                    self._stored(path, None).rereadable()
+                    listed.add(path)
+        return listed
 
     def view_of(self, source: Any) -> LazyArray | None:
         """None unless `source` is an xarray variable that is lazy, and whose values the result is sure to give."""

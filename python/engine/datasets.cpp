@@ -11,6 +11,7 @@
 #include "base/deadline.hpp"
 #include "engine.hpp"
 #include "io/file_index.hpp"
+#include "io/formats/chunk_listing.hpp"
 #include "io/variable_layout.hpp"
 
 namespace engine {
@@ -192,6 +193,10 @@ void bind_datasets(nb::module_& module) {
   bind_variable(module);
   bind_dataset(module);
   module.def("grid_like", grid_like).def("describe_timeout", bw::describe_timeout);
+  module.def("is_listed", [](const std::string& directory, const std::string& key) {
+    const auto latest = bw::io::ChunkListing::of(directory, 0);
+    return latest != nullptr && latest->has(key);
+  });
   module.def("wait_for_input", [](nb::handle wait_seconds) {
     return bw::wait_for_input([&](std::chrono::duration<double> time) {
       return nb::cast<bool>(wait_seconds(time.count()));

@@ -118,6 +118,58 @@ def test_cells_that_the_script_has_moved_are_not_taken_for_a_new_store(move):
     np.testing.assert_array_equal(bw.reduce(moved, "mean", "x", processes=1), moved.mean("x"))
 
 
+@pytest.mark.parametrize("opening, reading, rereadable, moved", [
+    ("zarr.open_array('a.zarr/sst', mode='r')", "block.read(sst)", "sst", "a.zarr"),
+    ("None", "opened['sst'][2]", "'a.zarr'", "a.zarr/sst"),
+    ("xr.open_zarr('a.zarr').sst", "sst[2].values", "sst", "a.zarr/sst/c/2"),
+    ("xr.open_zarr('a.zarr').sst", "block.read(sst)", None, "a.zarr/sst/c/2"),
+    ("xr.open_zarr(url + '/a.zarr').sst", "sst[2].values", "sst", "a.zarr/sst/c/2"),
+    ("xr.open_zarr(url + '/a.zarr').sst", "block.read(sst)", None, "a.zarr/sst/c/2")],
+    ids=["Zarr's own array", "opened in a callback", "values", "undeclared", "remote values", "remote and undeclared"])
+def test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route(tmp_path, script, opening, reading, rereadable,
+                                                                         moved):
+    create()[1:] = 1
+    job = script(f"""
+        import os, sys, numpy as np, xarray as xr, zarr, blockwork as bw
+        url, moved = sys.argv[1:]
+        sst = {opening}
+
+        def count(block):
+            opened = {{"sst": zarr.open_group("a.zarr")["sst"]}}
+            os.rename(moved, "away")
+            try:
+                return int(np.isfinite({reading}).sum())
+            finally:
+                os.rename("away", moved)
+
+        job = bw.Job(cells=(4, 20, 30), blocks=(1, 1, 1))
+        job.load(count, rereadable={rereadable})
+        job.run(processes=1)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url, moved], capture_output=True, text=True)
+    assert done.returncode == 2 and "sst" in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_chunk_that_was_never_written_is_the_fill_value_for_zarr_itself(tmp_path, script, version, is_remote):
+    forecast(1).where(lambda ds: ds.sst != 2).chunk(time=1).to_zarr("a.zarr", zarr_format=version)
+    job = script("""
+        import sys, numpy as np, xarray as xr, blockwork as bw
+        sst = xr.open_zarr(sys.argv[1]).sst
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: int(np.isfinite(sst.values).sum()), rereadable=sst)
+        count = job.merge(int, max)
+        print(job.run(processes=1).get(count))
+        """)
+    assert not list(tmp_path.glob("a.zarr/sst/1.0")) + list(tmp_path.glob("a.zarr/sst/c/1/0"))
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url if is_remote else '.'}/a.zarr"], capture_output=True,
+                              text=True)
+    assert done.stdout == "8\n", done.stderr
+
+
 @pytest.mark.parametrize("version, statuses", [(2, []), (3, [None, 503, None, 503])], ids=["Zarr 2", "503s"])
 def test_a_store_that_xarray_has_opened_from_the_web_is_read(tmp_path, script, version, statuses):
     forecast(1).to_zarr("a.zarr", zarr_format=version)

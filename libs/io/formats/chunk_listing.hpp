@@ -27,6 +27,7 @@ class ChunkListing {
                                                 std::uint64_t opening);
 
   FileStamp stamp() const { return stamp_; }
+  bool has(std::string_view key) const { return find(key) != nullptr; }
 
   // Null if the listing lacks it. An object needs no request. Throws BadInput if a local file is
   // not as it was listed.
