@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_remote_input.py::test_an_array_that_a_listing_does_not_show_is_refused`
 
+**Review.** Eleven kinds of store were read locally and from the web, in three ways each. All gave the answers of c3405da, but for the refusal below. [Zarr 2 on the web](zarr-2-on-the-web-is-refused-as-changed.md) had been mended before.
+
 **Cost.** A store that has only consolidated metadata is refused.

@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_one_route.py::test_a_lost_stagger_is_refused_in_memory_and_in_a_file_that_xarray_wrote`, `test_packed_land_shows_in_a_dataset_that_has_lost_all_its_sources`, `test_contradictions.py::test_a_dataset_of_files_in_metres_and_in_centimetres_is_refused`
 
+**Review.** Real altimetry, POP and two MITgcm grids were filled, rounded, clipped, stripped of their encoding and written again. None was refused, and all 40 catalogs are those of c3405da.
+
 **Cost.** Each machine reads up to a million cells of `u` and `v` first. Velocities that were put on NEMO's cells and kept its names need `--stagger none`.

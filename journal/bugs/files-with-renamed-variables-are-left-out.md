@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_contradictions.py::test_later_files_with_other_names_for_their_variables_and_axes_are_not_left_out`
 
+**Review.** Masks and grid files with dates of their own are still taken. A file of another variable whose dates are half a day off is refused, as the cost says.
+
 **Cost.** Files of other variables for other dates are refused beside a series, unless dates are ignored.

@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_missing_input.py::test_a_machine_that_loses_its_mount_leaves_its_blocks_to_the_others`, `test_what_is_out_of_sight_for_a_moment_does_not_become_land`
 
+**Review.** A store, or its folder of chunks, was moved away while one block read it, through six kinds of array. The engine's reader held for declared arrays, and [the other routes](chunk-out-of-sight-is-land-by-another-route.md) did not.
+
 **Cost.** About 70 bytes of memory for each chunk, once for each machine. A shared array of over half a million chunks is listed by every machine. Without a listing, an absent chunk costs three opens.

@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_remote_input.py::test_consolidated_metadata_from_before_an_append_is_refused`
 
+**Review.** A store that has gained an attribute or an array since it was consolidated, and one whose files are symbolic links, are still read.
+
 **Cost.** One or two more small reads for each array.
