@@ -23,6 +23,8 @@ int report(const Words& words);
 int resume(const Words& words);
 int restart(const Words& words);
 int plan(const Words& words);
+std::string default_job_name(const std::string& secret_file);  // in its ledger
+
 int node(const Words& words);
 int slurm(const Words& words);
 int secret(const Words& words);

@@ -15,11 +15,26 @@ bw::JobDir latest_job_in(const std::string& path) {
   return bw::JobDir(bw::jobs_in(bw::JobDir(path)).back());
 }
 
+// The directory may have been moved away, and its name given to another job.
+void check_store_belongs(const bw::JobDir& store, const bw::JobFile& job) {
+  if (!job.node || !job.node->is_slurms) return;
+  const bw::JobDir dir(job.node->jobs_dir);
+  if (dir.holds_job()) {
+    std::string key = dir.read_trusted().ledger.key;
+    if (key.empty()) key = "blockwork/" + default_job_name(dir.secret());
+    if (key == job.first_node.value_or(*job.node).ledger.key) return;
+  }
+  throw bw::BadInput(fmt::format(
+      "{} no longer holds the job of the store {}; name the directory that it was moved to",
+      dir.path().string(), store.path().string()));
+}
+
 // A store that `blockwork slurm` has made is of no use alone.
 bw::JobDir dir_to_resume(const std::string& path) {
   const bw::JobDir dir(path);
-  const std::optional<bw::NodeOptions> node = dir.read_trusted().node;
-  return bw::JobDir(node && node->is_slurms ? node->jobs_dir : path);
+  const bw::JobFile job = dir.read_trusted();
+  check_store_belongs(dir, job);
+  return bw::JobDir(job.node && job.node->is_slurms ? job.node->jobs_dir : path);
 }
 
 // A resume begins with the program's first job, so it would come to a running one's lock too late.
@@ -90,6 +105,7 @@ int restart(const Words& words) {
 
   const bw::JobDir dir = latest_job_in(path);
   const bw::JobFile job = dir.read_trusted();
+  check_store_belongs(dir, job);
   const bw::HeldFolder ledger = bw::storage::hold_trusted(job.ledger.dir);
   const bw::Status status = bw::look_up_status(dir);
   if (!status.running) {

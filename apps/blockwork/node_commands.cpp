@@ -15,6 +15,7 @@ struct Texts {
       sequence_dir, peers;
   bool claims_parent = false;
   bool resumed = false;
+  int start = 0;  // see SequenceDir::start()
 };
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
@@ -31,9 +32,10 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
                "the directory that holds --store is the job's too");
   app.add_option("--jobs-dir", texts.sequence_dir,
                  "a new directory that all machines share, for a program that runs several jobs");
-  // These two are for `blockwork slurm` alone, so the help leaves them out.
+  // These are for `blockwork slurm` alone, so the help leaves them out.
   app.add_flag("--by-slurm", node.is_slurms)->group("");
   app.add_flag("--resumed", texts.resumed)->group("");
+  app.add_option("--start", texts.start)->group("");
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
       ->required();
@@ -88,8 +90,8 @@ std::string whole_path(const std::string& path) {
   return path.empty() ? "" : bw::fs::absolute(path).string();
 }
 
-bw::LedgerPlace ledger_from(const Texts& texts, const bw::Secret& secret) {
-  const std::string job = texts.job.empty() ? fmt::format("{:016x}", secret.job()) : texts.job;
+bw::LedgerPlace ledger_from(const Texts& texts, const std::string& default_name) {
+  const std::string job = texts.job.empty() ? default_name : texts.job;
   bw::LedgerPlace place{.key = "blockwork/" + job,
                         .ca = whole_path(texts.ca),
                         .certificate = whole_path(texts.certificate),
@@ -151,6 +153,10 @@ void begin_with_own_choice(auto& list, const std::string& machine) {
 
 }  // namespace
 
+std::string default_job_name(const std::string& secret_file) {
+  return fmt::format("{:016x}", bw::Secret::load(secret_file, "the job's name").job());
+}
+
 int node(const Words& words) {
   bw::NodeOptions node;
   Texts texts;
@@ -165,7 +171,7 @@ int node(const Words& words) {
   if (!texts.sequence_dir.empty()) held.push_back(bw::HeldFolder::own(texts.sequence_dir));
   node.secret = whole_path(node.secret);
   node.network = network_from(texts, node.machines);
-  node.ledger = ledger_from(texts, bw::Secret::load(node.secret, "the job's name"));
+  node.ledger = ledger_from(texts, default_job_name(node.secret));
   node.peers = peers_from(texts, node);
   begin_with_own_choice(node.peers, node.name);
   begin_with_own_choice(node.ledger.endpoints, node.name);
@@ -179,8 +185,10 @@ int node(const Words& words) {
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   node.jobs_dir = whole_path(texts.sequence_dir);
-  const bw::Handover handover{
-      .resumed = texts.resumed, .node = node, .takes_turns = !node.jobs_dir.empty()};
+  const bw::Handover handover{.resumed = texts.resumed,
+                              .node = node,
+                              .takes_turns = !node.jobs_dir.empty(),
+                              .start = texts.start};
   become_job(handover, program.front(), program);
 }
 

@@ -74,11 +74,15 @@ class Allocation {
     first_ledger_ = job.ledger;
     if (!is_new) take_over(job, command);
     sequence_.make_folder(1);
-    LastCall{SlurmRun::current()}.write(dir_);
+    const LastCall last = LastCall::in(dir_);
+    repeats_success_ = last.has_succeeded && handover_.resume_dir.empty() &&
+                       SlurmRun::current().is_requeue_of(last.run);
+    LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
 
-  int run() {
+  // Returns nothing if the directory has turned out to be another call's, and `may_pass_over`.
+  std::optional<int> run(bool may_pass_over) {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
     for (Step& step : steps_) start(step);
@@ -87,12 +91,12 @@ class Allocation {
     while (true) {
       std::this_thread::sleep_for(100ms);
       reap();
-      bw::LedgerClient& ledger = ledger_of_latest_job();  // after reap(), so that none is missed
-      ledger.refresh();
-      if (is_done_elsewhere(ledger.latest())) end_waiting_machines();
-      if (!ledger.latest().ended()) exited_early_ = last_to_exit_;
-      const bw::Status status = bw::status_of(ledger.latest());
-      if (const Step* last = step_that_ends_it(ledger.latest())) {
+      const bw::LedgerReading ledger = read_ledger();  // after reap(), so that none is missed
+      if (is_done_elsewhere(ledger)) end_waiting_machines();
+      if (!ledger.ended()) exited_early_ = last_to_exit_;
+      const bw::Status status = bw::status_of(ledger);
+      if (const Step* last = step_that_ends_it(ledger)) {
+        if (may_pass_over && repeats_success_ && last->exit_status == 2) return std::nullopt;
         const bool has_answer = status.state == bw::JobState::done && last->exit_status == 0;
         const bool is_final = has_answer || status.state == bw::JobState::failed;
         if (is_final || bw::StopSignals::count() == 0) return relay(*last, status);
@@ -154,16 +158,28 @@ class Allocation {
     return !ledger.refresh() || ledger.latest().record;
   }
 
-  // The ledger is changed here, since the nodes may have lost their stores, and so know of no job.
-  // Slurm repeats the command when it requeues it, and what has been committed since must stay.
+  // The nodes begin the start, since only they can tell that it is still the same job. Slurm
+  // repeats the command when it requeues it, and what has been committed since must stay.
   void start_again() {
-    if (SlurmRun::current().is_requeue_of(SlurmRun::parse(sequence_.note_of_start()))) return;
-    bw::LedgerClient(first_ledger_).amend(bw::ask_to_start_over);
-    for (const bw::fs::path& path : bw::jobs_in(dir_)) {  // or status would show the earlier start
-      fs::remove(bw::through_held(bw::JobDir(path).shown_record()));
-      if (path != dir_.path()) fs::remove(bw::through_held(path / "job.json"));
+    if (SlurmRun::current().is_requeue_of(SlurmRun::parse(sequence_.note_of_request()))) return;
+    sequence_.turn_to_next_start();
+    sequence_.note_request(SlurmRun::current().text());
+    awaits_start_ = true;
+  }
+
+  // Until the start has begun, the ledger tells of the earlier one.
+  bw::LedgerReading read_ledger() {
+    if (awaits_start_ && !sequence_.has_begun()) return {};
+    if (std::exchange(awaits_start_, false)) {
+      for (const bw::fs::path& path :
+           bw::jobs_in(dir_)) {  // or status would show the earlier start
+        fs::remove(bw::through_held(bw::JobDir(path).shown_record()));
+        if (path != dir_.path()) fs::remove(bw::through_held(path / "job.json"));
+      }
     }
-    sequence_.start_again(SlurmRun::current().text());
+    bw::LedgerClient& ledger = ledger_of_latest_job();
+    ledger.refresh();
+    return ledger.latest();
   }
 
   // The step of a dead node does not exit until Slurm notices, which may take it minutes.
@@ -266,7 +282,8 @@ class Allocation {
                    {"--ledger", request_.ledger, "--job", fs::path(first_ledger_.key).filename()});
     }
     words.insert(words.end(), {"--jobs-dir", dir_.path(), "--by-slurm", "--peers", peers()});
-    if (resumed_) words.emplace_back("--resumed");
+    if (resumed_)
+      words.insert(words.end(), {"--resumed", "--start", std::to_string(sequence_.start())});
     if (!request_.share_with.empty())
       words.insert(words.end(), {"--share-with", request_.share_with});
     words.emplace_back("--");
@@ -392,7 +409,7 @@ class Allocation {
         "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
         request_.store.empty() ? std::to_string(steps_.size()) : "the same",
-        bw::command_on("resume", dir_.path()));
+        bw::command_on(sequence_.has_begun() ? "resume" : "resume --from-start", dir_.path()));
     fail(why);
   }
 
@@ -409,6 +426,8 @@ class Allocation {
   bw::SequenceDir sequence_;
   bw::LedgerPlace first_ledger_;
   bool resumed_ = false;
+  bool awaits_start_ = false;
+  bool repeats_success_ = false;  // of a call with the same words, before Slurm requeued the job
   StepOutputs outputs_;
   int job_ = 0;                          // the one whose ledger is watched, from 1
   std::optional<bw::JobDir> later_dir_;  // holds its lock
@@ -447,8 +466,14 @@ int slurm(const Words& words) {
     request.dir = bw::program_dir_of(bw::JobDir(resumed), bw::JobDir(resumed).read());
   Words command = {fs::read_symlink("/proc/self/exe"), "slurm"};
   command.insert(command.end(), words.begin(), words.end());
-  if (request.dir.empty()) request.dir = default_dir(command);
-  return Allocation(request, command).run();
+  // A requeued script may skip the calls that it has finished, and they may have had these words.
+  for (const bool is_default = request.dir.empty();;) {
+    if (is_default) request.dir = default_dir(command);
+    if (const std::optional<int> status = Allocation(request, command).run(is_default)) {
+      return *status;
+    }
+    bw::say(request.dir + " holds the job of another call, so this one takes the next directory");
+  }
 }
 
 }  // namespace command

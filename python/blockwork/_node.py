@@ -19,7 +19,10 @@ _is_claimed = False
 def shared_name() -> str | None:
     """A text that is the same on all machines of the present job. None unless they are separate machines."""
     node = json.loads(os.environ.get(HANDOVER_VARIABLE, "{}")).get("node")
-    return repr((node["ledger"]["dir"], node["ledger"]["key"])) if node else None
+    if not node:
+        return None
+    # Under Slurm each job has a key of its own, and the directory may be moved.
+    return repr(("" if node["is_slurms"] else node["ledger"]["dir"], node["ledger"]["key"]))
 
 
 def claim() -> None:

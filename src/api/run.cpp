@@ -6,6 +6,7 @@
 #include "launcher/failed_start.hpp"
 #include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/printed_text.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/stop_signals.hpp"
 #include "runtime/fingerprint.hpp"
@@ -18,36 +19,61 @@ namespace {
 struct SharedResult {
   Result result;
   std::vector<Bytes> output_summaries;
+  std::string printed{};  // by `finish`, under Slurm
 };
 
-void check_outputs(const detail::Plan& plan, const RunOptions& options) {
+// A job that is being resumed may have nothing left to write, so then the objections are returned.
+Protected check_outputs(const detail::Plan& plan, const RunOptions& options) {
   const Provenance provenance = detail::provenance_of(plan, options);
-  for (const std::shared_ptr<Output>& output : plan.outputs) output->check_for(provenance);
+  Protected found;
+  for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
+    try {
+      plan.outputs[i]->check_for(provenance);
+    } catch (const BadInput& objection) {
+      if (options.check || !Handover::from_environment().resumed) throw;
+      found.emplace(i, objection);
+    }
+  }
+  return found;
+}
+
+std::optional<Bytes> take_turn(std::string_view identity, const Outputs& outputs,
+                               const detail::RunTurn& run, const detail::Plan* plan) {
+  JobSequence* const sequence = JobSequence::of_this_process();
+  if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
+  std::optional<Bytes> saved =
+      sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run, plan);
+  if (sequence->has_ended()) std::exit(0);
+  return saved;
 }
 
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
-  bool has_run = false;
+  bool has_finished_here = false;
   // It is shared before the ledger records the delivery, so that no death can come between the two.
   const auto run = [&](const detail::ShareResult& share) {
-    has_run = true;
-    check_outputs(plan, options);
-    result = run_job(plan, options, [&](Result& ours) {
+    const auto finish_and_share = [&](Result& ours) {
+      has_finished_here = true;
+      // Slurm's command relays what one machine has printed in one call, so each must print it all.
+      std::optional<PrintedText> printed;
+      if (finish && Handover::from_environment().node->is_slurms) printed.emplace();
       if (finish) finish(ours);
-      SharedResult shared{ours, {}};
+      SharedResult shared{ours, {}, printed ? printed->take() : ""};
       for (const auto& one : plan.outputs) shared.output_summaries.push_back(one->summary());
       share(to_bytes(shared));
-    });
+    };
+    result = run_job(plan, options, finish_and_share, check_outputs(plan, options));
   };
   const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamp_of_input(plan)));
-  const std::optional<Bytes> saved = detail::take_turn(identity.text(), plan.outputs, run);
+  const std::optional<Bytes> saved = take_turn(identity.text(), plan.outputs, run, &plan);
   if (result) return std::move(*result);
-  if (!has_run) JobSequence::of_this_process()->check_dependencies(plan);
 
   auto shared = from_bytes<SharedResult>(saved.value());
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
-    plan.outputs[i]->set_summary(shared.output_summaries.at(i));
+    Output& output = *plan.outputs[i];  // it has the ledger's summary if it has been checked
+    if (!output.is_published(output.summary())) output.set_summary(shared.output_summaries.at(i));
   }
+  if (!has_finished_here) std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
   write_output(shared.result, nullptr, options);
   return std::move(shared.result);
 }
@@ -75,11 +101,7 @@ bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
 std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,
                                        const RunTurn& run) {
-  JobSequence* const sequence = JobSequence::of_this_process();
-  if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
-  std::optional<Bytes> saved = sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run);
-  if (sequence->has_ended()) std::exit(0);
-  return saved;
+  return bw::take_turn(identity, outputs, run, nullptr);
 }
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
@@ -93,8 +115,8 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
       result = check_job(plan, options);
       write_output(*result, finish, options);
     } else {
-      if (!takes_turns()) check_outputs(plan, options);
-      result = takes_turns() ? run_in_turn(plan, options, finish) : run_job(plan, options, finish);
+      result = takes_turns() ? run_in_turn(plan, options, finish)
+                             : run_job(plan, options, finish, check_outputs(plan, options));
     }
   } catch (const std::exception& error) {
     if (options.json) print_failure(error.what());

@@ -11,6 +11,10 @@ namespace bw {
 std::vector<fs::path> stores_of(const PreparedJob& job);  // on this host
 std::vector<std::string> result_holders(const Record& record);
 
+// See Publisher::published_summaries. It waits for the ledger.
+std::vector<Bytes> published_summaries(const LedgerPlace& place, const std::string& group,
+                                       const Outputs& outputs);
+
 // Checks that the outputs can be written. Call it before the nodes are started. Throws BadInput.
 OutputFiles prepare_outputs(const PreparedJob& job);
 

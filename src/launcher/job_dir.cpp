@@ -77,10 +77,8 @@ std::string text_of(Json json, int indent) {
   return json.dump(indent);
 }
 
-// An older version's job.json must still be read, for status, and so that its store is not taken
-// for a damaged one.
+// An older version's job.json must still be read, so that its store is not taken for a damaged one.
 void add_newer_fields(Json& json) {
-  if (!json.contains("ordinal")) return;
   Json whole = JobFile();
   whole.update(json);
   if (!json.at("node").is_null()) (whole["node"] = NodeOptions()).update(json["node"]);
@@ -92,8 +90,11 @@ T parse(const std::string& text, const std::string& source) {
   try {
     Json json = Json::parse(text);
     join_bytes(json);
-    add_newer_fields(json);
-    return json.get<T>();
+    const bool is_earlier = json.contains("ordinal");
+    if (is_earlier) add_newer_fields(json);
+    auto parsed = json.get<T>();
+    if constexpr (std::is_same_v<T, JobFile>) parsed.is_of_earlier_version = is_earlier;
+    return parsed;
   } catch (const Json::exception&) {
     throw BadInput(fmt::format("{} is damaged, or from another version of Blockwork", source));
   }
@@ -114,6 +115,18 @@ bool is_reserved(const std::string& name) {
                                               "last-record",  "shown-record", "noted-dependencies",
                                               from_start_mark};
   return names.contains(name) || is_local_store(name);
+}
+
+// A store that lay in the directory of `blockwork slurm` belongs to the one that it lies in now.
+void follow_slurms_dir(JobFile& job, const fs::path& store) {
+  const fs::path earlier = job.node->jobs_dir;
+  if (!job.node->dir.starts_with((earlier / "stores/").native())) return;
+  const JobDir now(store / earlier.lexically_relative(job.node->dir));
+  if (!now.holds_job()) return;
+  job.node->jobs_dir = now.path();
+  if (job.ledger.endpoints.empty()) {
+    job.ledger.dir = now.path() / job.ledger.dir.lexically_relative(earlier);
+  }
 }
 
 // `blockwork node` has checked these, but that was before its exec. Each may lie in one before it.
@@ -265,7 +278,17 @@ JobFile JobDir::read_trusted() const {
   const storage::File file(path_ / "job.json", O_RDONLY);
   storage::check_trusted(file, path_ / "job.json");
   const std::optional<Bytes> text = file.read_whole(max_bytes);
-  return job_from(text ? std::optional(std::string(text->text())) : std::nullopt);
+  JobFile job = job_from(text ? std::optional(std::string(text->text())) : std::nullopt);
+  check_version(job);
+  return job;
+}
+
+void JobDir::check_version(const JobFile& job) const {
+  if (!job.is_of_earlier_version) return;
+  throw BadInput(fmt::format(
+      "the job in {} was started by an earlier version of Blockwork, and only that can read or "
+      "resume it; what it has saved is kept",
+      path_.string()));
 }
 
 JobFile JobDir::job_from(const std::optional<std::string>& text) const {
@@ -279,6 +302,7 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
   if (!is_a_store && job.ledger.endpoints.empty())
     job.ledger.dir = ledger(job.start);  // it may have moved
+  if (is_a_store && job.node->is_slurms) follow_slurms_dir(job, path_);
   return job;
 }
 

@@ -10,6 +10,7 @@
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
+//   epoch-record  likewise, the first of the last epoch; only this one outlasts a loss of power
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores, each marked with the run that it serves
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
@@ -71,6 +72,7 @@ struct JobFile : Program {
   int start = 0;                          // see SequenceDir::start()
   // From which the program chose its plans, by the options with which it asked.
   std::map<std::string, Resources> resources_by_request;
+  bool is_of_earlier_version = false;  // it is not written
 };
 
 // Where a job on local machines is to run, and what becomes of one that is there already.
@@ -131,6 +133,7 @@ class JobDir {
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path dependencies() const { return path_ / "noted-dependencies"; }
+  fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   fs::path later_job(int number) const;  // from 2
@@ -151,9 +154,10 @@ class JobDir {
   // Like read(), but it also throws if another account may have written the file. Use it before
   // acting on what the file says.
   JobFile read_trusted() const;
-  void write(JobFile job) const;  // without the signatures of URLs
-  void remove_stores() const;     // as far as it can
-  void remove_job() const;        // but for its logs, so that another can start here
+  void check_version(const JobFile& job) const;  // throws BadInput; read_trusted() calls it
+  void write(JobFile job) const;                 // without the signatures of URLs
+  void remove_stores() const;                    // as far as it can
+  void remove_job() const;                       // but for its logs, so that another can start here
 
   // The mark stays until the ledger has dropped the commit, so that a stop cannot lose it.
   void mark_from_start() const;

@@ -59,19 +59,40 @@ JobSequence::JobSequence(Handover handover)
       dir_(first_.node->jobs_dir),
       process_(getpid()),
       machines_(first_.node->machines) {
-  catch_up_with_start();
+  choose_start();
 }
 
-// Whether a coordinator is at work on the latest job.
-bool JobSequence::is_running() const {
-  LedgerClient ledger(dir_.ledger_of(dir_.latest_job(), first_.node->ledger));
-  return ledger.refresh() && ledger.latest().record && !ledger.latest().ended() &&
-         is_status_changing(ledger, Clock::now() + Timeouts::default_failure).value_or(true);
+// Whether another machine is at work on the latest job, or on what follows it. A ledger that does
+// not answer says nothing about that.
+bool JobSequence::is_running() {
+  const int job = dir_.latest_job();
+  LedgerClient ledger(dir_.ledger_of(job, first_.node->ledger));
+  for (const StopSignals signals; !ledger.refresh();) {
+    stop_if_asked();
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
+  }
+  if (!ledger.latest().record) return false;
+  if (ledger.latest().ended()) return has_live_leader(job) || dir_.has(job, Fate::continued);
+  return is_status_changing(ledger, Clock::now() + Timeouts::default_failure).value_or(true);
 }
 
-// Every machine may be given --from-start, some of them late. So it begins a new start only on a
-// machine that has taken part in the present one. Whatever a store has of an earlier start is void.
-void JobSequence::catch_up_with_start() {
+bool JobSequence::has_live_leader(int job) const {
+  if (dir_.has(job, Fate::ended) || dir_.leader(job).empty()) return false;
+  const std::unique_ptr<Registers> registers = dir_.registers_of(job);
+  RoleLease lease(*registers, {SequenceDir::leader_role().name}, first_.node->name, 0);
+  for (const Time until = lease_clock() + 2 * Timeouts::role_timeout; lease_clock() < until;
+       std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
+    lease.refresh(lease_clock());
+    if (lease.has_lapsed(lease_clock())) return false;
+  }
+  return true;
+}
+
+// Every machine may be given --from-start, some of them late. So it asks for a new start only on a
+// machine that has taken part in the present one; or Slurm's command says which start it wants.
+// Nothing is changed here: the first job's launcher begins the start, once it has passed its
+// checks.
+void JobSequence::choose_start() {
   const JobDir store(first_.node->dir);
   std::map<fs::path, int> starts;
   for (const fs::path& dir : jobs_in(store)) {
@@ -80,25 +101,20 @@ void JobSequence::catch_up_with_start() {
     } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
     }
   }
-  const auto is_present = [&](const auto& job) { return job.second == dir_.start(); };
-  if (first_.from_start && std::ranges::any_of(starts, is_present)) {
+  const auto is_present = [&](const auto& job) { return job.second >= dir_.start(); };
+  if (first_.start > dir_.start()) {
+    dir_.turn_to_next_start();
+  } else if (first_.from_start && std::ranges::any_of(starts, is_present)) {
     if (is_running()) {
       say("--from-start is ignored here: other machines are running the program");
       dir_ = SequenceDir(dir_.path());  // they may just have begun the next start
     } else {
-      dir_.start_again();
+      dir_.turn_to_next_start();
     }
   }
   first_.start = dir_.start();
-  first_.from_start = false;
-  for (const auto& [dir, start] : starts) {
-    if (start >= dir_.start()) continue;
-    if (dir == store.path()) {
-      first_.from_start = true;
-    } else {
-      fs::remove_all(through_held(dir));
-    }
-  }
+  const bool is_void = starts.contains(store.path()) && starts[store.path()] < dir_.start();
+  first_.from_start = is_void || !dir_.has_begun();
   jobs_begun_before_ = dir_.latest_job();
 }
 
@@ -110,24 +126,32 @@ JobSequence::~JobSequence() {
   }
   try {
     dir_.set(job_, Fate::ended);
+    note_ending_seen();
   } catch (const std::exception& error) {
     say(error.what());
   }
 }
 
 std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
-                                            const detail::RunTurn& run) {
+                                            const detail::RunTurn& run, const detail::Plan* plan) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
   stop_if_asked();
   if (is_leader_) continue_to_next_job();
   dir_.make_folder(++job_);
+  if (job_ == 2) remove_void_stores(JobDir(first_.node->dir), first_.node->ledger, dir_.start());
   registers_ = dir_.registers_of(job_);
   lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
 
   const bool must_run = !is_settled();
-  if (must_run) run_job(identity, run);
+  if (must_run) {
+    run_job(identity, run);
+  } else if (!dir_.has(job_, Fate::ended) && dir_.has_result(job_)) {
+    read_result(identity);  // a machine that is refused must write nothing, and take no role
+    if (plan != nullptr) check_dependencies(*plan);
+    see_to_outputs(outputs, run);
+  }
   std::optional<Bytes> saved;
   if (must_run && !is_told_ && is_result_overdue()) {
     try {
@@ -138,15 +162,22 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   }
   if (!is_leader_) {
     unsaved_.reset();
-    wait_for_leader(must_run);
-    if (!has_ended_) saved = read_result(identity);
-    if (!has_ended_) check_published(outputs);
+    wait_for_leader(identity, must_run);
+    if (has_ended_) {
+      note_ending_seen();
+    } else {
+      SavedResult read = read_result(identity);
+      // The leader may be several jobs ahead, and one of those may have used a path again.
+      if (job_ < jobs_begun_before_ || dir_.has_result(job_ + 1)) check_published(outputs);
+      machines_ = read.machines;
+      saved = std::move(read.result);
+    }
   }
   has_failed_ = false;
   return saved;
 }
 
-void JobSequence::check_dependencies(const detail::Plan& plan) const {
+void JobSequence::check_dependencies(const detail::Plan& plan) {
   const JobDir store(first_.node->dir);
   const fs::path file = JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies();
   if (!storage::status_of(file)) return;  // this machine took no part in it
@@ -156,8 +187,8 @@ void JobSequence::check_dependencies(const detail::Plan& plan) const {
 }
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
-  had_ended_ = dir_.has(job_, Fate::ended);
   Handover handover = handover_for(job_);
+  first_.from_start = false;  // it acts once, although the job may be launched twice
   handover.may_be_followed = dir_.has(job_, Fate::continued);
   const HandoverInForce in_force(handover, first_);
   is_told_ = false;
@@ -202,7 +233,8 @@ void JobSequence::stop_if_asked() {
   if (StopSignals::count() == 0) return;
   is_leader_ = false;
   keeper_ = {};
-  throw JobFailed("stopped by a signal; continue with: " + resume_command());
+  const bool is_still_to_start = !dir_.has_begun() || (job_ == 0 && first_.from_start);
+  throw JobFailed("stopped by a signal; continue with: " + resume_command(is_still_to_start));
 }
 
 std::string JobSequence::resume_command(bool from_start) const {
@@ -211,20 +243,32 @@ std::string JobSequence::resume_command(bool from_start) const {
   return bw::resume_command(JobDir(jobs_in(JobDir(first_.node->dir)).back()), file, from_start);
 }
 
+// Slurm's command clears the ending of an earlier call itself.
+bool JobSequence::is_asked_again() const {
+  return !first_.node->is_slurms && dir_.has_seen_ending(job_, first_.node->name);
+}
+
+void JobSequence::note_ending_seen() const {
+  if (!first_.node->is_slurms) dir_.note_ending_seen(job_, first_.node->name);
+}
+
 // Writing the outputs again would change the input of later jobs, unless there are none.
 bool JobSequence::is_settled() const {
-  return dir_.has_result(job_) && !dir_.has(job_, Fate::ended);
+  return dir_.has(job_, Fate::ended) ? !is_asked_again() : dir_.has_result(job_);
 }
 
 // The draft is looked for first, since it may become the result meanwhile.
-bool JobSequence::may_have_gone_on() const { return dir_.has_draft(job_) || is_settled(); }
+bool JobSequence::may_have_gone_on() const {
+  return !is_writing_again_ && (dir_.has_draft(job_) || is_settled());
+}
 
 // The machine that has the files goes on with the program, unless it has stalled for so long that
 // another has. It does so even if the directory is too full to record that.
 void JobSequence::on_published(bool is_here) {
+  if (is_writing_again_) return;
   is_told_ = true;
   if (is_here) {
-    if (had_ended_ && dir_.has(job_, Fate::ended)) dir_.forget_leaders(job_);
+    if (is_asked_again()) dir_.forget_leaders(job_);
     is_leader_ = try_to_lead() != RoleLease::Answer::no;
   }
   dir_.confirm_draft(job_);
@@ -270,43 +314,118 @@ bool JobSequence::is_result_overdue() {
 }
 
 // Until the program has gone on or has ended, or this machine has become the leader.
-void JobSequence::wait_for_leader(bool has_run) {
+void JobSequence::wait_for_leader(Hash identity, bool has_run) {
+  // Leaders that were gone before this launch may have been stopped by the user.
+  std::optional<std::size_t> earlier_leaders;
+  if (has_run) earlier_leaders = 0;
   const StopSignals signals;  // Python's own handler would not run until the wait was over
   for (; !dir_.has(job_, Fate::continued);
        std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
     has_ended_ = dir_.has(job_, Fate::ended);
+    if (has_ended_ && !has_run && !first_.node->is_slurms) {
+      say(fmt::format("the program has ended on {}; the same command again repeats its end",
+                      dir_.leader(job_)));
+    }
     if (has_ended_) return;
     stop_if_asked();
     if (!dir_.has_result(job_)) continue;
     lease_->refresh(lease_clock());
+    if (!earlier_leaders) earlier_leaders = lease_->entries().size();
     const bool is_vacant = lease_->entries().empty() && !has_run;  // as after a resume
     if (!is_vacant && !lease_->has_lapsed(lease_clock())) continue;
+    read_result(identity);  // a leader that is refused would end the program for all
     is_leader_ = try_to_lead() == RoleLease::Answer::yes;
     if (!is_leader_) continue;
     say(fmt::format("the program goes on here after job {}, since no other machine runs it", job_));
-    if (lease_->takeovers() <= max_takeovers) return;
+    if (lease_->takeovers() <= *earlier_leaders + max_takeovers) return;
     throw JobFailed(fmt::format("the program was killed on {} machines in turn after job {}",
                                 max_takeovers + 1, job_));
   }
 }
 
-// Before the program reads the outputs of a job that it has not run, if a later one may have used
-// their paths. The summaries are the ledger's, since a holder that has been replaced may still save
-// a result.
-void JobSequence::check_published(const Outputs& outputs) const {
-  if (outputs.empty() || (job_ >= jobs_begun_before_ && !dir_.has_result(job_ + 1))) return;
-  const LedgerPlace place = dir_.ledger_of(job_, first_.node->ledger);
-  const std::unique_ptr<Registers> ledger = storage::open_registers(place, first_.node->share_with);
-  LedgerClient records(place);
-  while (!records.refresh()) std::this_thread::sleep_for(Timeouts::ledger_retry);
-  if (!records.latest().record) return;
-  std::optional<std::vector<Bytes>> summaries;
-  while (!(summaries = Publisher::published_summaries(*ledger, records.latest().record->run))) {
-    std::this_thread::sleep_for(Timeouts::ledger_retry);
+// A saved result is not enough to go past a job: its outputs must still be what it wrote. One of
+// the result's holders writes those that are gone, unless other machines are past the job already.
+void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& run) {
+  if (outputs.empty()) return;
+  constexpr Duration wait_for_a_holder = 3 * Timeouts::role_stall_timeout;
+  RoleLease lease(*registers_, {"writer", Timeouts::role_stall_timeout}, first_.node->name,
+                  random_number());
+  std::optional<std::size_t> known;
+  std::optional<bool> is_holder;
+  for (Time busy_at = lease_clock();;) {
+    while (lease.refresh(lease_clock()) == RoleLease::Answer::yes && lease.is_done()) {
+    }
+    if (!known) known = lease.entries().size();
+    const Output* gone = nullptr;
+    if (!lease.entries().empty() && !lease.is_done() && !lease.has_lapsed(lease_clock())) {
+      busy_at = lease_clock();
+    } else {
+      try {
+        gone = check_published(outputs);
+      } catch (const JobFailed&) {  // it may be a file that a holder has not recorded yet
+        if (lease.refresh(lease_clock()) == RoleLease::Answer::no) throw;
+        continue;
+      }
+      // This machine need not see the writer's disk.
+      if (gone == nullptr || (lease.is_done() && lease.entries().size() > *known)) return;
+      if (!is_holder && is_running()) return;
+      if (!is_holder) is_holder = holds_result();
+      if (*is_holder && lease.try_take(lease_clock()) == RoleLease::Answer::yes) {
+        return write_again(lease, run);
+      }
+    }
+    const StopSignals signals;  // Python's own handler would not run until the wait was over
+    std::this_thread::sleep_for(Timeouts::role_poll(machines_));
+    stop_if_asked();
+    if (gone == nullptr || lease_clock() - busy_at < wait_for_a_holder || is_holder == true)
+      continue;
+    if (is_running()) return;
+    throw JobFailed(fmt::format(
+        "{} is gone, and no machine that holds the result of job {} has written it again; resume "
+        "on those too, or compute all jobs again with: {}",
+        gone->path(), job_, resume_command(/*from_start=*/true)));
   }
-  for (std::size_t i = 0; i < std::min(outputs.size(), summaries->size()); ++i) {
-    refuse_if_superseded(*outputs[i], (*summaries)[i]);
+}
+
+// The saved result stays as it is, since later jobs may have been given it.
+void JobSequence::write_again(RoleLease& lease, const detail::RunTurn& run) {
+  {
+    const std::jthread keeper = keep_lease(
+        lease.renewal().while_alive(), [this] { return dir_.registers_of(job_); },
+        [] { return std::uint64_t{0}; });
+    Handover handover = handover_for(job_);
+    handover.from_start = false;
+    handover.may_be_followed = true;
+    const HandoverInForce in_force(handover, first_);
+    is_writing_again_ = true;
+    run([](const Bytes& /*result*/) {});
+    is_writing_again_ = false;
   }
+  lease.try_finish(lease_clock(), {});
+}
+
+bool JobSequence::holds_result() const {
+  LedgerClient ledger(dir_.ledger_of(job_, first_.node->ledger));
+  while (!ledger.refresh()) std::this_thread::sleep_for(Timeouts::ledger_retry);
+  return ledger.latest().ended() &&
+         std::ranges::count(result_holders(*ledger.latest().record), first_.node->name) > 0;
+}
+
+// Refuses an output that has been replaced, and returns one that is gone, if any. The summaries are
+// the ledger's, since a holder that has been replaced may still save a result.
+const Output* JobSequence::check_published(const Outputs& outputs) const {
+  const std::vector<Bytes> summaries = published_summaries(
+      dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with, outputs);
+  const Output* gone = nullptr;
+  for (std::size_t i = 0; i < std::min(outputs.size(), summaries.size()); ++i) {
+    refuse_if_superseded(*outputs[i], summaries[i]);
+    if (outputs[i]->is_published(summaries[i])) {
+      outputs[i]->set_summary(summaries[i]);
+    } else {
+      gone = outputs[i].get();
+    }
+  }
+  return gone;
 }
 
 void JobSequence::save(const SavedResult& saved) const {
@@ -314,7 +433,7 @@ void JobSequence::save(const SavedResult& saved) const {
   replace_file(dir_.draft_of(job_), to_bytes(hash_of(bytes), bytes).text(), Durable::yes);
 }
 
-Bytes JobSequence::read_result(Hash identity) {
+JobSequence::SavedResult JobSequence::read_result(Hash identity) const {
   const fs::path path = dir_.result_of(job_);
   std::pair<Hash, Bytes> checked;
   try {
@@ -332,8 +451,7 @@ Bytes JobSequence::read_result(Hash identity) {
         "in another directory",
         job_, dir_.path().string()));
   }
-  machines_ = saved.machines;
-  return std::move(saved.result);
+  return saved;
 }
 
 }  // namespace bw

@@ -26,12 +26,10 @@ class JobSequence {
   ~JobSequence();  // tells the others if the program ends here
 
   // See detail::take_turn. Returns nothing also if the program has ended elsewhere, and then
-  // has_ended() is true.
-  std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
+  // has_ended() is true. There is no `plan` if another process runs the job.
+  std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
+                                 const detail::Plan* plan);
   bool has_ended() const { return has_ended_; }
-
-  // For a job whose result was saved by an earlier launch. See launcher/dependencies.hpp.
-  void check_dependencies(const detail::Plan& plan) const;
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.
@@ -46,19 +44,27 @@ class JobSequence {
   };
 
   void run_job(Hash identity, const detail::RunTurn& run);
-  bool is_running() const;
-  void catch_up_with_start();
+  // For a job whose result was saved by an earlier launch. See launcher/dependencies.hpp.
+  void check_dependencies(const detail::Plan& plan);
+  bool is_running();
+  bool has_live_leader(int job) const;
+  void choose_start();
   Handover handover_for(int job) const;
   void stop_if_asked();
   std::string resume_command(bool from_start = false) const;
+  bool is_asked_again() const;
   bool is_settled() const;
   RoleLease::Answer try_to_lead();
   void continue_to_next_job();
   bool is_result_overdue();
-  void wait_for_leader(bool has_run);
-  void check_published(const Outputs& outputs) const;
+  void wait_for_leader(Hash identity, bool has_run);
+  void see_to_outputs(const Outputs& outputs, const detail::RunTurn& run);
+  void write_again(RoleLease& lease, const detail::RunTurn& run);
+  const Output* check_published(const Outputs& outputs) const;
+  bool holds_result() const;
+  void note_ending_seen() const;
   void save(const SavedResult& saved) const;
-  Bytes read_result(Hash identity);
+  SavedResult read_result(Hash identity) const;
 
   Handover first_;
   SequenceDir dir_;
@@ -70,8 +76,8 @@ class JobSequence {
   bool has_ended_ = false;
 
   // The rest is about the present job.
-  bool had_ended_ = false;  // the program had, in an earlier launch
-  bool is_told_ = false;    // that it is published
+  bool is_writing_again_ = false;  // an output that is gone, although the job is settled
+  bool is_told_ = false;           // that it is published
   bool is_leader_ = false;
   std::optional<SavedResult> unsaved_;
   std::unique_ptr<Registers> registers_;

@@ -14,6 +14,7 @@ Fd greets_on;
 bool has_asked = false;
 std::optional<Greeting> greeting;
 std::unique_ptr<storage::Registers> registers;
+std::string job_of_registers;  // between two jobs of a program, it is the first
 
 // Machines that were given different ledgers must not take each other's records.
 Secret secret_for_greetings(const NodeOptions& node) {
@@ -53,7 +54,10 @@ Bytes agree_on(const NodeOptions& node, const Bytes& topic,
   ask_once(node);
   const Hash key = hash_of(topic);
   if (greeting && greeting->agreed.contains(key)) return greeting->agreed.at(key);
-  if (!registers) registers = storage::open_registers(node.ledger, node.share_with);
+  if (!registers) {
+    registers = storage::open_registers(node.ledger, node.share_with);
+    job_of_registers = node.ledger.key;
+  }
   Bytes value = agree(*registers);
   if (greets_on) offer(topic, value);
   return value;
@@ -65,6 +69,7 @@ Joining join(const NodeOptions& node) {
   ask_once(node);
   Joining joining{
       .greets_on = greets_on.get(), .secret = secret.value_or(Secret()), .agreed = offered};
+  if (job_of_registers != node.ledger.key) registers.reset();
   if (greeting && greeting->job == node.ledger.key) joining.peer = greeting->node;
   const Bytes record = joining.peer             ? greeting->record
                        : registers && !greeting ? registers->read_record()

@@ -100,6 +100,16 @@ JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& opti
           .may_be_followed = handover.may_be_followed};
 }
 
+void refuse_unless_published(const PreparedJob& job, const Protected& protected_outputs) {
+  if (protected_outputs.empty()) return;
+  const Outputs& outputs = job.setup.plan.outputs;
+  const std::vector<Bytes> summaries = published_summaries(
+      job.setup.ledger, job.file.node ? job.file.node->share_with : "", outputs);
+  for (const auto& [i, objection] : protected_outputs) {
+    if (i >= summaries.size() || !outputs[i]->is_published(summaries[i])) throw BadInput(objection);
+  }
+}
+
 }  // namespace
 
 void write_output(Result& result, const Finish& finish, const RunOptions& options) {
@@ -109,7 +119,7 @@ void write_output(Result& result, const Finish& finish, const RunOptions& option
 }
 
 std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
-                              const Finish& finish) {
+                              const Finish& finish, const Protected& protected_outputs) {
   if (is_in_worker()) {
     throw BadInput(
         "a callback cannot run a job, nor a call of the library that is one; use NumPy on its "
@@ -121,8 +131,12 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   note_inherited_files();
   Turn turn;
   PreparedJob job = prepare(plan, options, [&](Hash fingerprint) {
-    return find_place(turn, plan, options, fingerprint);
+    JobPlace place = find_place(turn, plan, options, fingerprint);
+    const bool goes_on = place.resumed && !place.from_start;
+    if (!goes_on && !protected_outputs.empty()) throw BadInput(protected_outputs.begin()->second);
+    return place;
   });
+  refuse_unless_published(job, protected_outputs);
   std::optional<Result> result = run(job, options, finish);
   turn.finish();
   return result;

@@ -10,6 +10,7 @@
 #include "launcher/failed_start.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/resources.hpp"
+#include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/input.hpp"
@@ -177,10 +178,19 @@ void check_store(const JobDir& dir, const JobFile& file) {
   check_same_job(dir, file);
 }
 
+// As job.json has it, and whether or not a resume has added --json.
+std::vector<std::string> comparable(std::vector<std::string> command) {
+  std::erase(command, "--json");
+  for (std::string& word : command) word = objects::without_signatures(word);
+  return command;
+}
+
 // Returns whether the directory already has this job.
 bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file) {
-  if (place.may_differ && dir.holds_job() && dir.read().fingerprint != file.fingerprint) {
-    dir.remove_job();
+  if (place.may_differ && dir.holds_job()) {
+    const JobFile earlier = dir.read();  // a directory that the code names may be another's by now
+    const bool is_ours = comparable(earlier.command) == comparable(file.command);
+    if (is_ours && earlier.fingerprint != file.fingerprint) dir.remove_job();
   }
   const bool holds_job = dir.holds_job();
   if (file.node) {
@@ -203,6 +213,18 @@ void write_job_file(const JobDir& dir, const JobFile& file) {
     if (!file.node) throw;
     say(fmt::format("{}; going on without it", error.what()));
   }
+}
+
+// A program that runs us as a command may keep a scratch file in the job's directory. Its path must
+// not count, since the directory may be moved.
+RunOptions without_own_dir(RunOptions options, const Handover& handover) {
+  if (!handover.place) return options;
+  const std::string scratch = handover.place->dir + "/.blockwork-";
+  for (std::string& word : options.arguments) {
+    const std::size_t at = word.find(scratch);
+    if (at != std::string::npos) word.erase(at, handover.place->dir.size());
+  }
+  return options;
 }
 
 // The secret is part of the fingerprint. Machines with different secrets cannot hear each other,
@@ -251,7 +273,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   const Hash input = stamp_of_input(plan);
   note_job_identified();
   settings.fingerprint = file.fingerprint =
-      with_secret(fingerprint_of_job(plan, options, input), file);
+      with_secret(fingerprint_of_job(plan, without_own_dir(options, handover), input), file);
 
   const JobPlace place = find_place(file.fingerprint);
   file.position = place.position;

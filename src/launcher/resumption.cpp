@@ -7,6 +7,7 @@
 
 #include "launcher/delivery.hpp"
 #include "launcher/joining.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
@@ -110,7 +111,8 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
 // Every machine of a cluster may be given --from-start, some of them late. So this acts only if
 // nobody has resumed the job since this machine left it, and otherwise returns false.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
-  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  if (!seen) seen = read_record_copy(job.dir.epoch_record());
   const bool is_running = is_job_running(job, ledger);
   bool has_moved = false;
   ledger.amend([&](Record& record) {
@@ -119,6 +121,25 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
     return !has_moved && ask_to_start_over(record);
   });
   return !has_moved;
+}
+
+// For the first job of a program on separate machines. No machine works on a start before it has
+// begun, so a record that was read while it had not is still of the earlier one. Returns false if
+// another machine has begun it.
+bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
+  SequenceDir sequence(job.file.node->jobs_dir);
+  if (sequence.start() >= job.file.start) return false;
+  sequence.turn_to_next_start();
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint) {
+      throw BadInput(
+          "the ledger holds a job with another program, plan, arguments, secret or input; restore "
+          "them, or start a new job in another directory");
+    }
+    return !sequence.has_begun() && ask_to_start_over(record);
+  });
+  sequence.begin_start();
+  return true;
 }
 
 }  // namespace
@@ -179,12 +200,16 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
     std::error_code ignored;
     fs::remove(through_held(job.dir.shown_record()),
                ignored);  // it may be of a ledger that has been lost
-    const bool has_acted = start_over(job, ledger);
+    const bool is_in_sequence = job.file.node && !job.file.node->jobs_dir.empty();
+    const bool has_acted = is_in_sequence ? begin_start(job, ledger) : start_over(job, ledger);
     hand_over_stores(job, ledger.latest().record);
+    if (is_in_sequence) remove_void_stores(job.dir, job.file.ledger, job.file.start);
     if (!job.file.node) job.dir.unmark_from_start();
     if (has_acted) return ledger.latest();
-    say("--from-start is ignored here: other machines have gone on with the job since this one "
-        "stopped");
+    if (!is_in_sequence) {
+      say("--from-start is ignored here: other machines have gone on with the job since this one "
+          "stopped");
+    }
   }
   if (!job.from_start) {
     if (!job.file.node) ledger.amend([](Record& /*record*/) { return false; });  // only reads it

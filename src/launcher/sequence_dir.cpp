@@ -18,7 +18,7 @@ bool is_there(const fs::path& file) {
 }  // namespace
 
 SequenceDir::SequenceDir(const fs::path& path) : path_(path) {
-  while (is_there(folder_of_start(start_ + 1) / "note")) ++start_;
+  while (is_there(folder_of_start(start_ + 1) / "begun")) ++start_;
 }
 
 fs::path SequenceDir::of_job(int job) const {
@@ -37,14 +37,22 @@ void SequenceDir::make_folder(int job) const {
   }
 }
 
-void SequenceDir::start_again(const std::string& note) {
-  ++start_;
-  make_folder(1);
-  replace_file(folder_of_start(start_) / "note", note, Durable::yes);
+bool SequenceDir::has_begun() const {
+  return start_ == 0 || is_there(folder_of_start(start_) / "begun");
 }
 
-std::string SequenceDir::note_of_start() const {
-  return read_file(folder_of_start(start_) / "note").value_or("");
+void SequenceDir::begin_start() const {
+  make_folder(1);
+  replace_file(folder_of_start(start_) / "begun", "", Durable::yes);
+}
+
+void SequenceDir::note_request(const std::string& note) const {
+  make_folder(1);
+  replace_file(folder_of_start(start_) / "request", note, Durable::yes);
+}
+
+std::string SequenceDir::note_of_request() const {
+  return read_file(folder_of_start(start_) / "request").value_or("");
 }
 
 // The key keeps a late machine of one job from being heard in the next.
@@ -79,7 +87,22 @@ fs::path SequenceDir::file_of(int job, Fate fate) const {
 bool SequenceDir::has(int job, Fate fate) const { return is_there(file_of(job, fate)); }
 
 void SequenceDir::set(int job, Fate fate) const {
-  replace_file(file_of(job, fate), "", fate == Fate::continued ? Durable::yes : Durable::no);
+  if (fate == Fate::continued) return replace_file(file_of(job, fate), "", Durable::yes);
+  replace_file(file_of(job, fate), std::to_string(random_number()), Durable::no);
+}
+
+bool SequenceDir::has_seen_ending(int job, const std::string& machine) const {
+  const std::optional<std::string> ending = read_file(file_of(job, Fate::ended));
+  if (!ending) return false;
+  // An empty one has lost its number with the power, so nobody can be late for it.
+  return ending->empty() || ending == read_file(folder_of(job) / ("seen-by-" + machine));
+}
+
+void SequenceDir::note_ending_seen(int job, const std::string& machine) const try {
+  const std::optional<std::string> ending = read_file(file_of(job, Fate::ended));
+  if (ending) replace_file(folder_of(job) / ("seen-by-" + machine), *ending, Durable::no);
+} catch (const JobFailed& error) {
+  say(error.what());
 }
 
 void SequenceDir::clear(int job, Fate fate) const {
@@ -101,6 +124,18 @@ std::string SequenceDir::leader(int job) const {
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
   fs::remove_all(through_held(folder_of(job) / "leader"));
+}
+
+// The store may have been given to another program since, whose starts are not ours to count.
+void remove_void_stores(const JobDir& store, const LedgerPlace& first_ledger, int start) {
+  for (const int number : store.later_jobs()) {
+    try {
+      const JobFile file = JobDir(store.later_job(number)).read();
+      const bool is_ours = file.first_node && file.first_node->ledger.key == first_ledger.key;
+      if (is_ours && file.start < start) fs::remove_all(through_held(store.later_job(number)));
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
+    }
+  }
 }
 
 }  // namespace bw

@@ -3,14 +3,15 @@
 // The shared directory of a program that runs several jobs on separate machines; see
 // job_sequence.hpp. The first job has the directory itself, and the later ones job-2/ and so on.
 // Those hold ledgers and logs. All else is in the one folder job-sequence/, where start-0/ is for
-// the program's first start, and each --from-start makes the next. In that, each job has a folder
-// that is named by its number, and comes to hold:
+// the program's first start, and each --from-start makes the next. That counts once it has the file
+// `begun`. In it, each job has a folder that is named by its number, and comes to hold:
 //
 //   result.draft saved by the machine that was given the result
 //   result       the same, once the ledger says that the job is published
-//   leader/      the lease of the machine that runs the program on
+//   leader/      the lease of the machine that runs the program on, and of one that writes again
 //   continued    the program has gone on to the next job
-//   ended        or it has ended instead
+//   ended        or it has ended instead; it holds a random number
+//   seen-by-NAME the number of the last ending that this machine has seen
 
 #include "launcher/job_dir.hpp"
 #include "protocol/role_lease.hpp"
@@ -30,10 +31,14 @@ class SequenceDir {
 
   // How often the program had been started again from the start, when this object was made.
   int start() const { return start_; }
-  // Has every job run again. Machines that call it for one start all go on to the same next one.
-  // `note` is for Slurm's command, which must know its own request again when it is requeued.
-  void start_again(const std::string& note = "");
-  std::string note_of_start() const;
+  // Turns this object to the next start, in which every job runs again. Nobody else sees it until
+  // begin_start(), which is called once the first job's ledger has been told to drop its commit.
+  void turn_to_next_start() { ++start_; }
+  bool has_begun() const;
+  void begin_start() const;
+  // For Slurm's command, which must know its own request again when it is requeued.
+  void note_request(const std::string& note) const;
+  std::string note_of_request() const;
   // The ledger of a later job is new at each start, since the job's input may have been rewritten.
   LedgerPlace ledger_of(int job, LedgerPlace first) const;
 
@@ -48,6 +53,10 @@ class SequenceDir {
   bool has(int job, Fate fate) const;
   void set(int job, Fate fate) const;  // throws JobFailed
   void clear(int job, Fate fate) const;
+  // A machine that is started again after it has seen the ending is asked to repeat it. Any other
+  // is only late.
+  bool has_seen_ending(int job, const std::string& machine) const;
+  void note_ending_seen(int job, const std::string& machine) const;  // as far as it can
 
   // The timeout is long, because a shared file system may stall, and the program would then go on
   // twice.
@@ -65,5 +74,8 @@ class SequenceDir {
   fs::path path_;
   int start_ = 0;
 };
+
+// Removes what a machine's store has of the program's later jobs from before `start`.
+void remove_void_stores(const JobDir& store, const LedgerPlace& first_ledger, int start);
 
 }  // namespace bw

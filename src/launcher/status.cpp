@@ -129,8 +129,8 @@ LedgerReading last_known(const JobDir& dir) {
   return known;
 }
 
-void write_record_copy(const fs::path& copy, const Record& record) {
-  replace_file(copy, storage::wrap_checked(0, to_bytes(record)).text(), Durable::no,
+void write_record_copy(const fs::path& copy, const Record& record, Durable durable) {
+  replace_file(copy, storage::wrap_checked(0, to_bytes(record)).text(), durable,
                Readers::as_directory);
 }
 
@@ -193,6 +193,7 @@ Status look_up_status(const JobDir& dir) {
   const Clock::time_point deadline = Clock::now() + Timeouts::status_command;
   dir.hold_to_view();
   const JobFile job = dir.read();
+  dir.check_version(job);
   // Reading a ledger makes a file in it, so another's job.json must not lead to a folder of ours.
   const HeldFolder held_ledger = HeldFolder::anyones(job.ledger.dir);
   if (is_ours(job.ledger.dir) && !is_ours(dir.path())) {

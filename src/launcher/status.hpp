@@ -42,8 +42,9 @@ struct Status {
   std::optional<Record> record;
 };
 
-void write_record_copy(const fs::path& copy, const Record& record);  // throws JobFailed
-std::optional<Record> read_record_copy(const fs::path& copy);        // nothing if absent or damaged
+// The first throws JobFailed.
+void write_record_copy(const fs::path& copy, const Record& record, Durable durable = Durable::no);
+std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if absent or damaged
 
 // The newest record that the launcher has seen, or that `blockwork status` has shown.
 LedgerReading last_known(const JobDir& dir);

@@ -90,6 +90,10 @@ class Watch {
       note_part_taken(job_, *record);
       try {
         write_record_copy(job_.dir.last_record(), *record);
+        if (job_.file.node && synced_epoch_ != record->view->epoch) {
+          write_record_copy(job_.dir.epoch_record(), *record, Durable::yes);
+          synced_epoch_ = record->view->epoch;
+        }
       } catch (const JobFailed& error) {
         log_.write(Event::record_not_copied, error.what());
       }
@@ -135,6 +139,7 @@ class Watch {
   const StopSignals signals_;
   ProgressDisplay display_;
   DependencyFile dependencies_;
+  std::optional<Epoch> synced_epoch_;
   std::uint64_t seen_version_ = 0;
   std::optional<Stopping> stopping_;
 };

@@ -258,3 +258,51 @@ def test_a_stop_does_not_wait_for_a_node_that_slurm_takes_for_alive(slurm):
     wait_for(batch, lambda status: status["recoveries"] > 0)
     slurm.run("scancel --batch --signal TERM", batch.id)
     wait_until(lambda: f"blockwork resume {batch.dir}\n" in batch.output("err"), lambda: batch.output("err"))
+
+
+def test_a_store_that_was_moved_resumes_its_own_job(slurm):
+    first = stopped_after_a_commit(slurm)
+    first.dir.rename(slurm.dir / "moved")
+    assert wrap(slurm, "blockwork slurm --dir", first.dir, "-- blockwork drill").wait() == "COMPLETED"
+    (slurm.dir / "gate").touch()
+    assert json.loads(blockwork("status --json", slurm.dir / "moved/stores/m0").stdout)["state"] == "paused"
+    assert outcome(wrap(slurm, "blockwork resume --json moved/stores/m0"))["iterations"] > 1
+
+
+def test_a_store_on_a_node_does_not_resume_the_job_that_has_taken_its_directory(slurm):
+    first = stopped_after_a_commit(slurm, f"--store {slurm.dir}/local")
+    first.dir.rename(slurm.dir / "moved")
+    assert wrap(slurm, "blockwork slurm --dir", first.dir, "-- blockwork drill").wait() == "COMPLETED"
+    refused = wrap(slurm, "blockwork resume local/n0")
+    assert refused.wait() == "FAILED" and "no longer holds" in refused.output("err")
+
+
+def test_an_answer_that_could_not_be_relayed_is_printed_by_the_resume(slurm):
+    first = wrap(slurm, "blockwork slurm -- blockwork drill >/dev/full")
+    assert first.wait() == "FAILED"
+    for store in first.dir.glob("stores/*"):  # so that no holder can give it again
+        shutil.rmtree(store)
+    resumed = wrap(slurm, "blockwork resume", first.dir)
+    assert resumed.wait() == "COMPLETED", resumed.output("err")
+    assert resumed.output("out") == blockwork("drill --processes 1 --dir", slurm.dir / "alone").stdout
+
+
+def test_a_call_that_a_requeued_script_skips_does_not_take_the_next_ones_place(slurm):
+    """Both calls have the same words. The variable is all that tells a requeue."""
+    (slurm.dir / "program").write_text("exec blockwork drill --seed $(cat seed)")
+    call = "blockwork slurm --json -- sh program"
+    batch = wrap(slurm, f"echo 1 >seed; {call} >/dev/null; echo 2 >seed; {call} >second; SLURM_RESTART_COUNT=1 {call}")
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    assert batch.output("out") == (slurm.dir / "second").read_text() and not Path(f"{batch.dir}.3").exists()
+
+
+def test_a_job_of_an_earlier_version_is_refused_and_left_as_it_is(slurm):
+    first = stopped_after_a_commit(slurm)
+    file = first.dir / "job.json"
+    job = json.loads(file.read_text())
+    del job["position"]
+    file.write_text(text := json.dumps(job | {"ordinal": 0}))
+    refused = wrap(slurm, "blockwork resume", first.dir)
+    (slurm.dir / "gate").touch()
+    assert refused.wait() == "FAILED" and "earlier version" in refused.output("err")
+    assert file.read_text() == text

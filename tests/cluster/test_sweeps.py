@@ -1,5 +1,6 @@
 """A program in C++ whose jobs all have one fingerprint, stopped in its second and resumed."""
 
+import json
 import re
 import shlex
 
@@ -50,3 +51,14 @@ def test_the_printed_command_can_be_pasted_whatever_the_directory_is_called(jobs
 
 def test_a_directory_may_be_called_job_1(jobs):
     assert blockwork("drill --processes 1 --dir job-1", cwd=jobs.folder).returncode == 0
+
+
+@pytest.mark.parametrize("command", ["resume", "status", "report -o page.html"])
+def test_a_job_of_an_earlier_version_is_refused(jobs, command):
+    assert blockwork("drill --processes 1 --dir", jobs.folder / "job").returncode == 0
+    file = jobs.folder / "job/job.json"
+    job = json.loads(file.read_text())
+    del job["position"]
+    file.write_text(json.dumps(job | {"ordinal": 0}))
+    refused = blockwork(command, jobs.folder / "job")
+    assert refused.returncode == 2 and "earlier version" in refused.stderr

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import socket
 import subprocess
@@ -59,9 +60,9 @@ def start(jobs, options=""):
     return jobs.spawn([sys.executable, *words("script.py", LOCAL, options)], jobs.folder / "job")
 
 
-def start_nodes(jobs):
+def start_nodes(jobs, shared="--ledger ledger --jobs-dir jobs"):
     assert blockwork("secret", jobs.folder / "secret").returncode == 0
-    options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    options = f"--listen 127.0.0.1 --machines 2 --processes 1 --secret secret {shared} --"
     return [jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store {name}", options), sys.executable,
                         "script.py", "--commit", "3"], jobs.folder / name) for name in "ab"]
 
@@ -270,3 +271,187 @@ def test_from_start_drops_the_commit_of_nodes_that_were_stopped(jobs):
     write(jobs, 'print(held("hold"))')
     stop_nodes(jobs, start_nodes(jobs))
     assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "began anew\n"
+
+
+def resume_nodes(jobs, *options):
+    return [jobs.spawn([BLOCKWORK, "resume", *options, name], jobs.folder / name) for name in "ab"]
+
+
+def test_a_from_start_that_is_refused_keeps_the_commits(jobs):
+    write(jobs, CHAIN)
+    stop_nodes(jobs, start_nodes(jobs))
+    (jobs.folder / "script.py").write_text(PARTS + CHAIN.replace("ones.nc", "other.nc"))
+    assert [node.wait() for node in resume_nodes(jobs, "--from-start")] == [2, 2]
+    (jobs.folder / "script.py").write_text(PARTS + CHAIN)
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n"
+
+
+def test_a_store_that_could_not_note_the_new_start_does_not_start_again(jobs):
+    write(jobs, 'print(held("hold"))')
+    stop_nodes(jobs, start_nodes(jobs))
+    before = {file: file.read_text() for file in jobs.folder.glob("[ab]/job.json")}
+    (jobs.folder / "hold").touch()
+    stop_nodes(jobs, resume_nodes(jobs, "--from-start"))
+    for file, text in before.items():  # as a full disk leaves it
+        file.write_text(text)
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n"
+
+
+def test_from_start_acts_after_a_loss_of_power(jobs):
+    write(jobs, 'print(held("hold"))')
+    stop_nodes(jobs, start_nodes(jobs, "--ledger ledger"))
+    for file in jobs.folder.glob("[ab]/last-record"):  # it is not synced
+        file.write_text("")
+    assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "began anew\n"
+
+
+def test_a_finished_census_is_not_started_again_when_its_writer_dies(jobs):
+    write(jobs, """
+import pandas
+
+def read_csv(*arguments, read=pandas.read_csv, **options):
+    if os.path.exists("die"):
+        os.remove("die")
+        pathlib.Path("records").write_text(" ".join(sorted(map(str, pathlib.Path("ledger").glob("record-*")))))
+        os.kill(os.getpid(), 9)
+    return read(*arguments, **options)
+
+pandas.read_csv = read_csv
+bw.census(synthetic=(2, 1, 128, 128), output="e.csv")""")
+    assert [node.wait() for node in start_nodes(jobs)] == [0, 0]
+    (jobs.folder / "die").touch()
+    assert sorted(node.wait() for node in resume_nodes(jobs, "--from-start")) == [-9, 0]
+    assert max(jobs.folder.glob("ledger/record-*")).name in (jobs.folder / "records").read_text()
+
+
+# pause() lasts while there is a file named "gap".
+PAUSE = """
+def pause():
+    while os.path.exists("gap"):
+        pathlib.Path(f"paused-{os.getpid()}").touch()
+        time.sleep(0.05)
+"""
+
+
+def write_with_gap(jobs, body):
+    write(jobs, PAUSE + body)
+    (jobs.folder / "gap").touch()
+
+
+def paused_node(jobs, nodes):
+    return wait_until(lambda: next((node for node in nodes if (jobs.folder / f"paused-{node.process.pid}").exists()),
+                                   None), lambda: [node.stderr for node in nodes])
+
+
+def stop_in_the_gap(jobs, nodes):
+    paused_node(jobs, nodes)
+    for node in nodes:
+        node.process.terminate()
+    for node in nodes:
+        node.wait()
+
+
+def test_a_resume_between_jobs_does_not_read_another_runs_output(jobs):
+    write_with_gap(jobs, 'ones("ones.nc")\npause()\nprint(held("never", "ones.nc"))')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    (jobs.folder / "gap").unlink()
+    (jobs.folder / "other.py").write_text(PARTS.replace("np.ones", "np.zeros") + 'ones("ones.nc")')
+    subprocess.run([sys.executable, "other.py", "--processes=1"], cwd=jobs.folder, check=True)
+    for node in resume_nodes(jobs):
+        assert node.wait() == 1 and "ones.nc is no longer what this call wrote" in node.stderr
+
+
+@pytest.mark.parametrize("body", [
+    'bw.census(synthetic=(2, 1, 64, 64), output="out.nc")\npause()',
+    'import xarray as xr\nmost = bw.reduce(xr.DataArray(np.ones((4, 8)), dims=("t", "x")), "max", "t", output="out.nc")'
+    '\nassert most.sum() == 8\nheld("never")\npause()'], ids=["last", "earlier"])
+def test_a_resume_writes_a_finished_jobs_output_again_if_it_is_gone(jobs, body):
+    write_with_gap(jobs, body + '\nprint(os.path.exists("out.nc"))')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    for name in "gap", "out.nc":
+        (jobs.folder / name).unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "True\n"
+
+
+def test_a_machine_that_is_resumed_late_does_not_run_the_end_again(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    (jobs.folder / "gap").unlink()
+    assert [printed(jobs, ["resume", name]) for name in "abb"] == ["the end\n", "", "the end\n"]
+
+
+def test_any_number_of_stops_between_two_jobs_does_no_harm(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    stop_in_the_gap(jobs, nodes)
+    for _ in range(2):
+        stop_in_the_gap(jobs, [jobs.spawn([BLOCKWORK, "resume", leader.dir], leader.dir)])
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, ["resume", leader.dir]) == "the end\n"
+
+
+def test_a_machine_that_is_refused_between_jobs_does_not_end_the_program(jobs, monkeypatch):
+    write_with_gap(jobs, 'held("never", job=bw.Job(blocks=int(os.getenv("BLOCKS", 4))))\npause()\nprint("the end")')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    other.process.send_signal(signal.SIGSTOP)
+    leader.kill()
+    (jobs.folder / "gap").unlink()
+    monkeypatch.setenv("BLOCKS", "5")
+    assert blockwork("resume", leader.dir).returncode == 2
+    other.process.send_signal(signal.SIGCONT)
+    assert other.wait() == 0 and other.stdout == "the end\n"
+
+
+def test_from_start_is_ignored_while_another_machine_is_between_jobs(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    other.kill()
+    late = jobs.spawn([BLOCKWORK, "resume", "--from-start", other.dir], other.dir)
+    wait_until(lambda: late.stderr, "its decision")
+    assert "--from-start is ignored" in late.stderr
+    (jobs.folder / "gap").unlink()
+    assert [leader.wait(), late.wait()] == [0, 0] and leader.stdout + late.stdout == "the end\n"
+
+
+def test_a_directory_with_a_census_in_memory_can_be_moved(jobs):
+    write(jobs, SCRIPTS["census-in-memory"])
+    stop(jobs, start(jobs, "--dir job"))
+    (jobs.folder / "job").rename(jobs.folder / "moved")
+    assert printed(jobs, ["resume", "moved"]) == "was held\n"
+
+
+def test_a_published_output_that_may_not_be_replaced_does_not_stop_a_resume(jobs):
+    """As after a restore from a backup that keeps no extended attributes."""
+    write(jobs, CHAIN.replace('"hold", "ones.nc"', '"hold"'))
+    advice = stop(jobs, start(jobs))
+    subprocess.run("cp -p ones.nc copy && mv copy ones.nc && chmod a-w ones.nc", shell=True, cwd=jobs.folder)
+    assert printed(jobs, advice) == "was held\n"
+    assert "cannot write" in blockwork("resume --from-start", advice[-1]).stderr
+
+
+def test_from_start_leaves_another_programs_job_in_a_named_directory(jobs):
+    write(jobs, 'print(held("hold"))\nones("ones.nc", dir="own")')
+    advice = stop(jobs, launcher := jobs.spawn([sys.executable, "script.py", "--commit=3"], jobs.folder))
+    assert blockwork("drill --processes 1 --dir", jobs.folder / "own").returncode == 0
+    theirs = (jobs.folder / "own/job.json").read_text()
+    assert blockwork("resume --from-start", advice[-1]).returncode == 2, launcher.stderr
+    assert (jobs.folder / "own/job.json").read_text() == theirs
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+def test_a_second_call_on_etcd_does_not_start_from_the_first_ones_record(jobs):
+    with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as two:
+        url, peer = (f"http://127.0.0.1:{server.getsockname()[1]}" for server in (one, two))
+    etcd = jobs.spawn(words("env ETCD_UNSUPPORTED_ARCH=arm64 etcd --data-dir etcd --listen-client-urls", url,
+                            "--advertise-client-urls", url, "--listen-peer-urls", peer), jobs.folder / "etcd")
+    wait_until(lambda: "ready to serve client requests" in etcd.stderr, lambda: etcd.stderr)
+    assert blockwork("synth 8,2,48,96 -o", jobs.folder / "ocean.nc").returncode == 0
+    write(jobs, """
+import xarray as xr
+u = xr.open_dataset("ocean.nc").u
+print(bw.quantile(u, 0.9) < float(bw.reduce(u, "max", "time").max()))""")
+    nodes = start_nodes(jobs, f"--ledger {url} --jobs-dir jobs")
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert nodes[0].stdout + nodes[1].stdout == "True\n"

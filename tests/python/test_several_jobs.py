@@ -13,7 +13,7 @@ import xarray as xr
 
 from harness import BLOCKWORK, blockwork, wait_until
 from object_store import why_no_server
-from test_slurm import SCRIPT, slurm, wait_for  # noqa: F401
+from test_slurm import SCRIPT, slurm, wait_for, wrap  # noqa: F401
 
 # Each job needs the result of the one before. The fourth waits while there is a file named "shut", and
 # the script waits before the third while there is one named "hold".
@@ -442,3 +442,69 @@ def test_another_machine_goes_on_if_the_first_dies_while_it_reads_the_catalog(jo
     nodes = start_nodes(jobs, "abc")
     assert sorted(node.wait() for node in nodes) == [-9, 0, 0]
     assert "".join(node.stdout for node in nodes) == "True\n"
+
+
+# While there is a file named "shut", the second job goes round.
+TWO_ANSWERS = """
+import os, time, blockwork as bw
+for n in 1, 2:
+    job = bw.Job(cells=6, blocks=6)
+    job.load(lambda block: 0)
+    with job.repeat_while(lambda now: n == 2 and os.path.exists("shut")):
+        job.merge(lambda state: time.sleep(0.01) or 1, max)
+    job.run(lambda result: print("answer", n))
+"""
+
+
+def stop_in_the_second_job(slurm, *command):  # noqa: F811
+    (slurm.dir / "shut").touch()
+    batch = wrap(slurm, "exec blockwork slurm", *command, "--commit 5")
+    wait_until(lambda: (batch.dir / "job-2/job.json").exists() or batch.state() == "FAILED", "the second job")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    assert batch.wait() == "FAILED"
+    (slurm.dir / "shut").unlink()
+    return batch
+
+
+def test_a_resume_under_slurm_prints_what_finish_printed_for_earlier_jobs(slurm):  # noqa: F811
+    (slurm.dir / "analysis.py").write_text(TWO_ANSWERS)
+    first = stop_in_the_second_job(slurm, "--", Path(sys.executable), "analysis.py")
+    resumed = wrap(slurm, "blockwork resume", first.dir)
+    assert resumed.wait() == "COMPLETED" and resumed.output("out") == "answer 1\nanswer 2\n"
+
+
+def test_a_from_start_under_slurm_that_is_refused_deletes_nothing(slurm):  # noqa: F811
+    (slurm.dir / "analysis.py").write_text(TWO_ANSWERS)
+    store = f"--store {slurm.dir}/local --"
+    earlier = wrap(slurm, "blockwork slurm", store, "blockwork drill")
+    assert earlier.wait() == "COMPLETED"
+    shutil.rmtree(slurm.dir / "local")
+    stop_in_the_second_job(slurm, store, Path(sys.executable), "analysis.py")
+    refused = wrap(slurm, "blockwork resume --from-start", earlier.dir)
+    assert refused.wait() == "FAILED" and "holds another job" in refused.output("err")
+    assert len(list(slurm.dir.glob("local/*/job-2/job.json"))) == 3
+    assert json.loads(blockwork("status --json", earlier.dir).stdout)["state"] == "done"
+
+
+def test_under_slurm_a_node_that_comes_after_the_end_does_not_run_it_again(slurm):  # noqa: F811
+    """The first node's shell keeps its step alive until the others have had their turn."""
+    (slurm.dir / "analysis.py").write_text(TWO_ANSWERS + """
+while os.path.exists("hold"):
+    open(f"held-{os.getpid()}", "w").close()
+    time.sleep(0.05)
+print("the end", file=open("told", "a"), flush=True)
+""")
+    (slurm.dir / "program").write_text(f"""
+        [ -e late ] || exec {sys.executable} analysis.py
+        [ $SLURMD_NODENAME = n0 ] || until [ -e left-n0 ]; do sleep 0.1; done
+        {sys.executable} analysis.py; touch left-$SLURMD_NODENAME
+        until [ -e left-n1 -a -e left-n2 ]; do sleep 0.1; done""")
+    (slurm.dir / "hold").touch()
+    first = wrap(slurm, "exec blockwork slurm -- sh program")
+    wait_until_held(slurm.dir)
+    slurm.run("scancel --batch --signal TERM", first.id)
+    assert first.wait() == "FAILED"
+    (slurm.dir / "hold").rename(slurm.dir / "late")
+    assert wrap(slurm, "blockwork resume", first.dir).wait() == "COMPLETED"
+    assert (slurm.dir / "told").read_text() == "the end\n"

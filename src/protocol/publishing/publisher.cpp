@@ -193,12 +193,20 @@ bool Publisher::read_to_the_end(RoleLease& lease, const std::function<Time()>& n
   return answer != Answer::unanswered;
 }
 
-std::optional<std::vector<Bytes>> Publisher::published_summaries(Registers& registers, RunId run) {
+std::optional<std::vector<Bytes>> Publisher::published_summaries(Registers& registers, RunId run,
+                                                                 const Outputs& outputs) {
   RoleLease lease(registers, role_in(run), "", 0);
   if (!read_to_the_end(lease, [] { return Time(); })) return std::nullopt;
   std::vector<Bytes> summaries;
+  Epoch epoch;
   for (const RoleLease::Entry& entry : lease.entries()) {
-    if (entry.is_done) summaries = note_of(entry).summaries;
+    if (!entry.is_done) continue;
+    Note note = note_of(entry);
+    if (std::exchange(epoch, note.epoch) != note.epoch) summaries.clear();
+    for (std::size_t i = 0; i < std::min(outputs.size(), summaries.size()); ++i) {
+      if (outputs[i]->is_published(summaries[i])) note.summaries.at(i) = summaries[i];
+    }
+    summaries = std::move(note.summaries);
   }
   return summaries;
 }

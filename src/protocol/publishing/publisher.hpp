@@ -89,7 +89,10 @@ class Publisher {
   std::string machine() const;
 
   // The outputs' summaries in the ledger's latest publication. Nothing if it does not answer.
-  static std::optional<std::vector<Bytes>> published_summaries(Registers& registers, RunId run);
+  // Holders with disks of their own each publish a copy, so one that describes the file here is
+  // taken from any publication of the same result.
+  static std::optional<std::vector<Bytes>> published_summaries(Registers& registers, RunId run,
+                                                               const Outputs& outputs);
 
  private:
   enum class Stage : std::uint8_t {

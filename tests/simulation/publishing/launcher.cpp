@@ -87,7 +87,7 @@ void Launcher::step() {
 // As JobSequence::check_published does, for a job that the script does not run again.
 void Launcher::pass_settled_job() {
   const std::optional<std::vector<Bytes>> summaries =
-      Publisher::published_summaries(*this, RunId());
+      Publisher::published_summaries(*this, RunId(), {outputs_.begin(), outputs_.end()});
   if (!summaries) return;
   for (std::size_t i = 0; i < outputs_.size(); ++i)
     refuse_if_superseded(*outputs_[i], summaries->at(i));
