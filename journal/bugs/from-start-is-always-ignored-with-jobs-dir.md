@@ -1,6 +1,6 @@
 # On nodes with `--jobs-dir`, `--from-start` was always ignored
 
-Group: scripts. Kind: other promise. Rank: 3. State: fixed.
+Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the operator's tools.
 

@@ -455,3 +455,17 @@ print(bw.quantile(u, 0.9) < float(bw.reduce(u, "max", "time").max()))""")
     nodes = start_nodes(jobs, f"--ledger {url} --jobs-dir jobs")
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
     assert nodes[0].stdout + nodes[1].stdout == "True\n"
+
+
+@pytest.mark.known_issue("stalled-leader-runs-the-scripts-end-too")
+def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    paused_node(jobs, [other])
+    (jobs.folder / "gap").unlink()
+    other.wait()
+    leader.process.send_signal(signal.SIGCONT)
+    leader.wait()
+    assert leader.stdout + other.stdout == "the end\n"
