@@ -184,7 +184,7 @@ def test_a_group_can_be_let_read_status_and_logs_and_nothing_else(jobs, umask, l
 
     readable = readable_by_stranger(job.dir, [COLLEAGUES])
     assert "logs/m0.jsonl" in readable and readable_by_stranger(job.dir) == set()
-    allowed = ("job.json", "running", "last-record", "epoch-record", "shown-record", "logs/", "ledger/")
+    allowed = ("job.json", "running", "last-record", "shown-record", "logs/", "ledger/")
     assert [name for name in readable if not name.startswith(allowed)] == []
     assert [path for path in [job.dir, *job.dir.rglob("*")] if path.stat().st_mode & 0o027] == []
 

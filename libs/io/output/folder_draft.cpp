@@ -231,8 +231,10 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
   }
   if (is_store && !S_ISDIR(found.st_mode)) return Occupant{"it is not a folder"};
   if (!is_store && !S_ISREG(found.st_mode)) return Occupant{"it is not a plain file"};
-  if ((found.st_mode & S_IWUSR) == 0) return Occupant{"it is write-protected"};
   const auto listing = std::make_shared<OutputListing>(destination, target);
+  if ((found.st_mode & S_IWUSR) == 0) {  // a resume may still keep it
+    return Occupant{.obstacle = "it is write-protected", .stamp = listing->stamp()};
+  }
   std::error_code unreadable;
   return Occupant{.is_empty = fs::is_empty(target, unreadable),
                   .holds = [found](const std::string& input) { return lies_in(input, found); },
