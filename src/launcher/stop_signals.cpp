@@ -1,5 +1,8 @@
 #include "launcher/stop_signals.hpp"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <mutex>
@@ -7,24 +10,30 @@
 namespace bw {
 namespace {
 
-std::atomic<int> stop_count = 0;
+// A parent may pass on the Ctrl-C that the terminal sends to us too, and either may come first.
+std::atomic<int> count_from_parent = 0;
+std::atomic<int> count_from_others = 0;
 
-void count_signal(int signal) {
-  if (signal == SIGINT || stop_count == 0) ++stop_count;
+void count_in(std::atomic<int>& count, int signal) {
+  if (signal == SIGINT || count == 0) ++count;
+}
+
+void count_signal(int signal, siginfo_t* about, void* /*context*/) {
+  count_in(about->si_pid == getppid() ? count_from_parent : count_from_others, signal);
 }
 
 // A handler that stays for as long as it has users.
 struct Handler {
   int signal = 0;
-  void (*handle)(int) = nullptr;
+  void (*handle)(int, siginfo_t*, void*) = nullptr;
   int users = 0;
   struct sigaction before {};
 
   void use() {
     if (users++ > 0) return;
     struct sigaction action {};
-    action.sa_handler = handle;
-    action.sa_flags = SA_RESTART;
+    action.sa_sigaction = handle;
+    action.sa_flags = SA_RESTART | SA_SIGINFO;
     // If both are pending, SIGTERM must not overtake SIGINT, or the two would count as impatience.
     sigaddset(&action.sa_mask, SIGTERM);
     sigaction(signal, &action, &before);
@@ -39,7 +48,7 @@ std::mutex handlers_mutex;
 Handler on_interrupt{SIGINT, count_signal};
 Handler on_terminate{SIGTERM, count_signal};
 // Unlike SIG_IGN, a handler is not passed on to the programs that other threads start.
-Handler on_broken_pipe{SIGPIPE, [](int) {}};
+Handler on_broken_pipe{SIGPIPE, [](int, siginfo_t*, void*) {}};
 
 }  // namespace
 
@@ -54,16 +63,16 @@ StopSignals::~StopSignals() {
   const std::lock_guard lock(handlers_mutex);
   if (sigint_ == Sigint::count) on_interrupt.release();
   on_terminate.release();
-  if (stop_count == 0) on_broken_pipe.release();
+  if (count() == 0) on_broken_pipe.release();
 }
 
-int StopSignals::count() { return stop_count; }
+int StopSignals::count() { return std::max<int>(count_from_parent, count_from_others); }
 
-void StopSignals::note_request() { count_signal(SIGTERM); }
+void StopSignals::note_request() { count_in(count_from_others, SIGTERM); }
 
 void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
-  if (on_terminate.users == 0) stop_count = 0;
+  if (on_terminate.users == 0) count_from_parent = count_from_others = 0;
 }
 
 }  // namespace bw

@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -206,6 +207,31 @@ def test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved(jobs, num
     assert saved
     resumed = jobs.spawn([BLOCKWORK, *advice], launcher.dir)
     resumed.wait_for(lambda status: status["running"] and status["round"] > saved and status["recoveries"] > 0)
+
+
+def test_one_ctrl_c_saves_also_if_a_parent_passes_it_on_first(jobs):
+    write(jobs, """
+job = bw.Job(blocks=1)
+job.load(lambda: None, rereadable=True)
+
+def wait(state):
+    pathlib.Path("hold-reached").touch()
+    while os.path.exists("hold"):
+        time.sleep(0.02)
+
+with job.repeat(100_000):
+    job.each(wait)
+    job.merge(lambda state: 0, max)
+job.run()""")
+    launcher = start(jobs, "--commit 1000000 --dir job")
+    wait_until_reached(jobs, launcher)
+    launcher.wait_for(lambda status: status["state"] == "running")
+    launcher.process.terminate()
+    wait_until(lambda: "saving before" in launcher.stderr, "the signal to be seen")
+    subprocess.run(["sh", "-c", f"kill -INT {launcher.process.pid}"], check=True)  # as the terminal does
+    time.sleep(0.5)  # a second request would have ended it by now
+    (jobs.folder / "hold").unlink()
+    assert advice_of(launcher) and "after saving" in launcher.stderr, launcher.stderr
 
 
 def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
