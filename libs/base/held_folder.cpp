@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
-#include <algorithm>
 #include <array>
 #include <climits>
 #include <map>
@@ -124,15 +123,34 @@ HeldFolder::Hold open_folder(const HeldFolder::Hold& like) {
   return opened;
 }
 
+// The holds that this thread is renewing, since links may lead in a circle. The list lies on the
+// stack: exit() destroys a thread's variables before it calls the handlers, which renew too.
+class Renewal {
+ public:
+  explicit Renewal(const HeldFolder::Hold& hold) : hold_(&hold) { innermost = this; }
+  ~Renewal() { innermost = outer_; }
+  Renewal(const Renewal&) = delete;
+  Renewal& operator=(const Renewal&) = delete;
+
+  static bool is_under_way(const HeldFolder::Hold& hold) {
+    const Renewal* one = innermost;
+    while (one != nullptr && one->hold_ != &hold) one = one->outer_;
+    return one != nullptr;
+  }
+
+ private:
+  static inline thread_local const Renewal* innermost = nullptr;
+  const HeldFolder::Hold* hold_;
+  const Renewal* outer_ = innermost;
+};
+
 // A machine whose store or ledger was deleted, or whose disk was mounted anew, goes on in the new.
 // Returns whether there is a folder.
 bool renew(const HeldFolder::Hold& hold) {
-  thread_local std::vector<const HeldFolder::Hold*> renewing;  // links may lead in a circle
   if (is_there(hold)) return true;
-  if (std::ranges::count(renewing, &hold) > 0) return false;
-  renewing.push_back(&hold);
+  if (Renewal::is_under_way(hold)) return false;
+  const Renewal renewal(hold);
   const HeldFolder::Hold next = open_folder(hold);
-  renewing.pop_back();
   return next.fd && judge(next).empty() && ::dup3(next.fd.get(), hold.fd.get(), O_CLOEXEC) >= 0;
 }
 

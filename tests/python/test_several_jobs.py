@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -508,3 +509,20 @@ print("the end", file=open("told", "a"), flush=True)
     (slurm.dir / "hold").rename(slurm.dir / "late")
     assert wrap(slurm, "blockwork resume", first.dir).wait() == "COMPLETED"
     assert (slurm.dir / "told").read_text() == "the end\n"
+
+
+def test_a_script_may_remove_its_jobs_directories_before_it_ends(script, tmp_path):
+    path = script("""
+        import os, shutil
+        import blockwork as bw
+
+        os.mkdir("scratch")
+        os.chdir("scratch")
+        for _ in range(4):
+            job = bw.Job(blocks=1)
+            job.load(lambda: 0)
+            job.run(processes=1)
+        shutil.rmtree(os.getcwd())
+    """)
+    checked_heap = {"LD_PRELOAD": "libc_malloc_debug.so.0", "MALLOC_CHECK_": "3"}
+    assert subprocess.run([sys.executable, path], cwd=tmp_path, env=os.environ | checked_heap).returncode == 0
