@@ -63,6 +63,18 @@ _ORDER_OF_STORE = "the order of the variables in a Dataset from Zarr (which is c
 _MAX_HASHED_FILE_BYTES = 64 << 20
 
 
+def is_gone(value: Any) -> bool:
+    """Whether it stands for an object that has been collected or a file that has been closed, and fails at any use."""
+    try:
+        if type(value) in weakref.ProxyTypes:
+            return value.__class__ is None  # which raises if it is dead
+        if "netCDF4.Variable" in _kinds(type(value)):
+            return not value.group().isopen()
+    except ReferenceError:
+        return True
+    return "h5py.HLObject" in _kinds(type(value)) and not value
+
+
 def cells_of(source: Any) -> Any:
     """The array beneath an xarray variable, without loading it. Any other source is its own."""
     return getattr(getattr(source, "variable", source), "_data", source) if _package(source) == "xarray" else source
@@ -334,6 +346,8 @@ class Digest:
         if id(value) in self._assumed:
             self.arrays += [leaf.get_array() if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
                             for *_, leaf in _identity.stacks_under(self._assumed.pop(id(value)))]
+        if is_gone(value):
+            return kind.__name__
         if id(value) not in self._known:
             self._known[id(value)] = value, "itself"
             name = kind.__name__ + _code.version_of(kind.__module__)

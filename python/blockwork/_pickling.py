@@ -10,6 +10,7 @@ import ctypes
 import functools
 import io
 import itertools
+import operator
 import pickle
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator
@@ -39,8 +40,24 @@ def _pickles_as_ndarray(kind: type) -> bool:
 
 
 def _owner_of(array: np.ndarray) -> np.ndarray:
-    while isinstance(base := array.base, (np.ndarray, _View)):
+    while isinstance(base := array.base, (np.ndarray, _View)) or _is_record_in_array(base):
         array = base.owner if isinstance(base, _View) else base
+    return array
+
+
+def _is_record_in_array(value: Any) -> bool:
+    """Unlike any other scalar, `table[0]` is a view."""
+    return issubclass(type(value), np.void) and value.dtype.names is not None and value.base is not None
+
+
+def _buffer_under(array: np.ndarray) -> Any:
+    base = _owner_of(array).base
+    return base.obj if type(base) is memoryview else base
+
+
+def _view_of_bytes(buffer: bytearray, is_writable: bool, shape: tuple, dtype: np.dtype, *place: Any) -> np.ndarray:
+    array = np.ndarray(shape, dtype, np.frombuffer(buffer, np.uint8), *place)
+    array.flags.writeable = is_writable
     return array
 
 
@@ -105,10 +122,11 @@ class _Pickler(pickle.Pickler):
     """Stands in a number for an array, one object for equal strings, a sorted list for a set."""
 
     def __init__(self, file: io.BytesIO, owners: Container[int] = ()) -> None:
-        """`owners` has the ids of the arrays of objects whose views are to be kept."""
+        """`owners` has the ids of the arrays of objects, and of the bytearrays, whose views are to be kept."""
         super().__init__(file, protocol=5)
         self.arrays: list[np.ndarray] = []
         self.opaque: list[np.ndarray] = []  # those that pickle themselves, apart from their views
+        self.bytearrays: set[int] = set()  # their ids
         self._owners = owners
         self._strings: dict[str, str] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}  # holds each value, so its id is not reused
@@ -117,6 +135,8 @@ class _Pickler(pickle.Pickler):
         kind = type(value)
         if kind is str:
             return self._strings.setdefault(value, value)
+        if kind is bytearray:
+            self.bytearrays.add(id(value))
         if kind is not np.ndarray and kind is not set:
             return None
         if id(value) not in self._seen:
@@ -127,6 +147,8 @@ class _Pickler(pickle.Pickler):
         """An array's own pickle would part it from its views, drop the attributes of a subclass,
         and soften a hard mask."""
         kind = type(value)
+        if _is_record_in_array(value):
+            return operator.getitem, (np.asarray(value), ())
         if not issubclass(kind, np.ndarray) or value is np.ma.masked:
             return _reduce_pandas(value) if _is_of_pandas(kind) else NotImplemented
         if kind is np.ma.MaskedArray:
@@ -139,6 +161,9 @@ class _Pickler(pickle.Pickler):
             owner = _owner_of(value)
             interface = dict(value.__array_interface__, data=None)
             return _view_of_objects, (owner, value.ctypes.data - owner.ctypes.data, interface)
+        if kind is np.ndarray and self._is_view_of_bytes(value):
+            offset = value.ctypes.data - np.frombuffer(buffer := _buffer_under(value), np.uint8).ctypes.data
+            return _view_of_bytes, (buffer, value.flags.writeable, value.shape, value.dtype, offset, value.strides)
         self.opaque.append(value)
         return NotImplemented
 
@@ -147,10 +172,13 @@ class _Pickler(pickle.Pickler):
         return (bool(self._owners) and (owner := _owner_of(array)) is not array
                 and id(owner) in self._owners)
 
+    def _is_view_of_bytes(self, array: np.ndarray) -> bool:
+        return bool(self._owners) and array.size > 0 and id(_buffer_under(array)) in self._owners
+
     def _stand_in(self, value: np.ndarray | set) -> int | list | None:
         if isinstance(value, set):
             return sorted(value) if set(map(type, value)) in ({int}, {str}) else None
-        if value.dtype.hasobject or value.nbytes == 0 or self._is_view_of_objects(value):
+        if value.dtype.hasobject or value.nbytes == 0 or self._is_view_of_objects(value) or self._is_view_of_bytes(value):
             return None
         self.arrays.append(value)
         return len(self.arrays) - 1
@@ -264,8 +292,9 @@ def pack(value: Any, keep_views: bool = False, is_new: Callable[[np.ndarray], bo
     """
     pickler = _Pickler(file := io.BytesIO())
     pickler.dump(value)
-    if keep_views and (parted := _parted_views(pickler)):
-        owners = {id(owner) for owner in map(_owner_of, parted) if _can_own_views(owner)}
+    viewed = pickler.bytearrays and pickler.bytearrays & {id(_buffer_under(array)) for array in pickler.arrays}
+    if keep_views and ((parted := _parted_views(pickler)) or viewed):
+        owners = viewed | {id(owner) for owner in map(_owner_of, parted) if _can_own_views(owner)}
         pickler = _Pickler(file := io.BytesIO(), owners)
         pickler.dump(value)
         for array in _parted_views(pickler):

@@ -8,10 +8,13 @@ import functools
 import itertools
 import random
 from collections.abc import Callable, Sequence
+from types import FunctionType
 from typing import Any
 
 import numpy as np
 import numpy.random
+
+from ._code import is_analysts, names_in_code
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 _MAX_SEEDED_FOR_OTHER_BLOCKS = 64
@@ -22,9 +25,36 @@ def _generator_behind(value: Any) -> Any:
     if value is random:
         value = random.seed
     owner = value.__self__ if type(value).__name__ in ("method", "builtin_function_or_method") else value
+    if type(owner).__module__ == "dask.array.random":
+        owner = getattr(owner, "_bit_generator", None) or getattr(owner, "_numpy_state", None)
     if isinstance(owner, np.random.Generator):
         return owner.bit_generator
-    return owner if isinstance(owner, (np.random.RandomState, np.random.BitGenerator, random.Random)) else None
+    kinds = np.random.RandomState, np.random.BitGenerator, np.random.SeedSequence, random.Random
+    return owner if isinstance(owner, kinds) else None
+
+
+def _sequence_of(generator: Any) -> np.random.SeedSequence | None:
+    """That from which it spawns others, as SciPy has it do unseen."""
+    sequence = getattr(generator, "_seed_seq", generator)
+    return sequence if isinstance(sequence, np.random.SeedSequence) else None
+
+
+def _spawn_key_setter(generator: Any) -> Callable[..., None]:
+    """Its arguments lengthen the key that children inherit. The sequence's own numbers stay as they are."""
+    if (sequence := _sequence_of(generator)) is None:
+        return lambda *more: None
+    state, key, pool = sequence.state, sequence.spawn_key, sequence.pool.copy()
+
+    def set_key(*more: int) -> None:
+        np.random.SeedSequence.__init__(sequence, **state | {"spawn_key": (*key, *more)})
+        sequence.pool[:] = pool
+
+    return set_key
+
+
+def _calls_spawn(value: Any) -> bool:
+    return (type(value) is FunctionType and is_analysts(value.__globals__.get("__name__", ""))
+            and "spawn" in names_in_code(value.__code__))
 
 
 def _seeder_of(generator: Any) -> Callable[[int], None]:
@@ -32,9 +62,17 @@ def _seeder_of(generator: Any) -> Callable[[int], None]:
     if isinstance(generator, random.Random):
         base = generator.getrandbits(64)
         return lambda seed: generator.seed(base ^ seed)
+    if isinstance(generator, np.random.SeedSequence):
+        base, set_key = int(generator.spawn(1)[0].generate_state(1, np.uint64)[0]), _spawn_key_setter(generator)
+        return lambda seed: set_key(base ^ seed)
     if isinstance(generator, np.random.BitGenerator):
-        base = int(generator.random_raw())
-        return lambda seed: setattr(generator, "state", type(generator)(base ^ seed).state)
+        base, set_key = int(generator.random_raw()), _spawn_key_setter(generator)
+
+        def seed_both(seed: int) -> None:
+            generator.state = type(generator)(base ^ seed).state
+            set_key(base ^ seed)
+
+        return seed_both
     if not isinstance(generator._bit_generator, np.random.MT19937):  # the only kind that it can seed
         return _seeder_of(generator._bit_generator)
     base = int(generator.randint(2**32, dtype="u4"))
@@ -47,7 +85,14 @@ def _resetter_of(generator: Any) -> Callable[[], None]:
         return functools.partial(generator.setstate, generator.getstate())
     if isinstance(generator, np.random.RandomState):
         return functools.partial(generator.set_state, generator.get_state(legacy=False))
-    return functools.partial(setattr, generator, "state", generator.state)
+    reset_key, state = _spawn_key_setter(generator), generator.state
+
+    def reset() -> None:
+        reset_key()
+        if isinstance(generator, np.random.BitGenerator):
+            generator.state = state
+
+    return reset
 
 
 class _OneForEachBlock:
@@ -88,6 +133,11 @@ class Generators:
                     if generator is not None and not isinstance(generator, random.SystemRandom)}
         for legacy in [one for one in distinct.values() if isinstance(one, np.random.RandomState)]:
             distinct.pop(id(legacy._bit_generator), None)
+        # A sequence changes only by spawning, and a script may have one for each of a million members.
+        spawns = any(map(_calls_spawn, reachable))
+        owned = {id(_sequence_of(one)) for one in distinct.values() if isinstance(one, np.random.BitGenerator)}
+        distinct = {key: one for key, one in distinct.items()
+                    if not isinstance(one, np.random.SeedSequence) or (spawns and key not in owned)}
         self._lists = []
         for value in reachable:
             if type(value) in (list, tuple) and len(value) == block_count > 1:

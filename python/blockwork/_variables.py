@@ -10,13 +10,16 @@ import builtins
 import functools
 import gc
 import inspect
+import itertools
+import sys
 import types
 from typing import Any
 
 import numpy as np
 
 from ._block import Merged
-from ._code import is_analysts, names_in_code, variables_of
+from ._code import imports_of, is_analysts, names_in_code, variables_of
+from ._digest import is_gone
 from ._errors import BadInput
 from ._grid import Grid
 
@@ -43,6 +46,8 @@ def _referents(value: Any) -> list[Any]:
     if inspect.isfunction(value):
         is_own = is_analysts(value.__globals__.get("__name__", ""))
         named = [one for _, holder, one in variables_of(value) if is_own or holder is not value.__globals__]
+        named += [sys.modules[name] for name in (imports_of(value) if is_own else ()) if name in sys.modules]
+        named = list(itertools.filterfalse(is_gone, named))
         names = names_in_code(value.__code__)
         modules = [vars(one) for one in named if inspect.ismodule(one) and is_analysts(one.__name__)]
         in_modules = [module[name] for module in modules for name in sorted(names & module.keys())]
@@ -80,7 +85,7 @@ class Variables:
             for function in _functions_from(callback):
                 values += [value for _, _, value in variables_of(function)]
                 values += [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
-        return values
+        return list(itertools.filterfalse(is_gone, values))
 
     def reachable(self) -> list[Any]:
         """Also what those hold, at any depth: in containers, attributes, methods and the analyst's own modules."""
@@ -89,7 +94,8 @@ class Variables:
             for one in _referents(value):
                 if type(one) not in (int, float, str, bytes) and id(one) not in seen:
                     seen.add(id(one))
-                    found.append(one)
+                    if not is_gone(one):
+                        found.append(one)
         return found
 
     def check(self, *callbacks: Any) -> None:

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 
 #include "engine.hpp"
 
@@ -25,6 +26,12 @@ bool is_array(PyObject* object) {
   return is_instance(object, type);
 }
 
+// One element of a structured array, which is a view of it.
+bool is_record(PyObject* object) {
+  static const nb::handle type = function_in("numpy", "void");
+  return is_instance(object, type);
+}
+
 bool holds_objects(nb::handle array) {
   return nb::cast<bool>(array.attr("dtype").attr("hasobject"));
 }
@@ -32,19 +39,31 @@ bool holds_objects(nb::handle array) {
 // Not numbers and strings, which cannot change, nor code, which is saved by name.
 bool is_data(PyObject* object) {
   static const nb::handle function = function_in("types", "FunctionType");
-  if (PyType_IS_GC(Py_TYPE(object)) == 0) return PyByteArray_Check(object) || is_array(object);
+  if (PyType_IS_GC(Py_TYPE(object)) == 0) {
+    return PyByteArray_Check(object) || is_array(object) || is_record(object);
+  }
   return !PyType_Check(object) && !is_instance(object, function) && !PyModule_Check(object) &&
          !PyMemoryView_Check(object) && !saved_by_name.contains(object);
 }
 
-bool can_change(PyObject* object) {
-  if (is_array(object)) {
-    return nb::cast<bool>(nb::handle(object).attr("flags").attr("writeable")) ||
-           holds_objects(object);
-  }
-  if (!PyTuple_Check(object) && !PyFrozenSet_Check(object)) return !PySlice_Check(object);
-  for (const nb::handle item : nb::handle(object)) {
-    if (is_data(item.ptr()) && can_change(item.ptr())) return true;
+// Tuples may be nested too deeply for recursion, and may hold one another many times over.
+bool can_change(PyObject* outermost) {
+  std::vector<PyObject*> waiting{outermost};
+  std::unordered_set<PyObject*> seen;
+  while (!waiting.empty()) {
+    const nb::handle object = waiting.back();
+    waiting.pop_back();
+    if (is_array(object.ptr())) {
+      if (nb::cast<bool>(object.attr("flags").attr("writeable")) || holds_objects(object)) {
+        return true;
+      }
+    } else if (PyTuple_Check(object.ptr()) || PyFrozenSet_Check(object.ptr())) {
+      for (const nb::handle item : object) {
+        if (is_data(item.ptr()) && seen.insert(item.ptr()).second) waiting.push_back(item.ptr());
+      }
+    } else if (!PySlice_Check(object.ptr())) {
+      return true;
+    }
   }
   return false;
 }
@@ -81,14 +100,23 @@ class ReferenceCounts {
   void add_referents_of_array(nb::handle array) {
     static const nb::handle objects_in = function_in("blockwork._pickling", "objects_in");
     const nb::object base = array.attr("base");
-    if (is_array(base.ptr())) return add(base.ptr());
+    if (is_array(base.ptr()) || is_record(base.ptr()) || PyByteArray_Check(base.ptr())) {
+      return add(base.ptr());
+    }
+    if (PyMemoryView_Check(base.ptr())) {  // as from np.frombuffer
+      const nb::object exporter = base.attr("obj");
+      if (is_array(exporter.ptr()) || PyByteArray_Check(exporter.ptr())) add(exporter.ptr());
+      return;
+    }
+    // As from as_strided.
+    if (!base.is_none() && nb::hasattr(base, "__array_interface__")) return add(base.ptr());
     if (!holds_objects(array)) return;
     if (!base.is_none()) return add(base.ptr());
     for (const nb::handle element : call_back(objects_in, array)) add(element.ptr());
   }
 
   void add_referents_of(PyObject* object) {
-    if (is_array(object)) add_referents_of_array(object);
+    if (is_array(object) || is_record(object)) add_referents_of_array(object);
     if (PyType_IS_GC(Py_TYPE(object)) == 0) return;
     const auto traverse =
         reinterpret_cast<traverseproc>(PyType_GetSlot(Py_TYPE(object), Py_tp_traverse));
@@ -130,10 +158,13 @@ void State::set(nb::object object) {
 void State::unshare() {
   static const nb::handle as_if_restored = function_in("blockwork._pickling", "as_if_restored");
   forget_measured_pickle();
+  // Let go of only now, so that no other object of the state can have one of their addresses.
+  std::vector<PyObject*> excused;
+  for (const nb::object& object : std::exchange(seem_shared_, {})) excused.push_back(object.ptr());
   nb::object& state = pickled_.object;
   const ReferenceCounts original(state);
   std::vector<PyObject*> shared = original.shared();
-  if (!std::ranges::includes(seem_shared_, shared)) {
+  if (!std::ranges::includes(excused, shared)) {
     nb::list objects;
     for (PyObject* object : shared) objects.append(nb::handle(object));
     nb::object copy = call_back(as_if_restored, state, objects);
@@ -141,7 +172,7 @@ void State::unshare() {
     state = std::move(copy);
     shared = ReferenceCounts(state).shared();
   }
-  seem_shared_ = std::move(shared);
+  for (PyObject* object : shared) seem_shared_.push_back(nb::borrow(object));
   may_share_ = false;
 }
 

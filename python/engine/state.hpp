@@ -34,8 +34,8 @@ class State {
   NativeValues native_;
   bool may_share_ = false;
   // Sorted. Those that seemed shared even in a fresh copy, since an object of an extension holds
-  // references that it does not show. They are only compared.
-  std::vector<PyObject*> seem_shared_;
+  // references that it does not show. They are held, or a new object could take the place of one.
+  std::vector<nb::object> seem_shared_;
 };
 
 }  // namespace engine

@@ -10,6 +10,7 @@ import random
 import subprocess
 import sys
 import time
+import weakref
 
 import h5py
 import netCDF4
@@ -600,3 +601,21 @@ def test_every_argument_of_every_step_counts(function, tmp_path, monkeypatch):
     assert identity_with(function, usual) == first
     assert [name for name, (_, other) in ARGUMENTS[function].items()
             if identity_with(function, usual | {name: other}) == first] == []
+
+
+class Settings:
+    def total(self, cells):
+        return cells.sum()
+
+
+@pytest.mark.parametrize("gone", ["object", "netCDF4", "h5py"])
+def test_a_callback_may_reach_what_no_longer_exists(run, tmp_path, gone):
+    """As Numba's tables reach the functions that have been defined again."""
+    settings = Settings()
+    xr.Dataset({"a": ("x", np.ones(4))}).to_netcdf(tmp_path / "a.nc")
+    with (h5py.File if gone == "h5py" else netCDF4.Dataset)(tmp_path / "a.nc") as file:
+        settings.unused = [weakref.proxy(Settings()) if gone == "object" else file["a"]]
+    job = bw.Job(cells=4, blocks=2)
+    job.load(np.ones(4))
+    total = job.merge(settings.total, max)
+    assert run(job).get(total) == 2

@@ -161,3 +161,20 @@ def test_a_death_changes_no_bit_of_a_state_whose_axes_were_moved(run):
         return run(job, processes=1, **options).get(found).tolist()
 
     assert means(machines=3, commit=1, kill="m1@12") == means(machines=1)
+
+
+@pytest.mark.parametrize("other_field", ["f8", "O"])
+def test_a_record_stays_a_view_of_its_array(other_field):
+    table = np.zeros(3, [("count", "i8"), ("other", other_field)])
+    table, record = as_if_restored(as_if_restored((table, table[1])))
+    record["count"] += 1
+    assert type(record) is np.void and table["count"].tolist() == [0, 1, 0]
+
+
+def test_an_array_stays_a_view_of_its_bytearray():
+    memory = bytearray(8)
+    state = memory, np.frombuffer(memory, "u1")[::-2]
+    assert bytes_of(as_if_restored(state)) == bytes_of(state)
+    memory, odd = as_if_restored(as_if_restored(state))
+    odd[1] = 7
+    assert list(memory) == [0, 0, 0, 0, 0, 7, 0, 0]

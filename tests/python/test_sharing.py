@@ -1,5 +1,6 @@
 """What blocks would share by accident, they do not: objects, and streams of random numbers."""
 
+import datetime
 import enum
 import functools
 import operator
@@ -7,6 +8,7 @@ import random
 import sys
 from types import SimpleNamespace
 
+import dask.array
 import numpy as np
 import pytest
 import xarray as xr
@@ -210,3 +212,84 @@ def test_a_generator_for_each_block_is_loaded_as_the_script_made_it(run):
     job.load(lambda block: generators[block.id])
     drawn = job.gather(lambda generator: [generator.random()])
     assert run(job).get(drawn) == [np.random.default_rng(block).random() for block in range(4)]
+
+
+TABLE, BYTES = np.zeros(2, [("sums", "f8", 4)]), bytearray(32)
+
+
+@pytest.mark.parametrize("share, array_in", [
+    (lambda state: TABLE[0], lambda state: state["sums"]), (lambda state: TABLE[0]["sums"], lambda state: state),
+    (lambda state: np.lib.stride_tricks.as_strided(ZEROS, (2,), (16,)), lambda state: state),
+    (lambda state: np.frombuffer(BYTES), lambda state: state),
+    (lambda state: np.ndarray(4, float, BYTES), lambda state: state)],
+    ids=["record", "field of a record", "as_strided", "frombuffer", "buffer"])
+def test_a_view_that_is_no_slice_becomes_each_blocks_own_too(run, share, array_in):
+    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, share, array_in)
+
+
+def test_tuples_that_hold_one_another_many_times_are_searched_once(run):
+    tree = ()
+    for _ in range(60):
+        tree = tree, tree
+    job = bw.Job(blocks=2)
+    job.load(lambda: {})
+    job.each(lambda state: state.update(tree=tree))
+    job.each(lambda state: state.clear())
+    sizes = job.gather(lambda state: [len(state)])
+    assert run(job, machines=1).get(sizes) == [0, 0]
+
+
+class Zone(datetime.tzinfo):
+    pass
+
+
+def test_an_object_is_not_excused_for_having_the_address_of_an_earlier_one(run):
+    """A datetime does not show that it holds its zone, which therefore seems shared even in a copy."""
+    kept = []
+
+    def replace(state):
+        address = id(state["zone"])
+        state.clear()
+        kept.extend(Zone() for _ in range(1000))
+        state["zone"] = next((zone for zone in kept if id(zone) == address), kept[-1])
+
+    job = bw.Job(blocks=1)
+    job.load(lambda: {})
+    job.each(lambda state: state.update(zone=(zone := Zone()), when=datetime.datetime(2000, 1, 1, tzinfo=zone)))
+    job.each(replace)
+    is_shared = job.gather(lambda state: [any(state["zone"] is zone for zone in kept)])
+    assert run(job, machines=1).get(is_shared) == [False]
+
+
+def draws_after_an_import(_):
+    import random as imported
+
+    return imported.random()
+
+
+@pytest.mark.parametrize("make, draw", [
+    (np.random.default_rng, lambda rng: stats.qmc.LatinHypercube(2, seed=rng).random(4)[0, 0]),
+    (np.random.SeedSequence, lambda seeds: np.random.default_rng(seeds.spawn(1)[0]).random()),
+    (dask.array.random.default_rng, lambda rng: float(rng.random(1).compute()[0])),
+    (random.seed, draws_after_an_import)], ids=["SciPy", "SeedSequence", "Dask", "import"])
+def test_generators_that_are_spawned_or_imported_in_a_callback_are_seeded_too(run, make, draw):
+    def numbers(**options):
+        source = make(5)
+        job = bw.Job(blocks=8)
+        job.load(lambda: draw(source))
+        drawn = job.gather(lambda number: [number])
+        return run(job, **options).get(drawn)
+
+    first = numbers()
+    assert len(set(first)) == 8 and numbers(machines=1, processes=1) == first
+
+
+def test_seed_sequences_keep_their_own_numbers_and_each_blocks_own_keeps_its_children(run):
+    def drawn_from(own):
+        return [np.random.default_rng(one).random() for one in (common, own, *own.spawn(2))]
+
+    common, seeds = np.random.SeedSequence(1), np.random.SeedSequence(2).spawn(4)
+    job = bw.Job(blocks=4)
+    job.load(lambda block: drawn_from(seeds[block.id]))
+    drawn = job.gather(lambda numbers: [numbers])
+    assert run(job).get(drawn) == list(map(drawn_from, np.random.SeedSequence(2).spawn(4)))

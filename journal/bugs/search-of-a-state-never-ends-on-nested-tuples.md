@@ -1,0 +1,15 @@
+# The search of a state did not end on tuples that hold one another
+
+Group: library. Kind: hang. Rank: 3. State: fixed.
+
+**Found by.** A reviewer of the fixes for states, by reading.
+
+**How it showed.** A callback put 60 levels of `tree = tree, tree` into its state, and the job stood still.
+
+**Cause.** `can_change` recursed into every tuple as often as it was held, and as deeply as tuples were nested.
+
+**Fix.** It keeps a list of those that wait, and a set of those that it has seen.
+
+**Test.** `test_sharing.py::test_tuples_that_hold_one_another_many_times_are_searched_once`
+
+**Cost.** None.
