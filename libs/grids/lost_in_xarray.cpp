@@ -130,7 +130,9 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
 
 void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells) {
   const bool is_from_xarray = std::isnan(field.info->number_or("_FillValue", 0));
-  if (!is_computed(field) && !(is_from_xarray && cells.x.name().ends_with("_rho"))) return;
+  // bw.census marks a field that remembers how it was stored, but no longer has those values.
+  const bool is_changed = is_computed(field) || !field.info->text("blockwork_changed").empty();
+  if (!is_changed && !(is_from_xarray && cells.x.name().ends_with("_rho"))) return;
   if (const std::optional<double> land = value_of_land(Plane(field))) {
     field.refuse(fmt::format(
         "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "

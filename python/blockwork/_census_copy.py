@@ -67,6 +67,7 @@ class Description:
 
     def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str]) -> None:
         self._dataset = dataset
+        self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
             VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
@@ -172,6 +173,8 @@ class Description:
                 stored = form.create_in(file)
                 if name in self._fields and "dtype" not in variable.encoding:
                     stored.blockwork_computed = "yes"  # so the census looks for land that has become a value
+                if name in self._fields and name in changed | self.may_have_lost_land:
+                    stored.blockwork_changed = "yes"  # likewise
                 if dates and name in self._fields:
                     stored.coordinates = f"{getattr(stored, 'coordinates', '')} {dates}"
                 if with_fields or name not in self._fields:

@@ -17,6 +17,7 @@ import numpy as np
 
 from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _versions
 from ._errors import BadInput
+from ._packing import PACKING
 from ._xarray import Files
 
 _LEAST_FILL = 1e30  # NetCDF's default is 1e37, and no velocity is
@@ -51,7 +52,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
             _refuse_merged_stores(dataset, u, v, model)
         for field in u, v:
             _refuse_mixed_units(dataset, field)
-            _refuse_lost_land(dataset, field)
+            _refuse_lost_land(dataset, field, description)
         _versions.warn_if_untested()
         return description.write(folder_for_copy())
     return paths
@@ -88,23 +89,51 @@ def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
             yield path, file
 
 
+def _steps(to: np.ndarray, start: Any, wraps: bool) -> np.ndarray:
+    """Between points, which are complex numbers."""
+    step = to - start
+    return (step.real + 180) % 360 - 180 + 1j * step.imag if wraps else step
+
+
+def _is_turned(ours: np.ndarray, theirs: np.ndarray) -> bool:
+    """Whether the rows or columns of a map of points run otherwise than those of the map that it came from.
+
+    The script may have wrapped, rounded, averaged or shifted them.
+    """
+    wraps = bool(np.nanmax(abs(theirs.real)) <= 720 and np.nanmax(abs(theirs.imag)) <= 90)
+    votes = []
+    for share in 0.5, 0.3, 0.7:
+        row, column = (int(share * (length - 1)) for length in ours.shape)
+        points = ours[[row, row + 1, row], [column, column, column + 1]]
+        near = 0.25 * abs(_steps(points[1:], points[0], wraps)).min()
+        places = [np.argwhere(abs(_steps(theirs, point, wraps)) < near) for point in points]
+        if all(len(place) == 1 for place in places):
+            down, across = places[1][0] - places[0][0], places[2][0] - places[0][0]
+            votes.append(not (down[0] > abs(down[1]) and across[1] > abs(across[0])))
+    if votes:
+        return 2 * sum(votes) > len(votes)
+
+    def handedness(points: np.ndarray) -> float:
+        down, across = (_steps(next_to, points[:-1, :-1], wraps) for next_to in (points[1:, :-1], points[:-1, 1:]))
+        return np.sign(np.nansum(np.sign((across.conj() * down).imag)))
+
+    return handedness(ours) * handedness(theirs) < 0
+
+
 def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
     """A model's u points toward rising columns of its file, and v toward rising rows."""
     def points(source: Any) -> np.ndarray:
         x, y = (source.variables[name] for name in names)
         first = (0,) * (x.ndim - 2)
-        return x[first].values + 1j * y[first].values
+        return x[first].values.astype(float) + 1j * y[first].values
 
     names = model.coordinate_names()
-    ours = points(dataset)
-    row, column = (length // 2 - 1 for length in ours.shape[-2:]) if ours.ndim == 2 else (-1, -1)
-    for path, file in _sources(dataset, names[0]) if min(row, column) >= 0 else ():
+    if dataset.variables[names[0]].ndim < 2 or min((ours := points(dataset)).shape) < 2:
+        return
+    for path, file in _sources(dataset, names[0]):
         if not all(name in file.variables and file.variables[name].ndim >= 2 for name in names):
             continue
-        theirs = points(file)
-        places = [np.argwhere(theirs == ours[row + down, column + across]) for down, across in ((0, 0), (1, 0), (0, 1))]
-        if all(len(place) == 1 for place in places) and not np.array_equal(
-                np.sign([places[1][0] - places[0][0], places[2][0] - places[0][0]]), np.eye(2)):
+        if _is_turned(ours, points(file)):
             raise BadInput(f"the Dataset was reversed or transposed, so {u.name} may no longer point toward rising "
                            f"columns as in {path}. Leave the axes in that order; or if you have turned the velocities "
                            'too, give components="grid"')
@@ -127,30 +156,50 @@ def _refuse_mixed_units(dataset: Any, field: Any) -> None:
                        "one of the files; or if you have converted it in the script, call .load() first")
 
 
-def _refuse_lost_land(dataset: Any, field: Any) -> None:
+def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]:
+    """For each file of a field in which xarray gives land a value: its path, the first plane's land, and that value."""
+    for path, file in _sources(dataset, field.name):
+        names = [field.name] if field.name in file.variables else [  # it was renamed
+            name for name in file.data_vars if _census_copy.VELOCITIES.fullmatch(str(name))
+            and str(name)[0].lower() == str(field.name)[0].lower()]
+        for name in (name for name in names if file.variables[name].ndim >= 2):
+            plane = file[name][first := (0,) * (file[name].ndim - 2)]
+            with contextlib.suppress(BadInput):  # the engine cannot read it
+                is_land = np.isnan(_datasets.open(path, name)[first].values) & np.isfinite(plane.values)
+                if is_land.any():
+                    yield path, plane.copy(data=is_land), plane.values[is_land][0]
+
+
+def _cells_on(land: Any, plane: Any) -> np.ndarray:
+    """Those of a plane that its coordinates place on the land of a file."""
+    indexes = [(land.indexes.get(dim), plane.indexes.get(dim)) for dim in plane.dims]
+    if set(land.dims) != set(plane.dims) or any(a is None or b is None or not a.is_unique for a, b in indexes):
+        return np.empty(0)
+    rows, columns = (theirs.get_indexer(ours) for theirs, ours in indexes)
+    return plane.values[land.transpose(*plane.dims).values[np.ix_(rows, columns)] & np.outer(rows >= 0, columns >= 0)]
+
+
+def _refuse_lost_land(dataset: Any, field: Any, description: _census_copy.Description) -> None:
     """xarray gives a value to land that it does not mask, and after arithmetic nothing says which value that is."""
-    if "dtype" not in field.encoding and field.dtype.kind == "f":
-        plane = field.variable[(0,) * (field.ndim - 2)].values
-        if (abs(plane[np.isfinite(plane)]) > _LEAST_FILL).any():
-            raise BadInput(f"xarray does not mask the land of {field.name}, which holds a fill value. Pass the paths "
-                           "instead, or mask it with .where() first")
-    for path, file in _sources(dataset, field.name) if "dtype" not in field.encoding else ():
-        if field.name not in file.variables or file.variables[field.name].ndim < 2:
-            continue
-        first = (0,) * (file.variables[field.name].ndim - 2)
-        with contextlib.suppress(BadInput):  # the engine cannot read it
-            is_land = np.isnan(_datasets.open(path, field.name)[first].values)
-            unmasked = file.variables[field.name][first].values[is_land]
-            if (unmasked := unmasked[np.isfinite(unmasked)]).size == 0:
-                continue
-            ours = field.variable[(0,) * (field.ndim - 2)].values
-            if not np.isnan(ours).any() or (ours == unmasked[0]).any():
-                break
-    else:
-        return
-    raise BadInput(f"xarray does not mask the land of {field.name} in {path}, and it cannot be found again after "
-                   "arithmetic. Pass the paths instead, or mask it with .where() first. If the Dataset has no such "
-                   "land, call .load().drop_encoding()")
+    is_computed = "dtype" not in field.encoding
+    plane = field[(0,) * (field.ndim - 2)].compute()
+    ours = plane.values
+    if is_computed and field.dtype.kind == "f" and (abs(ours[np.isfinite(ours)]) > _LEAST_FILL).any():
+        raise BadInput(f"xarray does not mask the land of {field.name}, which holds a fill value. Pass the paths "
+                       "instead, or mask it with .where() first")
+    for path, land, value in _unmasked_land(dataset, field):
+        if is_computed:
+            is_lost = not np.isnan(ours).any() or (ours == value).any()
+        elif field.attrs.keys() & set(PACKING) or np.isclose(ours, value, rtol=1e-6, atol=0).any():
+            continue  # the copy will have the file's own number for it
+        else:  # `coarsen` and `copy(data=...)` keep the encoding
+            is_lost = False
+            description.may_have_lost_land.add(field.name)
+        on_land = _cells_on(land, plane)  # NaN elsewhere may be that of a region
+        if is_lost or 2 * np.count_nonzero(abs(on_land) > 0) > on_land.size:
+            raise BadInput(f"xarray does not mask the land of {field.name} in {path}, and it cannot be found again "
+                           "after arithmetic. Pass the paths instead, or mask it with .where() first. If the Dataset "
+                           "has no such land, call .load().drop_encoding()")
 
 
 def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:

@@ -458,3 +458,26 @@ def test_water_that_flows_evenly_is_not_taken_for_land():
     data = xr.Dataset({name: (("y", "x"), values.astype("f4")) for name, values in fields.items()},
                       {"x": ("x", I[0], {"units": "km"}), "y": ("y", J[:, 0], {"units": "km"})})
     assert len(census(data)) == 1
+
+
+@pytest.mark.parametrize("change", [
+    lambda data: (data * (1 + data.x / 7 + data.y / 9)).where(data.y > 1),
+    lambda data: data.rename(u="uo", v="vo") * (1 + data.x / 7 + data.y / 9),
+    lambda data: data.coarsen(time=2).mean(), lambda data: data.coarsen(x=2).mean(),
+    lambda data: data.assign({name: data[name].copy(data=data[name].values * 2) for name in "uv"})],
+    ids=["region", "renamed", "mean in time", "mean in space", "copy"])
+def test_unmasked_land_is_refused_after_any_change(tmp_path, change):
+    data = MODELS["default-fill"](tmp_path).open()
+    with pytest.raises(bw.BadInput, match="mask"):
+        census(change(data))
+    assert len(census(change(data.where(xr.DataArray(~LAND, dims=("y", "x")))))) > 0
+
+
+@pytest.mark.parametrize("change", [lambda lon: lon % 360 - 360, lambda lon: (lon + 1e-9).astype("f4"),
+                                    lambda lon: lon + 100], ids=["wrapped", "rounded", "shifted"])
+def test_a_reversed_grid_is_refused_also_if_its_longitudes_were_changed(tmp_path, change):
+    data = MODELS["pop"](tmp_path).open()
+    data["ULONG"] = data.ULONG.copy(data=change(data.ULONG.values))
+    assert len(census(data)) > 0
+    with pytest.raises(bw.BadInput, match="reversed or transposed"):
+        census(data.isel(y=slice(None, None, -1)))
