@@ -6,6 +6,7 @@ path. The new numbers would then be unpacked by the old scale, or given the old 
 
 import contextlib
 import functools
+import gc
 import os
 import pathlib
 import time
@@ -15,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from ._errors import BadInput
+from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Expression, Indexed, Picked, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
@@ -138,6 +140,51 @@ def _places_in_files(array: Any, view: View | Picked, name: str) -> Iterator[tup
             yield path, ours.values[is_here], along[is_here] - lower[axis] + origin[stored_axis]
 
 
+def _as_numbers(values: np.ndarray, origin: Any) -> np.ndarray:
+    """Times become seconds."""
+    if values.dtype.kind == "O":
+        return np.array([(one - origin).total_seconds() for one in values.ravel()])
+    return (values.ravel() - origin) / np.timedelta64(1, "s") if values.dtype.kind in "Mm" else values.ravel() * 1.0
+
+
+def _may_be_regridded(ours: Any, view: Any, whole: np.ndarray) -> bool:
+    """Whether the script may have made the coordinate from the file's `whole`, by `coarsen`, `reindex` or `resample`.
+
+    Those keep its encoding. Unlike a new file, they change its spacing, or stay within a cell of the old values.
+    """
+    if isinstance(view, View) or ours.ndim == 0 or whole.dtype.kind not in "fiuMmO":
+        return False
+    new, old = (np.unique(_as_numbers(values, whole[0])) for values in (ours.values, whole))
+    if len(old) < 2 or np.isin(new, old).all():
+        return False
+    steps = np.diff(old)
+    if old[0] - steps[0] < new[0] and new[-1] < old[-1] + steps[-1]:
+        is_later_run = whole.dtype.kind in "MO" and len(new) == len(old)  # by less than a step
+        return not is_later_run
+    return len(new) > 1 and np.diff(new).min() < 0.9 * steps.min()
+
+
+def _is_as_opened(array: Any, name: str, whole: np.ndarray) -> bool:
+    """Whether the script still holds an array on the same opening of the files, with the whole of their coordinate.
+
+    Then the files have not changed, whatever it did to this array. A lag looks just like a rolling forecast.
+    """
+    import xarray
+
+    def leaves(variable: Any) -> set[int]:
+        return {id(stack[-1]) for stack in stacks_under(variable._data)}
+
+    ours = leaves(array.variable)
+    for other in gc.get_objects():
+        if type(other) not in (xarray.DataArray, xarray.Dataset) or other is array:
+            continue
+        variables = other.variables.values() if type(other) is xarray.Dataset else [other.variable]
+        if any(ours & leaves(one) for one in variables) and name in other.coords:
+            if other[name].shape == whole.shape and (other[name].values == whole).all():
+                return True
+    return False
+
+
 def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any]) -> bool:
     ours = array.coords[name]
     units = {one.attributes().get("units", (None, None))[1] for one in stored.values()}
@@ -147,6 +194,14 @@ def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any
     if any(values.dtype.kind != ours.dtype.kind for values in theirs.values()) or ours.isnull().any():
         return False
     theirs = {path: values.astype(ours.dtype) for path, values in theirs.items()}
+    versions = {tuple(values.tolist()): values for values in theirs.values()}  # a series repeats its latitudes
+    whole = np.concatenate(sorted(versions.values(), key=lambda values: values[:1].tolist()))
+    return (_differs(array, view, name, theirs) and not _may_be_regridded(ours, view, whole)
+            and not _is_as_opened(array, name, whole))
+
+
+def _differs(array: Any, view: Any, name: str, theirs: Mapping[str, np.ndarray]) -> bool:
+    ours = array.coords[name]
     if not set(ours.values.ravel().tolist()) <= set(np.concatenate(list(theirs.values())).tolist()):
         return True
     is_equal = np.allclose if ours.dtype.kind == "f" else np.array_equal  # files of a series may differ by rounding

@@ -1,5 +1,6 @@
 """A store that is written again after it was opened: what is read is what was inspected."""
 
+import gc
 import operator
 import os
 import subprocess
@@ -186,6 +187,52 @@ def test_a_store_that_xarray_has_opened_from_the_web_is_read(tmp_path, script, v
     with serving(tmp_path, fault=fault) as url:
         done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
     assert done.stdout == "[1.0, 2.0, 3.0]\n" and not left, done.stderr
+
+
+def opened_forecast():
+    return xr.open_zarr("latest.zarr").sst
+
+
+def lagged(sst, days):
+    early, late = sst[:-1], sst[1:]
+    return early.assign_coords(time=late.time) if days > 0 else late.assign_coords(time=early.time)
+
+
+@pytest.mark.parametrize("change", [
+    lambda sst: sst.coarsen(time=2, boundary="trim").mean(), lambda sst: sst.resample(time="6h").nearest(),
+    lambda sst: sst.reindex(time=sst.time.values[:2] + np.timedelta64(5, "h"), method="nearest")])
+def test_nor_are_coordinates_that_it_has_made_from_those_of_the_store(change):
+    forecast(1).to_zarr("latest.zarr")
+    changed = change(opened_forecast())
+    np.testing.assert_array_equal(bw.reduce(changed, "mean", "x", processes=1), changed.mean("x"))
+
+
+@pytest.mark.parametrize("days", [1, -1])
+def test_nor_is_a_lag_of_a_field_that_it_still_holds(days):
+    forecast(1).to_zarr("latest.zarr")
+    sst = opened_forecast()
+    xr.testing.assert_equal(bw.reduce(lagged(sst, days), "mean", "x", processes=1), lagged(sst, days).mean("x"))
+
+
+@pytest.mark.known_issue("a-lag-of-a-forgotten-field-is-refused-as-replaced")
+def test_nor_is_a_lag_of_one_that_it_has_let_go():
+    forecast(1).to_zarr("latest.zarr")
+    field = lagged(opened_forecast(), -1)
+    gc.collect()
+    try:
+        found = bw.reduce(field, "mean", "x", processes=1).values.tolist()
+    except bw.BadInput as error:
+        found = str(error)
+    assert found == [2, 3]
+
+
+def test_a_mean_that_dask_computes_does_not_get_the_old_dates():
+    forecast(1).to_zarr("latest.zarr")
+    sst = opened_forecast()
+    means = sst.coarsen(x=2).mean()
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(means, "mean", "x", processes=1)
 
 
 @pytest.mark.long

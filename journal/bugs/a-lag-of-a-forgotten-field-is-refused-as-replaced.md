@@ -1,0 +1,17 @@
+# A lag of a recent file's field is refused if the script no longer holds the field
+
+Group: input. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** A function opened a store that was newer than the process, and returned only `sst[1:].assign_coords(time=sst.time[:-1])`. The call refused that as replaced.
+
+**Cause.** Its cells, dates and encoding are just those of `sst[1:]` after a rolling forecast has moved on by a day, which would give a wrong answer.
+
+**Attempts.** [The fix for other expressions](coarsen-or-reindex-is-refused-as-replaced.md) looks for the unchanged field among the script's objects. Without that, nothing tells when xarray opened the store, or what its dates were then.
+
+**To avoid it.** Call `.drop_encoding()`, as the message says, or keep the opened field in a variable.
+
+**Test.** `test_changed_input.py::test_nor_is_a_lag_of_one_that_it_has_let_go`
+
+**Cost.** None.

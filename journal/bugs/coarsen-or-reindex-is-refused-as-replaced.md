@@ -1,0 +1,16 @@
+# A field after `coarsen`, `reindex` or a lag was refused as replaced
+
+Group: input. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** If its file was newer than the process, 27 of 246 expressions were refused, though nothing had been replaced. It came with the fix for [new cells under old dates](new-cells-get-the-old-dates.md).
+
+**Cause.** A coordinate that had an encoding was taken to come from the file unchanged, but xarray keeps the encoding through all of these.
+
+**Fix.** A coordinate that differs is excused if the script still holds an array from the same opening that has the file's whole coordinate, which shows that the file's has not changed.
+It is also excused if cells were picked or computed, and its new values are finer than the file's or lie within a cell of their range. [One form is still refused](a-lag-of-a-forgotten-field-is-refused-as-replaced.md).
+
+**Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, `test_nor_is_a_lag_of_a_field_that_it_still_holds`
+
+**Cost.** Before it refuses, it looks through the process's objects once. A replaced file whose coordinate has moved by less than a cell now passes under picked or computed cells, unless that is a whole axis of dates.
