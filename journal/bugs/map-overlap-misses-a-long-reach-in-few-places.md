@@ -1,15 +1,15 @@
-# `map_overlap` passes an interpolation across gaps that reach far beyond a block
+# `map_overlap` passes a function that reaches far beyond a block in only a few places
 
 Group: library. Kind: wrong answer. Rank: 2. State: open.
 
-**How it showed.** A gap of 160 days, in blocks of 100, was left unfilled. A lag that is longer than a block passes too if the dimensions that stay whole are so large that a line of two million cells does not span it.
+**How it showed.** A function that flags the day a year after a rare extreme flagged nothing, in blocks of 100 days. A plain lag that is longer than a block passes too if the dimensions that stay whole are so large that a line of two million cells does not span it.
 
-**Cause.** The function gives the block and the larger block the same wrong values.
+**Cause.** The function gives the block and the larger block the same wrong values, and made-up values do not set it off.
 
-**Attempts.** Every block is now tested against a larger one, and some against long lines. Made-up gaps would refuse fields whose real gaps are short. No test of less than the whole field can be complete, since a function may look anywhere.
+**Attempts.** Every block is tested against a larger one, and some against long lines. [Gaps are followed to their ends](map-overlap-leaves-a-long-gap-unfilled.md), which closed the case that was first seen. No test of less than the whole field can be complete, since a function may look anywhere.
 
 **To avoid it.** Give `blocks` that leave whole any dimension along which the function has no fixed reach.
 
-**Test.** `test_likely_mistakes.py::test_an_interpolation_across_a_long_gap_is_right_or_refused`
+**Test.** `test_likely_mistakes.py::test_a_lag_that_only_a_rare_value_sets_off_is_right_or_refused`
 
 **Cost.** None.

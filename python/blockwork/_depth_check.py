@@ -21,6 +21,7 @@ Read = Callable[[Box], list[np.ndarray]]  # new arrays, with the halo
 _MAX_ROUNDING = 1e-4  # of the largest value; a running sum in float32 depends that much on where it starts
 _ROUNDING_PER_NUDGE = 30
 _MAX_LINE_CELLS = 1 << 21
+_MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
 
 
@@ -34,10 +35,14 @@ def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
 
 def _nudged(array: np.ndarray, direction: int) -> np.ndarray:
     """By the last bit of a float32. Whole numbers stay, since they may be flags."""
-    if array.dtype.kind != "f":
-        return array
     signs = direction * np.random.default_rng(0).choice([-1, 1], array.shape) * (array != np.rint(array))
     return (array * (1 + signs * 2.0 ** -23)).astype(array.dtype)
+
+
+def _are_doubles(arrays: list[np.ndarray]) -> bool:
+    """Whether all that a nudge moves are float64, and it moves some."""
+    moved = [array for array in arrays if array.dtype.kind == "f" and (abs(array - np.rint(array)) > 0).any()]
+    return bool(moved) and all(array.itemsize == 8 for array in moved)
 
 
 def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.ndarray) -> float:
@@ -49,6 +54,11 @@ def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.nda
     if change == 0:
         return _MAX_ROUNDING * _largest(result)
     return min(_ROUNDING_PER_NUDGE * change, _MAX_ROUNDING * _largest(result, *arrays))
+
+
+def _scaled(array: np.ndarray, direction: int) -> np.ndarray:
+    """By a little more than the last bit of a float32, so that all is rounded anew. The cells keep their order."""
+    return np.where(array == np.rint(array), array, array * (1 + direction * 1.37 * 2.0 ** -23)).astype(array.dtype)
 
 
 def _within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
@@ -68,6 +78,7 @@ class DepthCheck:
     def __init__(self, func: Callable, grid: Grid, depths: Sequence[int]) -> None:
         self._func, self._grid, self._depths = func, grid, depths
         self._has_long_reach: dict[int, bool] = {}  # by axis
+        self._looks_across_gaps: dict[int, bool] = {}  # by axis
         self._lines_left = _LINES_FOR_EACH_WORKER
 
     def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:
@@ -79,6 +90,9 @@ class DepthCheck:
             if (other := resized(box, divided)) != box and self._disagree(read, box, result, other):
                 return next((axis for axis in divided[:-1] if self._disagree(read, box, result, resized(box, [axis]))),
                             divided[-1])
+        for axis in divided:
+            if self._may_cross_gaps(read, box, divided, axis) and self._crosses_a_gap(read, box, divided, axis):
+                return axis
         lines = self._lines(read, box, divided)
         return next((axis for axis, line in lines if self._reaches_far(read, line, axis, box)), None)
 
@@ -91,6 +105,54 @@ class DepthCheck:
             wraps = axis in self._grid._periodic_axes
             wider[axis] = range(first, end) if wraps else range(max(first, 0), min(end, self._grid.cells[axis]))
         return wider
+
+    def _may_cross_gaps(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
+        """Whether it looks to the far side of a made-up gap, as an interpolation does. Real gaps may be short."""
+        if axis not in self._looks_across_gaps:
+            half = self._depths[axis] + 1
+            line = [range(4 * half + 4) if i == axis else along[:1] if i in divided else along
+                    for i, along in enumerate(box)]
+            middle = len(line[axis]) // 2
+            made_up = self._made_up(line, [array.dtype for array in read([along[:1] for along in box])],
+                                    gap=(*[slice(None)] * axis, slice(middle - 1, middle + 2 * half - 1)))
+            halves = [*line[:axis], line[axis][:middle], *line[axis + 1:]]
+            self._looks_across_gaps[axis] = self._reaches_far(made_up, line, axis, halves)
+        return self._looks_across_gaps[axis]
+
+    def _crosses_a_gap(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
+        """Whether values depend on the far side of a gap that begins in the block, or next to it, and leaves it."""
+        def has_values(part: Box) -> np.ndarray:
+            return functools.reduce(np.logical_and, map(np.isfinite, read(part)))[_within(part, part, self._depths)]
+
+        def moved(part: Box, along: range) -> Box:
+            return [*part[:axis], along, *part[axis + 1:]]
+
+        wide, length = self._widened(box, [axis]), self._grid.cells[axis]
+        first, end = wide[axis].start, wide[axis].stop
+        limits = (end - length, first + length) if axis in self._grid._periodic_axes else (0, length)
+        seen = has_values(wide)
+        for edge in 0, -1:
+            # The lines of cells whose gap has not ended yet, as far as `far` goes.
+            is_open = ~seen.take([edge], axis) & seen.any(axis, keepdims=True)
+            far = wide
+            while is_open.any() and (far[axis].stop < limits[1] if edge else far[axis].start > limits[0]):
+                cells = np.argwhere(is_open)
+                if is_open.size * len(far[axis]) > _MAX_GAP_CELLS:
+                    cells = cells[:1]
+                kept = tuple(slice(cells[:, i].min(), cells[:, i].max() + 1) if i in divided and i != axis
+                             else slice(None) for i in range(len(box)))
+                far, is_open = [along[part] for along, part in zip(far, kept)], is_open[kept]
+                if is_open.size * len(far[axis]) > _MAX_GAP_CELLS:
+                    break
+                near = far[axis]
+                more = (range(near.stop, min(near.stop + len(near), limits[1])) if edge
+                        else range(max(near.start - len(near), limits[0]), near.start))
+                far = moved(far, range(min(near.start, more.start), max(near.stop, more.stop)))
+                ends_here = is_open & has_values(moved(far, more)).any(axis, keepdims=True)
+                is_open = is_open & ~ends_here
+                if ends_here.any() and self._reaches_far(read, far, axis, wide):
+                    return True
+        return False
 
     def _lines(self, read: Read, box: Box, divided: Sequence[int]) -> Iterator[tuple[int, Box]]:
         """Long, thin blocks through a cell of this one, for a reach beyond any halo, such as a lag of a year.
@@ -116,10 +178,13 @@ class DepthCheck:
                 cell = [along[at] for along, at in zip(box, np.unravel_index(has_values.argmax(), has_values.shape))]
                 yield from ((axis, line(axis, cell)) for axis in axes)
 
-    def _made_up(self, line: Box, dtypes: Sequence[np.dtype]) -> Read:
+    def _made_up(self, line: Box, dtypes: Sequence[np.dtype], gap: tuple[slice, ...] | None = None) -> Read:
         shape = [len(along) + 2 * width for along, width in zip(line, self._depths)]
         generator = np.random.default_rng(0)
         made_up = [(100 * generator.random(shape, np.float32)).astype(dtype) for dtype in dtypes]
+        for array in made_up:
+            if gap is not None and array.dtype.kind == "f":
+                array[gap] = np.nan
 
         def read(part: Box) -> list[np.ndarray]:
             with_halo = [range(along.start, along.stop + 2 * width) for along, width in zip(part, self._depths)]
@@ -144,8 +209,14 @@ class DepthCheck:
             cells = _fields.unmasked(cells)[_within(shared, whole, self._depths)]
             return cells.astype(np.result_type(cells.dtype, float))
 
-        def compute(whole: Box, nudge: int = 0) -> np.ndarray:
-            return cut(self._func(*(_nudged(array, nudge) if nudge else array for array in read(whole))), whole)
+        def compute(whole: Box, nudge: int = 0, move: Callable = _nudged) -> np.ndarray:
+            arrays = (move(array, nudge) if nudge and array.dtype.kind == "f" else array for array in read(whole))
+            return cut(self._func(*arrays), whole)
+
+        def rounding_of_doubles(whole: Box, cells: np.ndarray) -> float:
+            """The function may still round to float32. That shows in how unevenly it follows its input."""
+            up, down = compute(whole, 1, _scaled), compute(whole, -1, _scaled)
+            return _ROUNDING_PER_NUDGE * _largest(up + down - 2 * cells, 2.0 ** -52 * cells)
 
         # A function that fails on a shape which the job never gives it has done nothing wrong.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
@@ -155,8 +226,11 @@ class DepthCheck:
             trials = [(whole, cells, [compute(whole, 1), compute(whole, -1)])
                       for whole, cells in ((box, ours), (other_box, other))]
             tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
-            differs = _differences(ours, other, tolerance)
+            finer = tolerance
+            if _differences(ours, other, least := tolerance * 2.0 ** -29).any() and _are_doubles(read(box)):
+                finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
+            differs = _differences(ours, other, finer)
             for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error
                 differs &= ~(_differences(cells, nudged[0], tolerance) | _differences(cells, nudged[1], tolerance))
-            return differs.any() and not _differences(other, compute(other_box), tolerance).any()  # not if it is random
+            return differs.any() and not _differences(other, compute(other_box), finer).any()  # not if it is random
         return False

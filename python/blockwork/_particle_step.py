@@ -19,17 +19,41 @@ from ._matching import Fields
 if TYPE_CHECKING:
     import xarray
 
-_NAMES = {"x": r"x|lon.*|x[tuqh_].*", "y": r"y|lat.*|y[tuqh_].*"}
-_DEGREES = {"x": r"degrees?_?e(ast)?", "y": r"degrees?_?n(orth)?"}
-_LENGTH = r"(c|k|centi|kilo)?m(et(er|re)s?)?|(nautical[ _])?miles?|nmi|ft|feet"
+_ANGLES = {"x": r"(nav_|geo|grid_|r)?lon.*", "y": r"(nav_|geo|grid_|r)?lat.*"}
+_NAMES = {axis: rf"{axis}|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}" for axis in "xy"}
+_DEGREES = {"x": r"deg(rees?)?[_ ]?e(ast)?", "y": r"deg(rees?)?[_ ]?n(orth)?"}
+_LENGTHS = {"mm": r"mm|millimet(er|re)s?", "cm": r"cm|centimet(er|re)s?", "m": r"m|met(er|re)s?",
+            "km": r"km|kilomet(er|re)s?", "mi": r"miles?", "nmi": r"nautical[ _]miles?|nmi", "ft": r"ft|feet"}
 _SPEED = r"(c|centi)?m(et(er|re)s?)?\s*(/\s*|per )?[ .*]?s(ec(ond)?)?(\^?-1|\*\*-1)?"
 _SECONDS_IN = {"s": 1, "sec": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400}
 
 
+def _units(variable: Any) -> str:
+    return str(variable.attrs.get("units") or variable.attrs.get("Unit") or "").strip()
+
+
+def _is_named(coordinate: Any, pattern: str) -> bool:
+    names = coordinate.name, coordinate.attrs.get("standard_name")
+    return any(re.fullmatch(pattern, str(name), re.I) for name in names)
+
+
 def _is_axis(field: Any, dim: Hashable, axis: str) -> bool:
-    attrs = field[dim].attrs
-    return bool(re.fullmatch(_NAMES[axis], str(dim), re.I) or attrs.get("axis") == axis.upper()
-                or re.fullmatch(_DEGREES[axis], str(attrs.get("units")), re.I))
+    return bool(_is_named(field[dim], _NAMES[axis]) or field[dim].attrs.get("axis") == axis.upper()
+                or re.fullmatch(_DEGREES[axis], _units(field[dim]), re.I))
+
+
+def _length_in(variable: Any, after: str = "") -> str | None:
+    """The unit of length with which its units begin, if the pattern `after` follows that."""
+    return next((name for name, pattern in _LENGTHS.items()
+                 if re.fullmatch(f"({pattern}){after}", _units(variable), re.I)), None)
+
+
+def _is_on_sphere(x: Any, y: Any) -> bool:
+    in_degrees = ["deg" in _units(axis).lower() for axis in (x, y)]
+    if any(in_degrees) and (_length_in(x) or _length_in(y)):
+        raise BadInput(f"{x.name} is in {_units(x)}, but {y.name} in {_units(y)}: correct their `units`, or give "
+                       "sphere=False if each velocity is in the units of its axis")
+    return any(in_degrees) or (_is_named(x, _ANGLES["x"]) and not _length_in(x))
 
 
 def _is_time(field: Any, dim: Hashable) -> bool:
@@ -71,8 +95,8 @@ def arranged(u: Any, v: Any, dims: Sequence[Hashable] | None) -> list[Any]:
 
 def _velocity_scale(field: Any, name: str) -> float:
     """To m/s."""
-    units = str(field.attrs.get("units", "m/s"))
-    if not (form := re.fullmatch(_SPEED, units.strip(), re.I)):
+    units = _units(field) or "m/s"
+    if not (form := re.fullmatch(_SPEED, units, re.I)):
         raise BadInput(f"on the sphere {name} must be in m/s or cm/s, but its units are {units!r}")
     return 0.01 if form[1] else 1
 
@@ -81,15 +105,21 @@ def _is_plain_number(span: Any) -> bool:
     return isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64)
 
 
-def _check_units(u: Any, sphere: bool, scale: float) -> None:
+def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
     if scale != 1:
-        warn(f"the velocity is divided by 100, since its units are {u.attrs['units']!r}. Arithmetic may keep "
+        warn(f"the velocity is divided by 100, since its units are {_units(u)!r}. Arithmetic may keep "
              'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
-    length_unit = str(u[u.dims[-1]].attrs.get("units")).strip().lower()
-    speed = re.fullmatch(_SPEED, str(u.attrs.get("units")).strip(), re.I)
-    if not sphere and speed and re.fullmatch(r"km|kilomet.*" + ("|m|met(er|re)s?" if speed[1] else ""), length_unit):
-        raise BadInput(f"on a plane nothing is converted, but the velocity is in {speed[0]} and the coordinates are in "
-                       f"{length_unit}: scale one of them, and correct its `units`")
+    if sphere:
+        return
+    axes = u[u.dims[-1]], u[u.dims[-2]]
+    speeds = [_length_in(field, r"(\s*/|[ .*]|s).+") for field in (u, v)]
+    for field, speed, axis in zip((u, v), speeds, axes):
+        if speed and _length_in(axis) not in (None, speed):
+            raise BadInput(f"on a plane nothing is converted, but the velocity is in {_units(field)} and the "
+                           f"coordinates are in {_units(axis)} along {axis.name}: scale one of them, and correct its "
+                           "`units`")
+    if all(speeds) and speeds[0] != speeds[1] and not all(map(_units, axes)):
+        raise BadInput("u and v have different units")
 
 
 def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
@@ -180,12 +210,11 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
 
     time_dim, y_dim, x_dim = u.dims
     if sphere is None:
-        units = str(u[x_dim].attrs.get("units")).strip().lower()
-        sphere = "degree" in units or (str(x_dim).lower().startswith("lon") and not re.fullmatch(_LENGTH, units))
+        sphere = _is_on_sphere(u[x_dim], u[y_dim])
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")
-    _check_units(u, sphere, scale)
+    _check_units(u, v, sphere, scale)
     clock = _Clock(u[time_dim], sphere)
     times = [clock.number(time, "time") for time in clock.coordinate.values]
     if times != sorted(times):

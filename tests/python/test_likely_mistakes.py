@@ -194,7 +194,6 @@ def test_a_threshold_on_a_rounded_mean_is_not_taken_for_too_little_depth():
                    blocks={"y": 4, "x": 4}, output="out.nc", processes=2)
 
 
-@pytest.mark.known_issue("map-overlap-misses-a-long-reach-in-few-places")
 def test_an_interpolation_across_a_long_gap_is_right_or_refused():
     def interpolated(cells):
         return xr.DataArray(cells).interpolate_na("dim_0").values
@@ -204,3 +203,84 @@ def test_an_interpolation_across_a_long_gap_is_right_or_refused():
     with contextlib.suppress(bw.BadInput):
         found = bw.map_overlap(interpolated, series, depth=0, blocks={"time": 10}, output="out.nc", processes=2)
         assert np.allclose(found, interpolated(series.values))
+
+
+def filled_along_time(cells):
+    return xr.DataArray(cells).interpolate_na("dim_0").values
+
+
+@pytest.mark.parametrize("gap", [slice(400, 700), slice(130, 870)])
+def test_so_is_one_across_a_gap_in_a_single_series(gap):
+    series = SERIES.copy()
+    series[gap, 4] = np.nan
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("time")):
+        bw.map_overlap(filled_along_time, series, depth={"time": 3}, blocks={"time": 10, "x": 2}, output="out.nc",
+                       processes=2)
+
+
+def test_short_gaps_land_and_a_series_that_ends_early_need_no_more_depth():
+    series = SERIES.copy()
+    series[99:101], series[:, 0], series[450:, 1], series[:250, 2] = np.nan, np.nan, np.nan, np.nan
+    found = bw.map_overlap(filled_along_time, series, depth={"time": 3}, blocks={"time": 10}, output="out.nc",
+                           processes=2)
+    np.testing.assert_allclose(found, filled_along_time(series.values))
+
+
+@pytest.mark.known_issue("map-overlap-misses-a-long-reach-in-few-places")
+def test_a_lag_that_only_a_rare_value_sets_off_is_right_or_refused():
+    def flagged(cells):
+        return xr.DataArray(cells).shift(dim_0=365).values > 1000
+
+    series = SERIES.copy()
+    series[250, 3] = 2000
+    with contextlib.suppress(bw.BadInput):
+        found = bw.map_overlap(flagged, series, depth=0, blocks={"time": 10}, output="out.nc", processes=2)
+        assert found.sum() == 1
+
+
+DENSITY = 1027.8 + 0.005 * WAVES / WAVES.std()
+
+
+@pytest.mark.parametrize("func", [lambda cells: ndimage.laplace(cells[0])[None], lambda cells: ndimage.maximum_filter(
+    cells, 3), lambda cells: np.hypot(*np.gradient(cells, axis=(1, 2)))], ids=["laplacian", "maximum", "slope"])
+def test_a_large_offset_does_not_hide_too_little_depth(func):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lat")):
+        bw.map_overlap(func, DENSITY[:1], depth=0, blocks={"lat": 2}, output="out.nc", processes=2)
+
+
+@pytest.mark.parametrize("field", [DENSITY, WAVES, DENSITY.astype("f4").astype(float)], ids=["density", "waves", "cast"])
+@pytest.mark.parametrize("func", [
+    lambda cells: ndimage.uniform_filter(cells, (1, 3, 3)),
+    lambda cells: signal.fftconvolve(cells, np.ones((1, 3, 3)), "same", axes=(1, 2)),
+    lambda cells: cells - signal.fftconvolve(cells.astype("f4"), np.ones((1, 3, 3), "f4") / 9, "same", axes=(1, 2))],
+    ids=["running sum", "transform", "partly in float32"])
+def test_nor_is_the_rounding_of_doubles_taken_for_it(field, func):
+    bw.map_overlap(func, field, depth={"lat": 1, "lon": 1}, periodic=["lat", "lon"], blocks={"lat": 4, "lon": 2},
+                   output="out.nc", processes=2)
+
+
+def on_a_plane(speed, x="m", y="m", **attrs):
+    return U.copy(data=U.values * speed).rename(lon="x", lat="y").assign_attrs(attrs).assign_coords(
+        x=("x", U.lon.values, {"units": x}), y=("y", U.lat.values, {"units": y}))
+
+
+@pytest.mark.parametrize("axes, v", [(dict(y="km"), dict(units="m/s")), ({}, dict(units="cm s-1")),
+                                     ({}, dict(Unit="cm/s")), (dict(x="cm", y="cm"), dict(units="m/s")),
+                                     (dict(x="", y=""), dict(units="cm/s")), (dict(y="degrees_north"), {})])
+def test_the_units_of_both_velocities_and_both_axes_count(axes, v):
+    with pytest.raises(bw.BadInput, match="units"):
+        bw.advect(on_a_plane(1, **axes, units="m/s"), on_a_plane(1, **axes, **v), [6], [5], step=1, duration=2,
+                  processes=2)
+
+
+def test_each_velocity_may_have_the_unit_of_its_own_axis():
+    ends = bw.advect(on_a_plane(1, y="km", units="m/s"), on_a_plane(2, y="km", units="km/s"), [6], [5], step=1,
+                     duration=2, processes=2)
+    assert (ends.x.item(), ends.y.item()) == (8, 9)
+
+
+def test_axes_are_known_by_their_standard_names():
+    u = U * U.lat / 10
+    named = u.rename(lon="i", lat="j")
+    named["i"].attrs, named["j"].attrs = {"standard_name": "longitude"}, {"standard_name": "latitude"}
+    xr.testing.assert_equal(advect(named.transpose()), advect(u))
