@@ -99,6 +99,8 @@ class Dimensions:
         self._labelled: dict[Hashable, Any] = {}  # for each name, the first variable that had a coordinate
         self._read_labels: dict[Any, tuple[Any, Any]] = {}  # holds the variable, so that its key is not reused
         self._unchecked: list[Any] = []
+        self._names_checked = 0  # how many of `_labelled` there were when those last passed
+        self.template: Any = None  # that of `Job.like`
 
     def names(self) -> list[Hashable]:
         """For each axis, the first name that is known for it, or one that is made up."""
@@ -130,7 +132,17 @@ class Dimensions:
         if names:
             self._learn(source)
             self._check_labels(source)
+            if self._names_checked < len(self._labelled):  # a worker may be the first to learn a coordinate
+                for other in self._unchecked:
+                    self._check_labels(other)
+                self._names_checked = len(self._labelled)
         return self.order(source)
+
+    def arranged(self, cells: Any) -> Any:
+        """A block's DataArray with its axes in the grid's order, which arithmetic may have changed; or any other."""
+        if not (hasattr(cells, "dims") and hasattr(cells, "transpose")) or len(cells.dims) != len(self._cells):
+            return cells
+        return cells.transpose(*self._names_on_grid(cells))
 
     def check_labels_at_run(self, source: Any) -> None:
         """For a variable that need not span the grid. The one that does may be declared later."""
@@ -138,9 +150,10 @@ class Dimensions:
 
     def check_labels(self) -> None:
         """Raises BadInput if one of those has the grid's coordinates in another order."""
+        labelled = dict.fromkeys(names_of(self.template) or (), self.template) | self._labelled
         for source in self._unchecked:
             try:
-                self._check_labels(source)
+                self._check_labels(source, labelled)
             except ValueError as error:
                 raise BadInput(str(error)) from None
 
@@ -204,9 +217,10 @@ class Dimensions:
             self._read_labels[key] = source, labels_of(source, name)
         return self._read_labels[key][1]
 
-    def _check_labels(self, source: Any) -> None:
-        for name in self._labelled.keys() & set(names_of(source) or ()):
-            if source is self._labelled[name] or (theirs := self._labels(source, name)) is None:
+    def _check_labels(self, source: Any, labelled: Mapping[Hashable, Any] | None = None) -> None:
+        labelled = labelled or self._labelled
+        for name in labelled.keys() & set(names_of(source) or ()):
+            if source is labelled[name] or (theirs := self._labels(source, name)) is None:
                 continue
-            if (ours := self._labels(self._labelled[name], name)) is not None and _is_reordered(ours, theirs):
+            if (ours := self._labels(labelled[name], name)) is not None and _is_reordered(ours, theirs):
                 raise ValueError(_REORDERED.format(name))

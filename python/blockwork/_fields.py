@@ -48,11 +48,21 @@ def _would_round(values: np.ndarray) -> bool:
 
 
 def exactly(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
-    """Converts the cells of a masked array to the type that has NaN for them, or raises BadInput."""
+    """Converts cells to the type that their array has declared, or that has NaN for its mask. Raises BadInput."""
+    if values.dtype.kind in "fiu" and not np.can_cast(values.dtype, dtype):
+        with np.errstate(all="ignore"):
+            if not np.array_equal(values.astype(dtype), values, equal_nan=True):
+                raise misdeclared(values)
     if dtype.kind == "f" and _would_round(values):
         raise BadInput("a masked array holds integers beyond 2**53, which would be rounded as its masked cells become "
                        "NaN: call .filled(value), or netCDF4's set_auto_mask(False) and read it into an array")
     return values.astype(dtype, copy=False)
+
+
+def misdeclared(values: np.ndarray) -> BadInput:
+    """Dask never holds a chunk to its array's type."""
+    return BadInput(f"a lazy field gives {values.dtype}, which the type that it declares would change: correct its "
+                    f"`output_dtypes` or `dtype`, or call .astype({values.dtype.name!r})")
 
 
 def can_hold(dtype: np.dtype, values: np.ndarray) -> bool:

@@ -100,7 +100,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         reader, variable = _input.Input(), _input.template_of(source)
         grid = _input.grid_like(dict(zip(names_of(variable), variable.shape)), reader.chunk_boundaries(variable),
                                 blocks, ghost, periodic, windows, _options.run_options(options))
-        return cls._with_reader(reader, grid, windows, options)
+        job = cls._with_reader(reader, grid, windows, options)
+        job.grid._dimensions.template = variable
+        return job
 
     @classmethod
     def _with_reader(cls, reader: _input.Input, grid: dict[str, Any], windows: Hashable | None,

@@ -11,6 +11,7 @@ from . import _arguments, _engine, _input, _options, _outputs, _read_back
 from ._errors import JobFailed
 from ._job import Job
 from ._matching import Fields
+from ._packing import PACKING
 from ._result import Result
 
 if TYPE_CHECKING:
@@ -69,11 +70,12 @@ class LibraryCall:
         self.job._identity += derived
         return self.job.run(finish)
 
-    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, *derived: str) -> "xarray.DataArray":
-        """Runs the job, and returns the variable that it has written to the engine's field `file`."""
+    def run_and_open(self, file: Any, path: str | os.PathLike, name: str, coords: Mapping[Hashable, Any],
+                     *derived: str) -> "xarray.DataArray":
+        """Runs the job, and returns the variable that it has written, with `coords`, to the engine's field `file`."""
         self.run(*derived)
         self._refuse_if_replaced(file, path)
-        array = _open_output(path, name)
+        array = _open_output(path, name, coords)
         self._refuse_if_replaced(file, path)  # from here on, the array sees to that itself
         return array
 
@@ -92,10 +94,15 @@ def load_xarray() -> None:
     xarray.DataArray(np.zeros(1))
 
 
-def _open_output(path: str | os.PathLike, name: str) -> "xarray.DataArray":
+def _open_output(path: str | os.PathLike, name: str, coords: Mapping[Hashable, Any]) -> "xarray.DataArray":
     """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
-    array = _read_back.open_dataset(_outputs.absolute(path), decode_times={name: False},  # it holds numbers
-                                    decode_timedelta={name: False})[name]
+    numbers = {str(key): one for key, one in coords.items() if one.dtype.kind in "fiu"}
+    undecoded = dict.fromkeys([name, *numbers], False)
+    packed = {key: False for key, one in numbers.items() if one.attrs.keys() & set(PACKING)}
+    dataset = _read_back.open_dataset(_outputs.absolute(path), decode_times=undecoded, decode_timedelta=undecoded,
+                                      mask_and_scale=packed or True)
+    # The attribute `coordinates` cannot list a name that has a space.
+    array = dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name]
     if not array.dims or not importlib.util.find_spec("dask"):
         return array
     from dask.array.core import normalize_chunks

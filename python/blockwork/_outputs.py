@@ -144,6 +144,8 @@ def _storable(coordinate: Any) -> Any:
         instants = pandas.to_datetime(values.ravel(), utc=True).tz_localize(None).to_numpy()
         return xarray.Variable(coordinate.dims, instants.reshape(values.shape),
                                attrs | {"time_zone": str(coordinate.dtype.tz)})
+    if values.dtype.kind == "T":  # text without a width, as from Zarr 3
+        values = np.array(values.tolist(), str)
     if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) == "bytes":
         values = values.astype(bytes)
     if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) in ("integer", "floating"):
@@ -243,7 +245,10 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
     def arrays_of(state: Any, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         arrays = []
         for name, finder in finders.items():
-            array = _fields.unmasked(finder(lent, state))
+            cells = finder(lent, state)
+            if like is not None and hasattr(cells, "dims"):
+                grid._dimensions.match(like)  # whose names may be the only ones that the job knows
+            array = _fields.unmasked(grid._dimensions.arranged(cells))
             if list(array.shape) not in (shape, ghost_shape):
                 raise ValueError(f"the field {name} has shape {array.shape}, but its block {tuple(shape)}, "
                                  f"or {tuple(ghost_shape)} with ghosts")

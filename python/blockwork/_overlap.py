@@ -93,10 +93,14 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
     readers = [_reader(call.inputs[name], _sources.type_of(field), fill) for name, field in inputs.items()]
-    apply = call.job._callback(lambda *arrays: func(*arrays), len(readers))
+
+    def on_grid(*arrays: np.ndarray) -> Any:
+        return call.job.grid._dimensions.arranged(func(*arrays))
+
+    apply = call.job._callback(on_grid, len(readers))
     call.job._variables.check(func)
     interior = tuple(slice(width, -width or None) for width in depths)
-    check = _depth_check.DepthCheck(func, call.job.grid, depths)
+    check = _depth_check.DepthCheck(on_grid, call.job.grid, depths)
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
@@ -121,7 +125,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         file.keep_axes_whole()
     with contextlib.nullcontext() if windows is None else call.job.each_window():
         call.job._plan.write_field(file, arrays_of)
-    return call.run_and_open(file, output, "result")
+    return call.run_and_open(file, output, "result", inputs.coords)
 
 
 def _warn_of_outer_product(fields: Fields) -> None:

@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _identity
+from ._datasets import Variable
+from ._dimensions import is_same_coordinate, labels_of
 from ._errors import BadInput
 from ._input import names_in
 
@@ -46,11 +48,14 @@ def _distinct(array: Any) -> np.ndarray:
 class _Groups:
     """Has xarray's `groupby` say which cells belong together, without giving it the field's values."""
 
-    def __init__(self, by: Any, sizes: Mapping[Hashable, int], coords: Mapping[Hashable, Any]) -> None:
+    def __init__(self, by: Any, sizes: Mapping[Hashable, int], field: Any) -> None:
         import xarray
 
+        coords = getattr(field, "coords", {})
         for dim, labels in getattr(by, "indexes", {}).items():
-            if dim in coords and not labels.equals(coords[dim].to_index()):
+            own = labels_of(field, dim) if isinstance(field, Variable) else None
+            if (dim in coords and not labels.equals(coords[dim].to_index())) or (
+                    own is not None and len(own) == len(labels) and not is_same_coordinate(own, labels)):
                 raise BadInput(f"the field cannot be grouped by that: they have different coordinates along {dim}, "
                                "so align them, as with by.reindex_like(field)")
         along_each = {f"_along_{axis}": (dim, np.zeros(length, bool))
@@ -84,13 +89,13 @@ class Reduction:
         identity: what decides the result, for the job's fingerprint.
     """
 
-    def __init__(self, how: str, dim: Any, by: Any, sizes: Mapping[Hashable, int],
-                 coords: Mapping[Hashable, Any]) -> None:
+    def __init__(self, how: str, dim: Any, by: Any, sizes: Mapping[Hashable, int], field: Any) -> None:
+        """Only the coordinates of `field` count, if it has any."""
         statistics = _engine.Statistic.__members__
         if not isinstance(how, str) or how not in statistics:
             raise BadInput(f"`how` must be one of {', '.join(statistics)}, and not {how!r}")
         self._how, self._sizes = how, dict(sizes)
-        groups = None if by is None else _Groups(by, sizes, coords)
+        groups = None if by is None else _Groups(by, sizes, field)
         self._reduced = self._dims_to_reduce(dim, groups)
         # As in xarray, groups make no difference unless their dimensions are reduced.
         self._groups = groups if groups and set(groups.dims) & set(self._reduced) else None
@@ -106,7 +111,7 @@ class Reduction:
         of_cell = self._groups and self._groups.of_cell
         self.engine = _engine.Reduction(
             *self._arguments, *([] if of_cell is None else [of_cell, self._groups.count, self._group_axis]))
-        self._label(coords)
+        self._label(dict(getattr(field, "coords", {})))
         self.identity = repr((how, self._reduced, self.dims, self._groups and self._groups.shape,
                               None if of_cell is None else _identity.checksum(of_cell)))
 
@@ -153,20 +158,20 @@ class Reduction:
                                   else length for axis, (dim, length) in enumerate(self._sizes.items())], values.dtype)
             whole[tuple(map(slice, lower, upper))] = array_of((lower, upper, values))
         assert whole is not None
-        if self._how in ("min", "max"):
-            whole = self._in_type_of_field(whole, whole.dtype if dtype is None else dtype)
+        if self._how in ("min", "max", "count"):
+            whole = self._in_type(whole, whole.dtype if dtype is None or self._how == "count" else dtype)
         sizes = self._sizes | (dict(zip(groups.coords, groups.shape)) if groups else {})
         array = xarray.DataArray(whole.reshape([sizes[dim] for dim in self._unordered_dims]), self.coords,
                                  self._unordered_dims, name, dict(attrs))
         return array.transpose(*self.dims)
 
-    def _in_type_of_field(self, extremes: np.ndarray, dtype: np.dtype) -> np.ndarray:
-        """A group without cells has no extreme, so as in xarray it makes integers into floats."""
+    def _in_type(self, values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+        """As in xarray, a group without cells is NaN, and so makes integers into floats."""
         if dtype.kind == "f" or not self.has_empty_groups():
-            return extremes.astype(dtype, copy=False)
-        extremes = extremes.astype(float)
-        np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups] = np.nan
-        return extremes
+            return values.astype(dtype, copy=False)
+        values = values.astype(float)
+        np.moveaxis(values, self._group_axis or 0, 0)[self._empty_groups] = np.nan
+        return values
 
     def has_empty_groups(self) -> bool:
         return self._groups is not None and len(self._empty_groups) > 0

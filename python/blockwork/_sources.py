@@ -23,8 +23,12 @@ def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
 
 def type_of(variable: Any) -> np.dtype:
     """That of its values, in which masked cells are NaN."""
+    if type(variable).__module__.startswith("netCDF4"):  # whose `dtype` is that of the stored numbers
+        packing = {"scale_factor", "add_offset"}.intersection(variable.ncattrs() if variable.scale else ())
+        factors = [np.asarray(variable.getncattr(name)).dtype for name in packing]
+        return np.result_type(variable.dtype, np.float32, *(one for one in factors if one.kind in "fiu"))
     is_masked = isinstance(getattr(getattr(getattr(variable, "variable", None), "_data", variable), "_meta",
-                                   variable), np.ma.MaskedArray) or type(variable).__module__.startswith("netCDF4")
+                                   variable), np.ma.MaskedArray)
     return np.result_type(variable.dtype, np.float32) if is_masked else np.dtype(variable.dtype).newbyteorder("=")
 
 
@@ -33,6 +37,7 @@ class BroadcastReader:
 
     def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
         self._variable, self._input, self._dtype = variable, grid._input, dtype
+        self._declared = type_of(variable)
         self._axes = _axes_on_grid(variable, grid)
         self._order = np.argsort(self._axes).tolist()
         self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
@@ -43,6 +48,10 @@ class BroadcastReader:
         if 0 in shape:
             return np.empty(shape, self._dtype)
         cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
+        # Results are given in the declared type, which may be narrower than the working one.
+        if self._declared.kind != "f" and cells.dtype != self._declared and not _fields.can_hold(
+                self._declared, cells[cells == cells]):
+            raise _fields.misdeclared(cells)
         cells = _fields.exactly(cells, self._dtype).transpose(self._order)[self._widen]
         return np.require(cells if cells.shape == shape else np.broadcast_to(cells, shape), self._dtype, "CAE")
 
@@ -77,7 +86,7 @@ def input_of(variable: Any, grid: Grid) -> Any:
 def in_state(finder: Callable[[Any, Any], Any], grid: Grid, note_type: Callable[[np.dtype], None]) -> Any:
     """`finder(lent, state)` gives the array, whose own type is passed to `note_type`."""
     def find(state: Any, lent: Any) -> tuple[np.ndarray, bool]:
-        array = _fields.unmasked(finder(lent, state))
+        array = _fields.unmasked(grid._dimensions.arranged(finder(lent, state)))
         in_window = grid.in_window(window) if (window := lent.window()) else grid
         shape, ghost_shape = in_window.shape(lent.id()), in_window.ghost_shape(lent.id())
         if array.shape not in (shape, ghost_shape):

@@ -48,7 +48,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     """
     fields = Fields({"field": field})
     field, grid = fields["field"], None
-    reduction = Reduction(how, dim, by, fields.sizes, fields.coords)
+    reduction = Reduction(how, dim, by, fields.sizes, field)
     if output is not None:
         fields.check_output(output)
     if not blocks:
@@ -64,7 +64,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
 
     # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
-    lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
+    lacks_integers = (how == "count" or (dtype.kind in "iu" and how in ("min", "max"))) and reduction.has_empty_groups()
     if output is None or reduction.names_in_file is None or lacks_integers:
         answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
         if output is None:
@@ -80,7 +80,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
                                  reduction.names_in_file)
     _outputs.declare_variable(file.file(), name, attrs, reduction.coords)
     _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
-    return call.run_and_open(file.file(), output, name, reduction.identity).transpose(*reduction.dims)
+    return call.run_and_open(file.file(), output, name, reduction.coords, reduction.identity).transpose(*reduction.dims)
 
 
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:

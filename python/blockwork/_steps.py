@@ -161,7 +161,7 @@ class StatisticsSteps:
         if isinstance(dim, (int, list, tuple)):  # axes may also be given by number
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
-        reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), getattr(cells, "coords", {}))
+        reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), cells)
         reduction.read_groups_with(self._field)
         self._identity.append(reduction.identity)
         self.grid._dimensions.check_labels_at_run(by)

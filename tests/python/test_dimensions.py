@@ -124,3 +124,48 @@ def test_workers_that_learn_different_things_fail_the_job(run, east, message):
     job.merge(np.sum, operator.add)
     with pytest.raises(bw.BadInput, match=message):
         run(job, machines=1, processes=2)
+
+
+@pytest.mark.parametrize("knows_names", [True, False])
+def test_a_dataarray_in_a_state_is_matched_by_name(run, tmp_path, knows_names):
+    job = bw.Job(cells=(8, 8), blocks=(2, 2), dims=U.dims if knows_names else ())
+    job.load(lambda block: {"u": U[block.bounds].transpose()})
+    job.write_field(tmp_path / "u.nc", like=U, u="u")
+    sums = job.reduce("u", "sum", 0)
+    result = run(job)
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "u.nc").u, U)
+    np.testing.assert_array_equal(result.get(sums), U.sum("y"))
+
+
+def test_so_is_one_that_the_function_of_map_overlap_returns(tmp_path):
+    found = bw.map_overlap(lambda cells: xr.DataArray(cells, dims=U.dims).transpose(), U, depth=0, blocks={"y": 1},
+                           output=tmp_path / "u.nc", processes=1, dir=tmp_path / "job")
+    np.testing.assert_array_equal(found, U)
+
+
+@pytest.mark.parametrize("make_job, load", [
+    (lambda: bw.Job.like(U, blocks={"y": 2}), lambda block: U.values[block.bounds]),
+    (lambda: bw.Job(cells=(8, 8), blocks=(2, 1), dims=U.dims), lambda block: block.read(U))], ids=["like", "read"])
+@pytest.mark.parametrize("declare", [lambda job, y: job.label(None, above=9, measure={"y": y * 1.}),
+                                     lambda job, y: job.reduce(None, "sum", ..., by=(y > 30).rename("north"))],
+                         ids=["measure", "by"])
+def test_a_reversed_measure_or_group_is_refused_also_if_a_callback_reads_the_field(run, make_job, load, declare):
+    def run_with(y):
+        job = make_job()
+        job.load(load)
+        declare(job, y)
+        run(job)
+
+    run_with(U.y)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="same y in different orders"):
+        run_with(U.y[::-1])
+
+
+def test_groups_are_matched_to_the_coordinates_of_an_opened_variable(tmp_path):
+    U.to_dataset(name="u").to_netcdf(tmp_path / "u.nc")
+    opened, north = bw.open(tmp_path / "u.nc", "u"), (U.y > 30).rename("north")
+    found = bw.reduce(opened, "max", ..., by=north, processes=1, dir=tmp_path / "job")
+    assert found.values.tolist() == [31, 63]
+    for other in north[::-1], north.assign_coords(y=U.y.values + 100):
+        with pytest.raises(bw.BadInput, match="different coordinates along y"):
+            bw.reduce(opened, "max", ..., by=other, processes=1, dir=tmp_path / "other")

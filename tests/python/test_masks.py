@@ -105,3 +105,30 @@ def test_a_field_of_small_and_large_masked_integers_is_exact_or_refused(path):
     with contextlib.suppress(bw.BadInput, bw.JobFailed):
         job.run(processes=2)
         assert xr.load_dataset(path).cells.values.tolist() == cells.tolist()
+
+
+def test_a_packed_variable_of_netcdf4_has_the_type_that_it_unpacks_to():
+    variable = in_netcdf4(np.arange(4, dtype="i2"))
+    variable.group().close()
+    with netCDF4.Dataset("in.nc", "a") as file:
+        file["cells"].setncatts({"scale_factor": 1e-5, "add_offset": 1027.8})
+    variable = netCDF4.Dataset("in.nc")["cells"]
+    assert float(by_a_step(variable)) == variable[:].max()
+    with pytest.raises(bw.BadInput, match="astype"):
+        by_a_call(lazy := dask.array.from_array(variable, 2))
+    assert by_a_call(lazy.astype("float64")) == variable[:].max()
+
+
+@pytest.mark.parametrize("dtype", ["f4", "i2", "i8"])
+def test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares(dtype):
+    cells = xr.DataArray(np.arange(4, dtype=dtype), dims="x").chunk(2)
+
+    def declared_alike(func):
+        return xr.apply_ufunc(lambda chunk: func(chunk.astype(float)), cells, dask="parallelized",
+                              output_dtypes=[dtype])
+
+    lazy = declared_alike(lambda chunk: chunk / (10 if dtype == "f4" else 2))
+    with pytest.raises(bw.BadInput, match="output_dtypes"):
+        by_a_call(lazy)
+    assert by_a_call(lazy.astype("float64")) == lazy.values.max()
+    assert by_a_call(declared_alike(lambda chunk: chunk * 2)) == 6

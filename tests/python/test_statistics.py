@@ -346,3 +346,25 @@ def test_groups_that_would_only_drop_cells_are_refused():
     field = xr.DataArray(np.ones((3, 2)), {"basin": ("x", [1, np.nan])}, ("time", "x"))
     with pytest.raises(bw.BadInput, match="in no group"):
         bw.reduce(field, "mean", "time", by="basin")
+
+
+@pytest.mark.parametrize("output", [None, "counts.nc"])
+def test_a_group_without_cells_has_no_count(tmp_path, options, output):
+    sst = xr.DataArray([1., 2, np.nan, 4], {"time": np.array(["2000-01", "2000-01", "2000-03", "2000-04"], "M8[ns]")})
+    found = bw.reduce(sst, "count", by={"time": TimeResampler("MS")}, output=output and tmp_path / output, **options())
+    np.testing.assert_array_equal(found, [2, np.nan, 0, 1])
+
+
+def test_text_from_zarr_can_be_the_coordinate_of_another_output(tmp_path, options):
+    sst = xr.DataArray(np.ones((2, 3)), {"basin": ["north", "süd"]}, ("basin", "x"))
+    kept = bw.map_overlap(np.negative, sst, depth=0, output=tmp_path / "first.zarr", **options())
+    assert list(bw.reduce(kept, "sum", "x", output=tmp_path / "second.zarr", **options()).basin) == ["north", "süd"]
+
+
+@pytest.mark.parametrize("ending", [".nc", ".zarr"])
+@pytest.mark.parametrize("name, attrs", [
+    ("time", {"units": "months since 1955-01-01"}), ("time", {"units": "days since 2000-01-01"}),
+    ("time", {"scale_factor": 0.5, "_FillValue": 1}), ("day of year", {})])
+def test_a_lazy_result_has_the_coordinates_that_went_in(tmp_path, options, name, attrs, ending):
+    sst = xr.DataArray(np.ones((3, 2)), {name: ("time", np.arange(3), attrs)}, ("time", "x"))
+    xr.testing.assert_equal(bw.reduce(sst, "sum", "x", output=tmp_path / f"sums{ending}", **options()), sst.sum("x"))

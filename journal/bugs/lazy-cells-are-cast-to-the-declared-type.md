@@ -1,0 +1,15 @@
+# A lazy field's cells were cast to the type that it only declared
+
+Group: library. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** With `output_dtypes=[x.dtype]` and a function that returns float64, a mean was 0.0 for xarray's 0.399.
+
+**Cause.** Dask does not hold a chunk to its array's type, and the cast checked only for large integers.
+
+**Fix.** A cast that would change a value is refused, with the remedy. The type must be known when the plan is made, and only computing every chunk would tell it.
+
+**Test.** `test_masks.py::test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares`
+
+**Cost.** Such a field needs its true type, or `.astype("float64")`. The refusal comes when the first such chunk is read.
