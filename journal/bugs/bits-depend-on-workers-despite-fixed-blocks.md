@@ -1,15 +1,14 @@
-# With windows, the last digits of `job.reduce` depend on the workers although `blocks` is given
+# With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given
 
-Group: library. Kind: broken promise. Rank: 3. State: open.
+Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **How it showed.** Means over time differed in their last digits between one worker and three.
 
-**Cause.** `Job.like` chooses the length of the windows from the workers and their memory, and a reduction outside `each_window` adds up each block's cells across the windows.
+**Cause.** `Job.like` chooses the length of the windows from the workers and their memory, and a reduction outside `each_window` added up each block's cells across the windows.
 
-**Attempts.** Nothing has been tried. A fixed length would have to suit the least memory, and would leave a large job one block in each window. The fix is to merge within each window, and to combine the windows along one fixed tree.
+**Fix.** Outside `each_window`, a block takes a run of the whole grid's blocks, whose length is a power of two, and merges their sums along the merges' fixed tree. So the tree is the same for every length of the windows.
+That holds for the default order of the blocks. One that is given to `job.order` is an order of one window's blocks, so give `bw.Windows` its length too.
 
-**To avoid it.** Give the length of the windows too, as in `bw.Job(..., windows=bw.Windows("time", 8))`.
+**Test.** `test_windows.py::test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers`, `test_nor_on_the_length_of_the_windows`
 
-**Test.** `test_windows.py::test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers`
-
-**Cost.** None.
+**Cost.** Up to half of the blocks get no share in such a step, and a block holds one partial result for each level of its branch. The time was not measured.

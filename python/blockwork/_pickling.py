@@ -178,7 +178,8 @@ class _Pickler(pickle.Pickler):
     def _stand_in(self, value: np.ndarray | set) -> int | list | None:
         if isinstance(value, set):
             return sorted(value) if set(map(type, value)) in ({int}, {str}) else None
-        if value.dtype.hasobject or value.nbytes == 0 or self._is_view_of_objects(value) or self._is_view_of_bytes(value):
+        is_view = self._is_view_of_objects(value) or self._is_view_of_bytes(value)
+        if value.dtype.hasobject or value.nbytes == 0 or is_view:
             return None
         self.arrays.append(value)
         return len(self.arrays) - 1

@@ -248,7 +248,7 @@ def test_a_large_offset_does_not_hide_too_little_depth(func):
         bw.map_overlap(func, DENSITY[:1], depth=0, blocks={"lat": 2}, output="out.nc", processes=2)
 
 
-@pytest.mark.parametrize("field", [DENSITY, WAVES, DENSITY.astype("f4").astype(float)], ids=["density", "waves", "cast"])
+@pytest.mark.parametrize("field", [DENSITY, WAVES, DENSITY.astype("f4").astype(float)], ids=["offset", "waves", "cast"])
 @pytest.mark.parametrize("func", [
     lambda cells: ndimage.uniform_filter(cells, (1, 3, 3)),
     lambda cells: signal.fftconvolve(cells, np.ones((1, 3, 3)), "same", axes=(1, 2)),

@@ -112,7 +112,6 @@ def test_nothing_that_was_read_from_a_changed_file_is_committed(run, tmp_path):
     assert status["committed_round"] <= 3  # each window is a round
 
 
-@pytest.mark.known_issue("bits-depend-on-workers-despite-fixed-blocks")
 def test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers(run):
     def means(processes):
         sst = xr.DataArray(np.random.default_rng(0).normal(size=(64, 64)), dims=("time", "x"))
@@ -124,3 +123,21 @@ def test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers(run):
         return run(job, machines=1, processes=processes).get(mean).values.tolist()
 
     assert means(1) == means(3)
+
+
+@pytest.mark.parametrize("how, dim", [("std", ["time", "x"]), ("sum", "time"), ("mean", ["y", "time", "x"])])
+def test_nor_on_the_length_of_the_windows(run, how, dim):
+    sst = xr.DataArray(np.random.default_rng(0).normal(size=(6, 47, 9)), dims=("y", "time", "x"))
+
+    def reduced(length):
+        job = bw.Job(cells=sst.shape, blocks=(2, 23, 3), dims=sst.dims, windows=bw.Windows("time", length))
+        job.load(lambda: None)
+        with job.each_window():
+            job.each(lambda state: None)
+        answers = [job.reduce(sst, how, dim, by=by) for by in (None, (sst.time // 5).rename("week"))]
+        result = run(job, machines=1)
+        return [result.get(answer).values.tolist() for answer in answers]
+
+    first = reduced(1)
+    np.testing.assert_allclose(first[0], getattr(sst, how)(dim))
+    assert [reduced(length) for length in (3, 8, 23)] == [first] * 3

@@ -82,6 +82,8 @@ class Reduction {
   void check_fits(const Decomposition& decomposition) const;
   Partial start(const Block& block) const;
   void add(Partial& partial, const Values& values, const Box& cells) const;
+  // For a step outside the loop over the grid's windows: the block's share of the whole field.
+  Partial add_share(const Field& field, const Block& block) const;
   void merge(Partial& earlier, Partial later) const;
   Reduced finish(Partial partial) const;
 
@@ -108,6 +110,9 @@ void reduce(Job<State>& job, const SourceFor<State>& source, const Reduction& re
   job.merge_along(
       reduction.axes(),
       [=](State& state, const Block& block) {
+        if (source.field() && block.decomposition().is_outside_windows()) {
+          return reduction.add_share(*source.field(), block);
+        }
         Partial partial = reduction.start(block);
         source.for_each_batch(state, block, [&](const Values& values, const Box& cells) {
           reduction.add(partial, values, cells);

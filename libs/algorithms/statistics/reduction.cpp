@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <bit>
 #include <blockwork/algorithms/reduce.hpp>
 #include <blockwork/kernel.hpp>
 
@@ -178,6 +179,59 @@ void check_groups(const Groups& groups, const Reduction& reduction) {
   }
 }
 
+// The blocks of all windows that differ from one block only along the reduced axes, in C order.
+// Unlike the blocks of one window, they do not depend on the length of the windows.
+class BlocksOfAllWindows {
+ public:
+  BlocksOfAllWindows(const Block& block, const Reduction& reduction)
+      : decomposition_(block.decomposition()),
+        axis_(decomposition_.grid().windows->axis),
+        position_(decomposition_.position(block.id())),
+        counts_(decomposition_.blocks()) {
+    Coords last_cell = decomposition_.grid().cells;
+    for (int axis = 0; axis < last_cell.size(); ++axis) {
+      --last_cell[axis];
+      if (!reduction.reduces(axis)) counts_[axis] = 1;
+    }
+    std::int64_t place = 0;
+    for (int axis = 0; axis < counts_.size(); ++axis) {
+      if (!reduction.reduces(axis)) continue;
+      place = place * counts_[axis] + std::exchange(position_[axis], 0);
+    }
+    const std::int64_t in_one_window = counts_.product();
+    counts_[axis_] = decomposition_.window_of(last_cell) * counts_[axis_] +
+                     decomposition_.position(decomposition_.owner(last_cell))[axis_] + 1;
+    // A power of two makes each share a branch of the merges' fixed tree.
+    const auto length = static_cast<std::int64_t>(
+        std::bit_ceil(static_cast<std::uint64_t>((counts_.product() - 1) / in_one_window + 1)));
+    first_ = place * length;
+    count_ = std::clamp<std::int64_t>(counts_.product() - first_, 0, length);
+  }
+
+  std::size_t in_share() const { return static_cast<std::size_t>(count_); }
+
+  Box bounds(std::size_t index_in_share) const {
+    std::int64_t rest = first_ + static_cast<std::int64_t>(index_in_share);
+    Coords position = position_;
+    for (int axis = counts_.size() - 1; axis >= 0; --axis) {
+      position[axis] += rest % counts_[axis];
+      rest /= counts_[axis];
+    }
+    const std::int64_t window_length = decomposition_.blocks()[axis_];
+    const Decomposition window = decomposition_.in_window(position[axis_] / window_length);
+    position[axis_] %= window_length;
+    return window.bounds(window.block_at(position));
+  }
+
+ private:
+  Decomposition decomposition_;
+  int axis_;         // of the windows
+  Coords position_;  // of the first of them
+  Coords counts_;
+  std::int64_t first_ = 0;
+  std::int64_t count_ = 0;
+};
+
 }  // namespace
 
 Values Reduced::values() const {
@@ -277,6 +331,26 @@ void Reduction::add(Partial& partial, const Values& values, const Box& cells) co
       });
     });
   });
+}
+
+// The length of the windows follows the workers, so no sum may go by the windows.
+Reduction::Partial Reduction::add_share(const Field& field, const Block& block) const {
+  Partial empty = start(block);
+  const BlocksOfAllWindows blocks(block, *this);
+  const auto fold = [&](const auto& self, std::size_t first, std::size_t count) -> Partial {
+    if (count == 1) {
+      Partial partial = empty;
+      field.for_each_batch(blocks.bounds(first),
+                           [&](const Values& batch) { add(partial, batch, batch.box()); });
+      return partial;
+    }
+    const std::size_t half = detail::left_branch(count);
+    Partial earlier = self(self, first, half);
+    merge(earlier, self(self, first + half, count - half));
+    return earlier;
+  };
+  if (blocks.in_share() == 0) return empty;
+  return fold(fold, 0, blocks.in_share());
 }
 
 void Reduction::merge(Partial& earlier, Partial later) const {
