@@ -11,6 +11,7 @@ import numpy as np
 from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
 from ._arguments import library_call
 from ._block import Block
+from ._dimensions import Dimensions
 from ._errors import BadInput, warn
 from ._library import LibraryCall
 from ._matching import Fields
@@ -93,9 +94,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
     readers = [_reader(call.inputs[name], _sources.type_of(field), fill) for name, field in inputs.items()]
+    cells, dims = inputs.shape, inputs.dims  # not the job, of which the fingerprint would take in all
 
     def on_grid(*arrays: np.ndarray) -> Any:
-        return call.job.grid._dimensions.arranged(func(*arrays))
+        returned = func(*arrays)
+        return Dimensions(cells, dims).arranged(returned) if hasattr(returned, "dims") else returned
 
     apply = call.job._callback(on_grid, len(readers))
     call.job._variables.check(func)

@@ -158,20 +158,20 @@ class Reduction:
                                   else length for axis, (dim, length) in enumerate(self._sizes.items())], values.dtype)
             whole[tuple(map(slice, lower, upper))] = array_of((lower, upper, values))
         assert whole is not None
-        if self._how in ("min", "max", "count"):
-            whole = self._in_type(whole, whole.dtype if dtype is None or self._how == "count" else dtype)
+        if self._how in ("min", "max"):
+            whole = self._in_type_of_field(whole, whole.dtype if dtype is None else dtype)
         sizes = self._sizes | (dict(zip(groups.coords, groups.shape)) if groups else {})
         array = xarray.DataArray(whole.reshape([sizes[dim] for dim in self._unordered_dims]), self.coords,
                                  self._unordered_dims, name, dict(attrs))
         return array.transpose(*self.dims)
 
-    def _in_type(self, values: np.ndarray, dtype: np.dtype) -> np.ndarray:
-        """As in xarray, a group without cells is NaN, and so makes integers into floats."""
+    def _in_type_of_field(self, extremes: np.ndarray, dtype: np.dtype) -> np.ndarray:
+        """A group without cells has no extreme, so as in xarray it makes integers into floats."""
         if dtype.kind == "f" or not self.has_empty_groups():
-            return values.astype(dtype, copy=False)
-        values = values.astype(float)
-        np.moveaxis(values, self._group_axis or 0, 0)[self._empty_groups] = np.nan
-        return values
+            return extremes.astype(dtype, copy=False)
+        extremes = extremes.astype(float)
+        np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups] = np.nan
+        return extremes
 
     def has_empty_groups(self) -> bool:
         return self._groups is not None and len(self._empty_groups) > 0

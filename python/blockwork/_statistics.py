@@ -64,7 +64,7 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
     attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
 
     # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
-    lacks_integers = (how == "count" or (dtype.kind in "iu" and how in ("min", "max"))) and reduction.has_empty_groups()
+    lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
     if output is None or reduction.names_in_file is None or lacks_integers:
         answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
         if output is None:

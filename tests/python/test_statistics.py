@@ -349,10 +349,10 @@ def test_groups_that_would_only_drop_cells_are_refused():
 
 
 @pytest.mark.parametrize("output", [None, "counts.nc"])
-def test_a_group_without_cells_has_no_count(tmp_path, options, output):
+def test_a_group_without_cells_counts_zero(tmp_path, options, output):
     sst = xr.DataArray([1., 2, np.nan, 4], {"time": np.array(["2000-01", "2000-01", "2000-03", "2000-04"], "M8[ns]")})
     found = bw.reduce(sst, "count", by={"time": TimeResampler("MS")}, output=output and tmp_path / output, **options())
-    np.testing.assert_array_equal(found, [2, np.nan, 0, 1])
+    np.testing.assert_array_equal(found, [2, 0, 0, 1])
 
 
 def test_text_from_zarr_can_be_the_coordinate_of_another_output(tmp_path, options):
