@@ -13,6 +13,7 @@
 #include "core/hash.hpp"
 #include "protocol/plan/round_sequence.hpp"
 #include "runtime/dependency_file.hpp"
+#include "runtime/file_guard.hpp"
 #include "runtime/thread_pools.hpp"
 
 namespace bw {
@@ -129,7 +130,7 @@ std::uint64_t run_sample(const detail::Plan& plan, const Sample& sample) {
   return outcome_of(plan, merge, state.get(), value);
 }
 
-// Nothing if the callbacks fail or hang. The job's workers will meet that too, and report it.
+// Nothing if the callbacks write a file, fail or hang. The job's workers will report a failure.
 std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& sample) {
   const auto [ours, theirs] = socket_pair(SOCK_STREAM);
   const ThreadLimits as_in_worker(sample.threads);
@@ -138,6 +139,7 @@ std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& s
     const Fd nowhere(open("/dev/null", O_WRONLY));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere.get(), stream);
     unshare_file_offsets();
+    end_before_changing_files();  // they would be left as they were in that round
     const std::uint64_t outcome = run_sample(plan, sample);
     send(to, &outcome, sizeof outcome, MSG_NOSIGNAL);
   });

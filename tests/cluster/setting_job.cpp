@@ -31,10 +31,14 @@ int main(int argc, char** argv) {
   job.scan(count, 0, std::plus(),
            [received](Tile& tile, std::size_t) { tile.gains[3] = received * gain_of_library(); });
   job.each([](Tile& tile) { tile.process = getpid(); });  // as a time would, it differs in each run
+  job.merge(count, std::plus());
+  job.each([](Tile&) { std::ofstream("stage") << "first"; });
   job.repeat_while([&] { return job.merge(count, std::plus()); },
                    [](std::size_t) {
                      std::this_thread::sleep_for(std::chrono::milliseconds(10));
                      return !std::filesystem::exists("go");
                    });
+  job.each([](Tile&) { std::ofstream("stage") << "last"; });
+  job.merge(count, std::plus());
   job.run();
 }

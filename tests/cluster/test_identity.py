@@ -25,6 +25,12 @@ def test_another_captured_value_is_refused(jobs, stopped, settings):
     assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
 
 
+def test_trying_the_callbacks_changes_no_file(jobs, stopped):
+    assert jobs.resume(stopped).wait() == 0 and (jobs.folder / "stage").read_text() == "last"
+    (jobs.folder / "stage").write_text("kept")
+    assert jobs.resume(stopped).wait() == 0 and (jobs.folder / "stage").read_text() == "kept"
+
+
 @pytest.mark.known_issue("resume-mixes-two-values-captured-in-cpp")
 def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
     (jobs.folder / "settings").write_text("1 1 1 2")

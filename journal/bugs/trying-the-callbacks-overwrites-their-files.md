@@ -1,0 +1,15 @@
+# A resume of a C++ job overwrote the files that its callbacks had written
+
+Group: identity. Kind: lost data. Rank: 2. State: fixed.
+
+**Found by.** A tester of the fingerprint's fixes, by reading, and then by resuming a finished job.
+
+**How it showed.** The resume of a finished job, which had run no callback before [steps were sampled](resume-mixes-two-values-captured-in-cpp.md), wrote a callback's file again.
+
+**Cause.** A resume tries the callbacks on samples from early rounds, with whatever they capture now. Callbacks should have no side effects. But a recovery runs all later rounds again too, and this trial does not, so it could leave stale contents.
+
+**Fix.** A seccomp filter ends the trial's process before it changes a file or starts a program. It may still append, as to a log. The sample then shows nothing.
+
+**Test.** `test_identity.py::test_trying_the_callbacks_changes_no_file`
+
+**Cost.** A changed value is not noticed in a round whose callbacks write a file or start a program. A plain `write` to a descriptor or a map that `main` had opened is not stopped, and nothing is on a kernel without seccomp.

@@ -1,0 +1,92 @@
+#include "runtime/file_guard.hpp"
+
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace bw {
+namespace {
+
+pid_t guarded = 0;  // its own children inherit the filter and the handler
+
+void on_forbidden_call(int /*signal*/) {
+  kill(guarded, SIGKILL);
+  _exit(1);
+}
+
+// The first rule that matches a call decides. This is no defence against hostile code.
+class Rules {
+ public:
+  void always(long call, std::uint32_t verdict) { add(call, 0, {BPF_JMP | BPF_JA}, verdict); }
+
+  // If that argument, counted from 0, has any of these bits.
+  void if_any(long call, std::size_t argument, std::uint32_t bits, std::uint32_t verdict) {
+    add(call, argument, {BPF_JMP | BPF_JSET | BPF_K, 0, 1, bits}, verdict);
+  }
+
+  void install() {
+    code_.push_back({BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ALLOW});
+    const sock_fprog program{static_cast<std::uint16_t>(code_.size()), code_.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+  }
+
+ private:
+  static sock_filter load(std::size_t offset) {
+    return {BPF_LD | BPF_W | BPF_ABS, 0, 0, static_cast<std::uint32_t>(offset)};
+  }
+
+  void add(long call, std::size_t argument, sock_filter test, std::uint32_t verdict) {
+    code_.insert(code_.end(),
+                 {load(offsetof(seccomp_data, nr)),
+                  {BPF_JMP | BPF_JEQ | BPF_K, 0, 3, static_cast<std::uint32_t>(call)},
+                  load(offsetof(seccomp_data, args) + argument * sizeof(std::uint64_t)),
+                  test,
+                  {BPF_RET | BPF_K, 0, 0, verdict}});
+  }
+
+  std::vector<sock_filter> code_;
+};
+
+}  // namespace
+
+void end_before_changing_files() {
+  guarded = getpid();
+  std::signal(SIGSYS, on_forbidden_call);
+  Rules rules;
+  rules.if_any(SYS_openat, 2, O_TRUNC, SECCOMP_RET_TRAP);  // the C library opens with no other call
+  rules.if_any(SYS_openat, 2, O_APPEND, SECCOMP_RET_ALLOW);
+  rules.if_any(SYS_openat, 2, O_ACCMODE | O_CREAT, SECCOMP_RET_TRAP);
+  for (const long call : {SYS_pwrite64, SYS_pwritev, SYS_truncate, SYS_ftruncate, SYS_unlinkat,
+                          SYS_renameat2, SYS_execve}) {
+    rules.always(call, SECCOMP_RET_TRAP);
+  }
+#ifdef SYS_renameat
+  rules.always(SYS_renameat, SECCOMP_RET_TRAP);
+#endif
+#ifdef __x86_64__
+  for (const long call : {SYS_creat, SYS_unlink, SYS_rename, SYS_rmdir}) {
+    rules.always(call, SECCOMP_RET_TRAP);
+  }
+#endif
+  // The child of system() or popen() has no handler. It is started with all signals blocked, so
+  // here the trap ends the process at once.
+  rules.if_any(SYS_clone, 0, CLONE_VFORK, SECCOMP_RET_TRAP);
+#ifdef SYS_clone3
+  rules.always(SYS_clone3, SECCOMP_RET_ERRNO | ENOSYS);  // a filter cannot see its flags
+#endif
+  prctl(PR_SET_DUMPABLE, 0);  // that is no crash
+  rules.install();
+}
+
+}  // namespace bw
