@@ -37,21 +37,41 @@ def texts_in_code(code: CodeType) -> set[str]:
     return {one for value in constants for one in (value if type(value) is tuple else [value]) if type(one) is str}
 
 
+def _passed_as_out(code: CodeType) -> set[tuple[Any, Any]]:
+    """Where each variable, or part of one, begins that is a call's last argument, `out`."""
+    found = {start for inner in code.co_consts if isinstance(inner, CodeType) for start in _passed_as_out(inner)}
+    steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
+    for last, names, call in zip(steps, steps[1:], steps[2:]):
+        names_keywords = names.opname == "KW_NAMES" or (names.opname, call.opname) == ("LOAD_CONST", "CALL_KW")
+        if names_keywords and code.co_consts[names.arg or 0][-1] == "out":
+            found.add((last.positions.lineno, last.positions.col_offset))
+    return found
+
+
 @functools.lru_cache(maxsize=1024)
 def uses_in_code(code: CodeType) -> dict[str, list[str]]:
-    """For each use of a variable, what is done with it: "[] .get" for `a[i].get`, "[]=" for `a[i] = b`, "in" or
-    "for". The steps of one expression are those that begin where the variable does."""
+    """For each use of a variable, what is done with it: "[] .get" for `a[i].get`, "[]=" for `a[i] = b`, "[] []+="
+    for `a[i] += b`, "in", "for" or "len"; and a last "out=" if that is passed as a call's last argument, `out`. The
+    steps of one expression are those that begin where the variable does."""
     signs = {"BINARY_SUBSCR": "[]", "BINARY_SLICE": "[]", "STORE_SUBSCR": "[]=", "STORE_SLICE": "[]="}
     found: dict[str, list[str]] = {}
     steps = list(instructions(code))
     chains: dict[Any, list[str]] = {}
+    indexed = {step.positions for step in steps if step.opname in ("BINARY_SUBSCR", "BINARY_SLICE") or (
+        step.opname == "BINARY_OP" and step.argrepr == "[]")}
+    outs = _passed_as_out(code)
     for step in steps:
         sign = f".{step.argval}" if step.opname in ("LOAD_ATTR", "LOAD_METHOD") else signs.get(step.opname)
+        if sign == "[]=" and step.positions in indexed:
+            sign = "[]+="
         if sign or (step.opname == "BINARY_OP" and (sign := "[]") == step.argrepr):
             chains.setdefault((step.positions.lineno, step.positions.col_offset), []).append(sign)
-    for step, following in zip(steps, steps[1:]):
+    for before, step, following in zip(steps, steps[1:], steps[2:]):
         if step.opname.startswith(("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")) and isinstance(step.argval, str):
-            chain = " ".join(chains.get((step.positions.lineno, step.positions.col_offset), ()))
+            start = step.positions.lineno, step.positions.col_offset
+            chain = " ".join([*chains.get(start, ()), *["out="] * (start in outs)])
+            if (before.opname, before.argval) == ("LOAD_GLOBAL", "len") and following.opname in ("PRECALL", "CALL"):
+                chain = "len"
             found.setdefault(step.argval, []).append(
                 chain or {"CONTAINS_OP": "in", "GET_ITER": "for"}.get(following.opname, ""))
     return found

@@ -5,6 +5,7 @@ The engine keeps these on each host, and has them compared before it goes on wit
 """
 
 import contextlib
+import fnmatch
 import hashlib
 import importlib.util
 import json
@@ -28,7 +29,8 @@ _PLACEMENT_VARIABLES = re.compile(r"TMPDIR|HOSTNAME|\w+_NUM_THREADS|BLOCKWORK_\w
 _WRAPPERS_OF_ENVIRON = {"os", "collections.abc", "_collections_abc", "posixpath"}
 # These libraries open files in C, which raises no event. But each path passes through this function.
 _TAKERS_OF_PATHS = {"netCDF4._netCDF4": "_tostr", "h5py._hl.files": "filename_encode"}
-_EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir"}
+_EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir",
+           "glob.glob/2", "pathlib.Path.glob", "sqlite3.connect"}
 
 
 def _hash_of(value: Any) -> str:
@@ -59,10 +61,20 @@ def _is_same_file(path: str, size: int, modified: int, changed: int, checksum: i
         return was_recent  # the script had made it in a temporary folder
 
 
-def _names_in(folder: str) -> str | None:
+def _names_in(folder: str, pattern: str = "*") -> str | None:
     with contextlib.suppress(OSError):
-        return _hash_of(sorted(name for name in os.listdir(folder) if not name.startswith(".")))
+        names = [name for name in os.listdir(folder) if not name.startswith(".")]
+        return _hash_of(sorted(fnmatch.filter(names, pattern)))
     return None
+
+
+def _folders_above(path: str) -> list[str]:
+    return [path.rsplit("/", depth)[0] for depth in range(1, path.count("/"))]
+
+
+def _is_searched(folder: str) -> bool:
+    """Every import lists these, and logs and results pile up in them."""
+    return folder in map(os.path.abspath, ["", *sys.path])
 
 
 def _entry(kind: str, key: str, value: Any) -> tuple[str, str]:
@@ -89,6 +101,7 @@ class Dependencies:
         self.uncompared = ", ".join(uncompared)
         self._values, self._watched, self._imported, self._left_out = values, set(watched), imported, left_out
         self._opened_in_c: set[Any] = set()
+        self._opened_for_both: set[str] = set()
         self._environment = dict(os.environ)  # a worker's own differs
         self._launched_ns = time.time_ns()
         self._began_ns = self._launched_ns - int((_identity.age_of_process_seconds() + 1) * 1e9)
@@ -105,6 +118,8 @@ class Dependencies:
         entries = [(*json.loads(name), json.loads(value)) for name, value in earlier]
         written = {key for kind, key, _ in entries if kind == "written"}  # by the job, so they are not its input
         for kind, key, value in entries:
+            if kind in ("absent file", "pattern") and written.intersection(_folders_above(key)[:value[0]]):
+                continue  # the job may have made the new file
             if key not in written and not self._is_same(kind, key, value):
                 return ascii(key if kind == "value" else f"the {kind} {key}")[1:-1]
         if now := {key for kind, key, _ in entries if kind == "value"} ^ self._values.keys():
@@ -117,6 +132,10 @@ class Dependencies:
             return _code.version_in(folder, key) == value[1] or _code.version_of(key) == value[1]
         if kind == "environment variable":
             return _hash_of(self._environment.get(key)) == value
+        if kind == "absent file":
+            return not os.path.exists(key)
+        if kind == "pattern":
+            return _names_in(*os.path.split(key)) == value[1]
         if kind == "folder":
             return _names_in(key) in (value[0], None if value[1] else value[0])
         return _is_same_file(key, *value) if kind == "file" else self._values.get(key) == value
@@ -153,10 +172,19 @@ class Dependencies:
         setattr(module, name, noting)
 
     def before_saving(self) -> None:
-        """By now it shows which of the files that were opened in C have been written, and so are no input."""
+        """By now it shows which files that were opened in C, or for both, have been written, and so are no input."""
+        while self._opened_for_both:
+            with contextlib.suppress(OSError):
+                if os.stat(path := self._opened_for_both.pop()).st_ctime_ns > self._launched_ns:
+                    self._on_write(path)
+                else:
+                    self._on_read("file", path)
         while self._opened_in_c:
             with contextlib.suppress(OSError, ValueError):
-                self._on_read("file", os.path.abspath(os.fsdecode(self._opened_in_c.pop())))
+                path = os.path.abspath(os.fsdecode(self._opened_in_c.pop()))
+                if ("absent file", path) in self._seen and os.path.exists(path):
+                    self._on_write(path)
+                self._on_read("file", path)
 
     def _is_new(self, kind: str, key: str) -> bool:
         is_new = (kind, key) not in self._seen
@@ -176,19 +204,33 @@ class Dependencies:
         if not isinstance(given, (str, bytes, os.PathLike)):  # such as a descriptor
             return
         path = os.path.abspath(os.fsdecode(given))
+        mode = arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) if event == "open" else 0
         if event in ("os.listdir", "os.scandir"):
-            # Every import lists these, and logs and results pile up in them.
-            is_searched = path in map(os.path.abspath, ["", *sys.path])
-            if not is_searched and not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
+            if not _is_searched(path) and not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
                 self._on_read("folder", path)
-        elif event.startswith("os.") or (event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR)):
-            for written in path, os.path.dirname(path):
-                if self._is_new("written", written) and os.path.exists(written):
-                    _engine.note_dependency(*_entry("written", written, None))
+        elif event == "pathlib.Path.glob":
+            self._on_pattern(os.path.join(path, arguments[1]))
+        elif event == "glob.glob/2":
+            self._on_pattern(os.path.abspath(os.path.join(os.fsdecode(arguments[2] or ""), os.fsdecode(given))))
+        elif event == "sqlite3.connect" or (mode == os.O_RDWR and os.path.isfile(path)):  # as np.memmap does unasked
+            self._opened_for_both.add(path)
+        elif event.startswith("os.") or mode & os.O_ACCMODE:
+            self._on_write(path)
         elif "/__pycache__/" not in path:
             self._on_read("file", path)
         elif path.endswith(".pyc"):
             self._on_read("file", importlib.util.source_from_cache(path))
+
+    def _on_write(self, path: str) -> None:
+        for written in path, os.path.dirname(path):
+            if self._is_new("written", written) and os.path.exists(written):
+                _engine.note_dependency(*_entry("written", written, None))
+
+    def _on_pattern(self, path: str) -> None:
+        """Elsewhere the whole folder's listing counts."""
+        folder, pattern = os.path.split(path)
+        if _is_searched(folder) and not _code.is_standard(path) and self._is_new("pattern", path):
+            _engine.note_dependency(*_entry("pattern", path, [1, _names_in(folder, pattern)]))
 
     def _on_read(self, kind: str, path: str) -> None:
         if not self._is_new(kind, path):
@@ -203,7 +245,13 @@ class Dependencies:
             return
         if any(path.rsplit("/", depth)[0] in self._watched for depth in range(path.count("/"))):
             return
-        about = os.stat(path)
+        try:
+            about = os.stat(path)
+        except FileNotFoundError:  # the entry says how far up its first folder is that exists
+            self._seen.add(("absent file", path))
+            absent_folders = sum(not os.path.exists(folder) for folder in _folders_above(path))
+            _engine.note_dependency(*_entry("absent file", path, [absent_folders + 1]))
+            return
         is_recent = about.st_ctime_ns > self._began_ns
         if about.st_ctime_ns > self._launched_ns:  # the job has made it
             return

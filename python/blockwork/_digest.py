@@ -7,6 +7,7 @@ as a logger or a lock does. One whose contents cannot be seen is named, and neve
 """
 
 import contextlib
+import contextvars
 import dataclasses
 import datetime
 import enum
@@ -18,6 +19,7 @@ import os
 import random
 import re
 import sys
+import threading
 import time
 import weakref
 from collections.abc import Container, Iterable, Iterator, Mapping, MappingView
@@ -163,17 +165,38 @@ def _place_to_write(value: Any) -> str | None:
 def _effect(use: str, is_group: bool) -> str:
     """Whether a use of an array "reads" its cells, "writes" them, or does both, as `a[i] += b` does."""
     use = use.removeprefix("[] ") if is_group else use
-    if re.match(r"\.(chunks|dtype|flush|ndim|shape|shards|size)\b", use):
+    if re.match(r"len$|\.(chunks|dtype|filename|fill_value|flush|itemsize|name|nbytes|ndim|path|shape|shards|size)\b",
+                use):
         return ""
-    if re.fullmatch(r"(\.(blocks|oindex|vindex) )?\[\]=|\.set_\w+_selection", use):
+    if re.fullmatch(r"(\.(blocks|oindex|vindex) )?(\[\] )*\[\](=| out=)|\.set_\w+_selection", use):
         return "writes"
-    return "reads, writes" if "[]=" in use and ".attrs" not in use else "reads"
+    if use.startswith(".attrs") and not is_group:
+        return "writes" if re.search(r"\[\]=|\.(put|update)\b", use) else "attributes"
+    return "reads, writes" if re.search(r"\[\]\+?=", use) and ".attrs" not in use else "reads"
 
 
 def _only_looks_up(dataset: Any, uses: list[str], code: CodeType) -> bool:
     """Whether a function only takes variables from a Dataset by their names, and so cannot see their order."""
     names = {"[]", ".attrs", ".dims", ".sizes", *(f".{name}" for name in dataset.variables)}
     return all(use == "in" or names & set(use.split()) for use in uses) and not _LISTINGS & names_in_code(code)
+
+
+def _held_by(value: Any) -> Any:
+    """Libraries keep caches in these two, but the analyst keeps settings."""
+    if issubclass(type(value), threading.local):
+        return type(value), Lookup(vars(value))
+    if type(value) is contextvars.ContextVar:
+        with contextlib.suppress(LookupError):
+            return [value.get()]
+    return value
+
+
+def _is_setting(value: Any, depth: int) -> bool:
+    """Whether it is a number, a text, or a plain table of them."""
+    if type(value) in (dict, list, tuple) and depth > 0:
+        members = [*value, *value.values()] if type(value) is dict else value
+        return all(one is None or _is_setting(one, depth - 1) for one in members)
+    return type(value) in (bool, int, float, str)
 
 
 def _texts_in(value: Any) -> list[str]:
@@ -335,7 +358,7 @@ class Digest:
         if kind is _Named:
             self._words.update(_texts_in(value.value))
             outer, self._variable = self._variable, value.name
-            digest, self._variable = self._joined(value.name, [value.value]), outer
+            digest, self._variable = self._joined(value.name, [_held_by(value.value)]), outer
             return digest
         if kind is str and not self._layers:
             return repr(value)
@@ -477,8 +500,9 @@ class Digest:
         members, is_own = vars(module), is_analysts(module.__name__)
         for name in sorted(words & members.keys()) if is_own or _code.version_of(module.__name__) else ():
             self._taken.add((id(members), name))
-            if name[:2] != "__" and (is_own or type(members[name]) in (bool, int, float, str)):
-                yield name, members[name]
+            is_librarys = name[:1] == "_" or module.__name__.endswith(f".{name}")  # as in `dask.config.config`
+            if name[:2] != "__" and (is_own or _is_setting(members[name], depth=0 if is_librarys else 3)):
+                yield name, Lookup(members[name]) if not is_own and type(members[name]) is dict else members[name]
 
     def _as_used(self, variables: dict[str, Any], code: CodeType) -> dict[str, Any]:
         """What counts of a variable can depend on what the function does with it."""
@@ -496,8 +520,12 @@ class Digest:
     def _as_read(self, name: str, array: Any, place: str, code: CodeType) -> Any:
         """An array or a group that is open for writing is input only as far as a function reads it."""
         is_group = "zarr.Group" in _kinds(type(array))
-        effects = [_effect(use, is_group) for use in _code.uses_in_code(code).get(name, [""])]
-        parts = [(key, effect) for key, effect in zip(_code.leading_keys(code, name), effects) if effect]
+        uses = _code.uses_in_code(code).get(name, [""])
+        if not isinstance(array, np.ndarray):  # a part of it is a copy
+            uses = [use.removesuffix(" out=") for use in uses]
+        effects = [_effect(use, is_group) for use in uses]
+        parts = [(key, effect) for key, effect in zip(_code.leading_keys(code, name), effects)
+                 if effect not in ("", "attributes")]
         self.others.append(array)
         if is_group and parts and all(type(key) is str for key, _ in parts):
             self._written |= {os.path.join(place, key): name for key, effect in parts if "writes" in effect}
@@ -510,7 +538,8 @@ class Digest:
                 self._written[place] = name
             if any("reads" in effect for effect in effects):
                 return array
-        return getattr(array, "shape", None), str(getattr(array, "dtype", ""))
+        attrs = Lookup(getattr(array, "attrs", {})) if "attributes" in effects else None
+        return getattr(array, "shape", None), str(getattr(array, "dtype", "")), getattr(array, "fill_value", 0), attrs
 
     def _arrays_read_by_rows(self) -> list[Any]:
         """Of one whose rows are either read or written, the workers note the chunks that they read."""
@@ -573,7 +602,8 @@ class Digest:
             return [value.get_knots(), value.get_coeffs(), value.ext]
         if isinstance(value, (property, staticmethod, classmethod)):
             return [value.fget if isinstance(value, property) else value.__func__]
-        if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()):
+        if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()) and (
+                not isinstance(value, functools.partial)):
             return [value.__wrapped__]  # as by Numba or functools.cache
         if _package(value) == __package__ or "blockwork.Job" in kinds:
             return self._parts_of_our_own(value)

@@ -39,6 +39,9 @@ def _explaining_refusals() -> Iterator[None]:
             error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
                           "inside the callback, or name it in job.leave_out_of_fingerprint. If a dict is built from "
                           "a set, sort the set",)
+        elif "an input file has changed" in str(error):
+            error.args = (f"{error}. If it is an array that callbacks only write to, name its variable in "
+                          "job.leave_out_of_fingerprint",)
         raise
 
 

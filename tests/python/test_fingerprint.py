@@ -435,6 +435,25 @@ def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
             job.run(processes=1)
 
 
+@pytest.mark.parametrize("kind, statement", [
+    ("memmap", "cells[:][0] = 5"), ("memmap", "cells[len(cells) - 1] = cells.nbytes"),
+    ("memmap", "np.add(2, 3, out=cells[:1])"), ("zarr", "cells[:] = cells.fill_value + 5"),
+    ("zarr", "cells[:] = cells.attrs.get('gain', 5)"), ("zarr", "cells[:] = 5; cells.attrs['done'] = True"),
+    pytest.param("memmap", "(lambda out: out.fill(5))(cells)",
+                 marks=pytest.mark.known_issue("a-map-that-a-helper-fills-is-taken-for-input"))])
+def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeypatch, kind, statement):
+    monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
+    exec(f"def store(_): {statement}", names := dict(np=np, cells=writable(kind, tmp_path / "cells")))
+
+    def fingerprint(name):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0)
+        job.each(names["store"])
+        return fingerprint_of(tmp_path / name, job)
+
+    assert fingerprint("first") == fingerprint("again") and max(names["cells"][:]) >= 5
+
+
 def test_a_group_may_be_read_and_written_under_different_names(tmp_path):
     group = zarr.open_group(tmp_path / "group")
     for name in "source", "target":

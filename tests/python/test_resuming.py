@@ -1,6 +1,8 @@
 """A resume is refused if anything that the job has used has changed, and goes on if nothing has."""
 
+import contextlib
 import os
+import sqlite3
 import subprocess
 import sys
 
@@ -81,12 +83,23 @@ def module(gain):
     return {"physics.py": f"def gain(): return {gain}\n"}
 
 
+def setting(gain):
+    return {"setting.json": f"{gain}"}
+
+
 def importing(statement):
     return f"def value():\n    {statement}\n    return physics.gain()"
 
 
 CHANGES = {
     "a file": ("value = lambda: float(np.loadtxt('gain.txt'))", lambda gain: {"gain.txt": f"{gain}"}),
+    "a mapped file": ("value = lambda: np.memmap('gain.txt')[0] - 48.0", lambda gain: {"gain.txt": f"{gain}"}),
+    "a named partial": ("import functools\nvalue = functools.wraps(abs)(functools.partial(abs, setting))", setting),
+    "a thread's own": ("import threading\nown = threading.local()\nown.n = setting\nvalue = lambda: own.n", setting),
+    "a context's own": ("from contextvars import ContextVar\nown = ContextVar('n', default=setting)\n"
+                        "value = lambda: own.get()", setting),
+    "a package's table": ("import physics\nphysics.GAINS = {'u': [setting]}\nvalue = lambda: physics.GAINS['u'][0]",
+                          lambda gain: package(1) | setting(gain)),
     "a setting in a submodule": ("import model.settings\nvalue = lambda: model.settings.GAIN", lambda gain: {
         "model/__init__.py": "", "model/settings.py": "GAIN = int(open('gain.txt').read())", "gain.txt": f"{gain}"}),
     "a late import": (importing("import physics"), module),
@@ -106,6 +119,52 @@ def test_a_change_is_refused_and_the_commit_is_kept(tmp_path, change):
     job.refusal()
     job.write(files_for(1))
     assert job.answer() == 11
+
+
+@pytest.mark.parametrize("body", [
+    "try: return float(open('day_2').read())\n    except FileNotFoundError: return 1",
+    "import glob; return len(glob.glob('day_*'))", "import pathlib; return len([*pathlib.Path().glob('day_*')])"])
+def test_a_file_that_has_appeared_counts(tmp_path, body):
+    job = Stopped(tmp_path, f"def value():\n    {body}", {"day_1": "1"})
+    job.write({"day_2": "2", "notes": ""})
+    assert "/day_" in job.refusal()
+    (tmp_path / "day_2").unlink()
+    assert job.answer() == 11
+
+
+def test_a_database_that_a_callback_opens_counts(tmp_path):
+    def execute(statement):
+        with contextlib.closing(sqlite3.connect(tmp_path / "gain.db", isolation_level=None)) as database:
+            database.execute(statement)
+
+    execute("create table t as select 1 as gain")
+    job = Stopped(tmp_path, "from sqlite3 import connect\n"
+                            "value = lambda: connect('gain.db').execute('select gain from t').fetchone()[0]")
+    execute("update t set gain = 2")
+    assert "gain.db has changed" in job.refusal()
+
+
+def test_what_callbacks_look_for_and_then_write_is_no_change(tmp_path):
+    zarr.create_array(tmp_path / "out.zarr", shape=(2, 2), chunks=(1, 2), dtype=float)
+    job = Stopped(tmp_path, """
+import glob, netCDF4, zarr
+os.makedirs("own", exist_ok=True)
+def value():
+    glob.glob("cache_*")
+    try:
+        open("cache_1").read()
+    except FileNotFoundError:
+        open("cache_1", "w").write("1")
+    try:
+        open(f"own/{os.getpid()}.nc")
+    except FileNotFoundError:
+        netCDF4.Dataset(f"own/{os.getpid()}.nc", "w").close()
+    zarr.open_array("out.zarr")[0, 0] = 1
+    with open("out.bin", "r+b") as out:
+        out.write(os.urandom(8))
+    return 1
+""", {"out.bin": ""})
+    assert job.answer() == job.answer() == 11
 
 
 def test_a_large_file_counts_even_if_its_time_is_put_back(tmp_path):
@@ -168,6 +227,7 @@ def test_what_cannot_be_compared_is_named_and_needs_the_users_word(tmp_path):
     "rng = np.random.default_rng(2**127 + setting)\nvalue = lambda: rng.random() * 0 + 1",
     "rng = np.random.Generator(np.random.PCG64(setting).jumped())\nvalue = lambda: rng.random() * 0 + 1",
     "import random\nrng = random.Random(setting)\nrng.random()\nvalue = lambda: rng.random() * 0 + 1",
+    "np.random.seed(setting)\nvalue = lambda: np.random.normal() * 0 + 1",
     "np.random.seed(setting)\nvalue = lambda: 1", "np.random.seed(0)\nnp.random.rand(setting)\nvalue = lambda: 1"])
 def test_another_seed_is_refused(tmp_path, definitions):
     job = Stopped(tmp_path, definitions)
@@ -234,6 +294,13 @@ def test_a_netcdf_file_that_a_callback_opens_counts(tmp_path, statement):
 def test_a_file_that_a_callback_has_another_program_read_counts(tmp_path):
     job = Stopped(tmp_path, "value = lambda: float(os.popen('cat gain.txt').read())", {"gain.txt": "1"})
     job.write({"gain.txt": "2"})
+    job.refusal()
+
+
+@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
+def test_a_setting_that_only_an_installed_package_names_counts(tmp_path):
+    job = Stopped(tmp_path, "import physics\nphysics.GAIN = setting\nvalue = lambda: physics.gain()", package("GAIN"))
+    job.write(setting(2))
     job.refusal()
 
 

@@ -1,0 +1,15 @@
+# A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A tester of the fingerprint's fixes, by changing a setting between a stop and a resume.
+
+**How it showed.** With `update_wrapper(partial(f, gain), f)` as a callback's function, the gain was changed, and the resume used both values, with status 0. The same for the other two.
+
+**Cause.** An object with `__wrapped__` counted as that function alone. All objects of `threading` and `contextvars` were taken to hold no value.
+
+**Fix.** A partial counts by its arguments, whatever its name. The other two count by their values where the analyst's code holds them in a variable or an attribute.
+
+**Test.** Three cases of `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`.
+
+**Cost.** None.
