@@ -4,7 +4,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 
 **Found by.** A tester of the fingerprint's fixes, by writing results to a file that was mapped with `mode="r+"`.
 
-**How it showed.** With `put(out)` or `outs["u"][i] = x` in a callback, the job failed with "an input file has changed since the job began". It ran before [such maps counted](changed-input-that-is-open-for-writing-is-mixed.md).
+**How it showed.** With `put(out)` or `outs["u"][i] = x` in a callback, the job failed with "an input file has changed since the job began", or its resume was refused. It ran before [such maps counted](changed-input-that-is-open-for-writing-is-mixed.md).
 
 **Cause.** NumPy maps a file for writing unless told otherwise, so only what a function does with the variable tells input from output. That is not followed into calls and containers.
 
