@@ -495,3 +495,11 @@ def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor
     leader.process.send_signal(signal.SIGCONT)
     leader.wait()
     assert leader.stdout + other.stdout == "the end\n"
+
+
+@pytest.mark.known_issue("restored-backup-cannot-be-resumed")
+def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
+    write(jobs, CHAIN)
+    advice = stop(jobs, start(jobs))
+    subprocess.run("cp -a ones.nc copy && mv copy ones.nc", shell=True, cwd=jobs.folder, check=True)
+    assert printed(jobs, advice) == "was held\n"
