@@ -4,7 +4,7 @@ Group: library. Kind: hang. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of the fixes for states, by reading.
 
-**How it showed.** A callback put 60 levels of `tree = tree, tree` into its state, and the job stood still.
+**How it showed.** A callback put 25 levels of `tree = tree, tree` into its state, and the job took 15 s, against 0.7 s for 20 levels. The test has 60, and was not waited for on the old code.
 
 **Cause.** `can_change` recursed into every tuple as often as it was held, and as deeply as tuples were nested.
 

@@ -514,13 +514,14 @@ print("the end", file=open("told", "a"), flush=True)
 def test_a_script_may_remove_its_jobs_directories_before_it_ends(script, tmp_path):
     path = script("""
         import os, shutil
-        import blockwork as bw
+        import blockwork as bw, numpy as np
 
         os.mkdir("scratch")
         os.chdir("scratch")
-        for _ in range(4):
-            job = bw.Job(blocks=1)
-            job.load(lambda: 0)
+        for number in range(2):
+            job = bw.Job(cells=1, blocks=1)
+            job.load(lambda: np.zeros(1))
+            job.write_field(f"{number}.nc", cells=lambda cells: cells)
             job.run(processes=1)
         shutil.rmtree(os.getcwd())
     """)
