@@ -91,6 +91,15 @@ def test_an_output_is_known_without_extended_attributes(tmp_path, poor_disk, nam
     assert blockwork(CENSUS, f"-o {name}", cwd=tmp_path).returncode == 2
 
 
+def test_a_folder_that_is_given_the_name_of_a_seal_is_kept(tmp_path, poor_disk):
+    blockwork(CENSUS, "-o out.csv", cwd=tmp_path).check_returncode()
+    [seal] = tmp_path.glob(".seal-*")
+    (thesis := tmp_path / f"{seal.name}0/thesis").parent.mkdir()
+    thesis.touch()
+    blockwork(CENSUS, "-o out.csv", cwd=tmp_path).check_returncode()
+    assert thesis.exists() and not seal.exists()
+
+
 def test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept(tmp_path, poor_disk):
     blockwork(CENSUS, "-o out.zarr", cwd=tmp_path).check_returncode()
     (tmp_path / "mine").mkdir()

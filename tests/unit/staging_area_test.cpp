@@ -179,6 +179,19 @@ TEST(SwappedArea, NothingIsDeletedBehindTheLinksInIt) {
   EXPECT_EQ(read_file(home / "thesis"), "precious");
 }
 
+TEST(SwappedArea, AFolderOfOursThatIsGivenItsNameLosesNothing) {
+  const storage_rig::Scratch project;
+  const Launcher first(project / "out.csv");
+  const fs::path area = project / storage::names_in(project / ".")->at(0);
+  first.clean_up();
+  ASSERT_EQ(mkdir(area.c_str(), 0700), 0);
+  for (const char* name : {"empty", "markers"}) fs::create_directory(area / name);
+  std::ofstream(area / "markers/thesis") << "precious";
+  Launcher(project / "out.csv").run();
+  EXPECT_EQ(read_file(area / "markers/thesis"), "precious");
+  EXPECT_TRUE(fs::exists(area / "empty"));
+}
+
 TEST_P(Staging, AnInputStaysUnderWhateverNameItIsRead) {
   Launcher(path).run();
   fs::create_symlink(path.extension() == ".zarr" ? path / "noise" : path, dir / "input");

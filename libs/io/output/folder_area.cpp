@@ -17,6 +17,7 @@
 #include "base/threads.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_draft.hpp"
+#include "io/output/piece.hpp"
 
 namespace bw::io {
 namespace {
@@ -124,10 +125,14 @@ class FolderArea final : public StagingArea {
     if (!is_own()) return;
     const fs::path markers = marker().parent_path();
     ::unlink(marker().c_str());
-    if (is_over) {
-      for (const std::string& name : names_in(markers)) ::unlink((markers / name).c_str());
+    if (is_over) {  // Only what we would make, since any folder of ours can be given this name.
+      for (const std::string& name : names_in(markers)) {
+        if (name.starts_with(on_network) || name.starts_with(on_own_disk)) {
+          ::unlink((markers / name).c_str());
+        }
+      }
       for (const std::string& name : names_in(root())) {
-        if (!name.starts_with(attempt_prefix)) ::rmdir((root() / name).c_str());
+        if (name.starts_with(pieces_prefix)) ::rmdir((root() / name).c_str());
       }
     }
     ::rmdir(markers.c_str());

@@ -97,7 +97,12 @@ class FolderDraft final : public Draft {
     sync_directory(destination_, around);
     if (labels.empty()) return;
     for (const std::string& label : label_files_in(destination_, around)) {
-      if (label != labels.front()) ::rename((around / label).c_str(), (folder_ / label).c_str());
+      // Anyone here can give a folder of ours such a name, but none can be renamed over a file.
+      const fs::path aside = folder_ / label;
+      if (label != labels.front() &&
+          Fd(::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))) {
+        ::rename((around / label).c_str(), aside.c_str());
+      }
     }
   }
 

@@ -31,7 +31,9 @@ std::string name_of_file(const Receipt& receipt, Hash piece, std::size_t index) 
                      receipt.block.value, piece.high, piece.low, index);
 }
 
-std::string prefix_of_folders(RunId run) { return fmt::format("pieces-{:016x}-", run.value); }
+std::string prefix_of_folders(RunId run) {
+  return fmt::format("{}{:016x}-", pieces_prefix, run.value);
+}
 
 }  // namespace
 

@@ -14,6 +14,8 @@
 
 namespace bw::io {
 
+inline constexpr std::string_view pieces_prefix = "pieces-";  // of their folders in a staging area
+
 // What the writer will do with the parts.
 enum class Use : std::uint8_t {
   copy,   // it copies them into the output, so they are staged as one file

@@ -1,0 +1,15 @@
+# A private folder that was given the staging area's name lost files
+
+Group: security. Kind: security. Rank: 2. State: fixed.
+
+**Found by.** A tester of the fixes for security, as a second account.
+
+**How it showed.** He renamed a folder of mode 700 in the project's folder to the area's name. `blockwork synth` deleted the files in its subfolder `markers`.
+
+**Cause.** The folder passes for our own, which it is, and the cleaning up took every file in `markers` and every empty subfolder.
+
+**Fix.** It takes only the names that markers and folders of pieces have. By reading, a subfolder whose name begins with `attempt-` is still taken for an attempt.
+
+**Test.** `staging_area_test.cpp`: `SwappedArea.AFolderOfOursThatIsGivenItsNameLosesNothing`
+
+**Cost.** None.
