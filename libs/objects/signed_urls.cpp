@@ -47,14 +47,23 @@ bool comes_with_a_signature(const Parameter& one) {
   constexpr std::array names{
       "awsaccesskeyid", "googleaccessid", "expires", "key-pair-id", "policy", "se", "st",
       "skoid",          "sktid",          "ske",     "skt"};
-  return is_signature(one) || one.name.starts_with("x-amz-") || one.name.starts_with("x-goog-") ||
+  return one.name.starts_with("x-amz-") || one.name.starts_with("x-goog-") ||
          std::ranges::count(names, one.name) > 0;
 }
 
 bool may_be_secret(const Parameter& one) {
   const auto is_in_name = [&](const char* word) { return one.name.find(word) != none; };
-  return std::ranges::any_of(std::array{"token", "key", "secret", "passw"}, is_in_name) &&
+  return (is_signature(one) ||
+          std::ranges::any_of(std::array{"token", "key", "secret", "passw"}, is_in_name)) &&
          one.text.find("=~") != one.name.size();
+}
+
+// A signature with none of the usual company may itself say which file is meant.
+bool is_presigned(const std::vector<Parameter>& parameters) {
+  const auto is_usual = [](const Parameter& one) {
+    return comes_with_a_signature(one) || one.name == "sv";
+  };
+  return std::ranges::any_of(parameters, is_signature) && std::ranges::any_of(parameters, is_usual);
 }
 
 // Any other secret may be all that tells two files apart, so a digest stands in for it.
@@ -62,11 +71,11 @@ std::string name_of(std::string_view url) {
   const std::size_t mark = url.find('?');
   if (mark == none || !is_web(url)) return std::string(url);
   const std::vector<Parameter> parameters = parameters_of(url.substr(mark + 1));
-  const bool is_signed = std::ranges::any_of(parameters, is_signature);
+  const bool is_signed = is_presigned(parameters);
   if (!is_signed && std::ranges::none_of(parameters, may_be_secret)) return std::string(url);
   std::string name(url.substr(0, mark));
   for (const Parameter& one : parameters) {
-    if (is_signed && comes_with_a_signature(one)) continue;
+    if (is_signed && (is_signature(one) || comes_with_a_signature(one))) continue;
     name += name.size() == mark ? '?' : '&';
     name += may_be_secret(one) ? one.name + "=~" + md5_in_hex(one.text).substr(0, 16) : one.text;
   }

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <blockwork/errors.hpp>
+#include <blockwork/io/dataset.hpp>
+
 namespace bw::objects {
 namespace {
 
@@ -21,6 +24,21 @@ TEST(SignedUrls, TokensAreHiddenButStillTellFilesApart) {
   EXPECT_EQ(keep_signature(first), first);
   EXPECT_EQ(with_signature(first), "https://h/get?token=first");
   EXPECT_EQ(with_signature(second), "https://h/get?token=second");
+}
+
+TEST(SignedUrls, ASignatureThatStandsAloneMaySayWhichFileItIs) {
+  const std::vector<std::string> urls = {"https://h/get?signature=one",
+                                         "https://h/get?signature=2"};
+  const std::vector<std::string> names = expand_urls(urls);
+  EXPECT_EQ(names[0].find("one"), std::string::npos);
+  EXPECT_EQ(expand_urls(names), names);
+  for (const int i : {0, 1}) EXPECT_EQ(with_signature(names[i]), urls[i]);
+}
+
+TEST(SignedUrls, TwoThatWouldHaveOneNameAreRefused) {
+  const std::string url = "https://h/get?st=2020&sig=a";
+  EXPECT_THROW(expand_urls({url, "https://h/get?st=2021&sig=b"}), BadInput);
+  EXPECT_EQ(expand_urls({url, url}).size(), 2);
 }
 
 TEST(SignedUrls, TheSignatureOfAStoreIsForItsChunksAndNothingElse) {

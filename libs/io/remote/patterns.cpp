@@ -5,6 +5,7 @@
 #include <fnmatch.h>
 
 #include <blockwork/io/dataset.hpp>
+#include <map>
 #include <set>
 
 #include "base/threads.hpp"
@@ -105,8 +106,12 @@ std::vector<std::string> names_beneath(const std::string& folder, const std::str
 
 std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
   std::vector<std::string> all;
+  std::map<std::string, std::string> signed_by_name;
   for (const std::string& given : paths) {
     const std::string path = objects::keep_signature(given);
+    if (path != given && signed_by_name.emplace(path, given).first->second != given) {
+      io::refuse(path, "is given with two signatures; if they are two files, download them");
+    }
     if (!objects::is_url(path) || io::first_wildcard(path, 0) == io::none) {
       all.push_back(path);
       continue;
