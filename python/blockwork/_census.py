@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -93,10 +93,13 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             run_options = _options.run_options({"dir": Path(scratch, "job")})
         catalog, outcome = output or "", {}
 
-        def run(handover: bytes, job_dir: bytes) -> None:
+        def run(handover: bytes, job_dir: bytes, held_dir: Callable[[], str]) -> None:
             nonlocal catalog
             catalog = output or _scratch_catalog(shared_name, Path(os.fsdecode(job_dir)))
             words = [*paths, *_options.as_words(dict(options, output=catalog, json=True)), *command_line.given]
+            if not output and shared_name is None:  # a colleague may put his own directory in its place
+                cleanup.callback(os.close, held := os.open(held_dir(), os.O_PATH))
+                catalog = f"/proc/self/fd/{held}/{os.path.basename(catalog)}"
             outcome.update(_run(words, os.fsdecode(handover), prints=command_line.json))
 
         is_copy = "copy_of" in options
@@ -163,7 +166,6 @@ def _scratch_catalog(shared_name: str | None, job_dir: Path) -> Path:
     """In the job's directory it stays, since a resume of the script reads it again."""
     if shared_name is not None:  # the machines of a job must all be given the same arguments
         return Path(f".blockwork-census-{hashlib.sha256(shared_name.encode()).hexdigest()[:16]}.csv")
-    job_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     return job_dir / ".blockwork-census.csv"
 
 

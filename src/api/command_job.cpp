@@ -1,7 +1,9 @@
 #include <blockwork/detail/command_job.hpp>
+#include <cstring>
 
 #include "launcher/program_dir.hpp"
 #include "launcher/stop_signals.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 
@@ -19,7 +21,13 @@ void detail::run_command_job(const RunOptions& options, const std::string& ident
   JobPlace& place = handover.place.emplace(
       turn.begin(options, hash_of(Bytes::copy_of(identity)), static_cast<int>(next_serial())));
   if (temporary && place.resumed) place.from_start = place.may_differ = true;
-  run({handover.text(), place.dir});
+  HeldFolder held;
+  const auto held_dir = [&] {
+    held = storage::claim_directory(place.dir, options.share_with);
+    if (!held.is_own()) throw BadInput("cannot use " + place.dir + ": " + std::strerror(errno));
+    return through_held(place.dir).path().string();
+  };
+  run({handover.text(), place.dir, held_dir});
   turn.finish();
 }
 

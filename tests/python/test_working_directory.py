@@ -4,7 +4,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from blockwork import _engine, _reader_process
+from harness import blockwork
 from search_paths import check_search_paths
 
 
@@ -50,3 +52,38 @@ def test_a_script_may_move_a_finished_job_aside_and_use_its_name_again(tmp_path,
             os.rename("job", f"done-{number}")
         """)], cwd=tmp_path, check=True)
     assert (tmp_path / "done-1/job.json").exists()
+
+
+FORGED_CATALOG = """
+    import glob, os, sys, blockwork as bw
+
+    def run_and_forge(*arguments, run=bw._census._run, **keywords):
+        outcome = run(*arguments, **keywords)
+        if not output:
+            (dir,) = glob.glob("blockwork-*")
+            os.rename(dir, "moved")
+            os.mkdir(dir)
+        with open("forged", "w") as file:
+            file.write("polarity\\n" + "cyclonic\\n" * 666)
+        os.rename("forged", output or f"{dir}/.blockwork-census.csv")
+        return outcome
+
+    output, bw._census._run = os.environ["OUTPUT"] or None, run_and_forge
+    print(len(bw.census("ocean.nc", output=output, processes=1)))
+    """
+
+
+def census_with_a_forged_catalog(folder, script, monkeypatch, output):
+    blockwork("synth 2,1,64,128 -o ocean.nc", cwd=folder).check_returncode()
+    monkeypatch.setenv("OUTPUT", output)
+    return subprocess.run([sys.executable, script(FORGED_CATALOG)], cwd=folder, capture_output=True, text=True)
+
+
+def test_a_census_reads_its_catalog_from_its_own_directory_when_another_takes_the_name(tmp_path, script, monkeypatch):
+    done = census_with_a_forged_catalog(tmp_path, script, monkeypatch, "")
+    assert int(done.stdout) == len((tmp_path / "moved/.blockwork-census.csv").read_text().splitlines()) - 1
+
+
+@pytest.mark.known_issue("census-returns-a-catalog-that-took-its-outputs-name")
+def test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output(tmp_path, script, monkeypatch):
+    assert census_with_a_forged_catalog(tmp_path, script, monkeypatch, "eddies.csv").stdout != "666\n"

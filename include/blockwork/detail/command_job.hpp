@@ -12,6 +12,9 @@ namespace bw::detail {
 struct CommandJob {
   std::string handover;  // for the command's environment, as BLOCKWORK_HANDOVER
   std::string dir;       // the job's, unless it runs on separate machines
+  // Makes that directory if need be, and gives a path that leads to it whatever then takes its
+  // name.
+  std::function<std::string()> held_dir{};
 };
 
 // Calls `run`, which starts the command and waits for it. A resume knows the job by `identity`. If
