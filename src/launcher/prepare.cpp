@@ -10,6 +10,7 @@
 #include "launcher/failed_start.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/resources.hpp"
+#include "objects/access.hpp"
 #include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/fingerprint.hpp"
@@ -248,6 +249,13 @@ LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFi
 }
 
 void warn_if_unencrypted(const LedgerPlace& ledger) {
+  if (ledger
+          .is_in_object_store()) {  // Requests are signed, so only those on their path can attack.
+    const std::string url = objects::access_to(ledger.endpoints[0])->endpoint;
+    const bool is_here = url.starts_with("http://127.") || url.starts_with("http://localhost:");
+    if (!url.starts_with("http://") || is_here) return;
+    return say(fmt::format("anyone on the way to {} can read and change this job; use https", url));
+  }
   for (const std::string& url : ledger.endpoints) {
     if (!url.starts_with("http://")) continue;  // loopback too is open to other accounts
     return say(fmt::format("anyone who can reach {} can read and change this job; use https", url));

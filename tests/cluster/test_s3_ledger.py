@@ -191,3 +191,11 @@ def test_a_job_ends_though_three_requests_take_longer_than_a_call_of_the_ledger_
     drill = "--blocks 1,2,2 --rounds 2"
     job = jobs.start("drill", drill, f"--machines 2 --processes 1 --failure-timeout 10 --ledger {LEDGER}")
     assert job.outcome()["answer"] == drill_answer(drill)
+
+
+@pytest.mark.parametrize("host, warns", [("127.0.0.1", False), ("0.0.0.0", True)])
+def test_a_store_that_is_reached_over_a_network_without_tls_is_warned_of(jobs, s3, monkeypatch, host, warns):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", s3.endpoint.replace("127.0.0.1", host))  # both lead to this host
+    job = jobs.start("drill --blocks 1,2,2 --rounds 2 --processes 1 --ledger", LEDGER)
+    job.outcome()
+    assert ("use https" in job.stderr) == warns
