@@ -8,7 +8,7 @@ of its own, as for an array in `_Netcdf4Dimid`.
 **Cause.** The library copies the whole name into a buffer that by its documents needs 257 bytes, and it ran with all the user's rights.
 
 **Fix.** The buffer holds the longest name that HDF5 allows, and such an attribute is passed over. For the overruns that remain in the libraries, each
-NetCDF-4 file gets a process of its own under seccomp. That can read files, but cannot change one, use the network, start a program or take over 4 GB.
+NetCDF-4 file gets a process of its own under seccomp. That can read files, but cannot change one, use the network, start a program or take over 768 MB.
 Its parent fetches remote bytes for it, and checks the index that it returns.
 
 **Test.** `test_headers.py::test_an_attribute_with_a_very_long_name_is_passed_over`, `confined_inspection_test.cpp`

@@ -270,7 +270,7 @@ void JobDir::check_no_later_jobs() const {
       fmt::format("{} is in the way; use an empty --dir", later_job(numbers[0]).string()));
 }
 
-JobFile JobDir::read() const { return job_from(read_file(path_ / "job.json")); }
+JobFile JobDir::read() const { return job_from(read_anyones_file(path_ / "job.json")); }
 
 JobFile JobDir::read_trusted() const {
   constexpr std::uint64_t max_bytes = 64 << 20;

@@ -6,7 +6,7 @@ namespace bw {
 
 std::optional<Profile> Profile::read(const fs::path& file) {
   try {
-    return from_bytes<Profile>(Bytes::copy_of(read_file(file).value_or("")));
+    return from_bytes<Profile>(Bytes::copy_of(read_anyones_file(file).value_or("")));
   } catch (const Malformed&) {
     return std::nullopt;
   }

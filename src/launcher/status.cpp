@@ -136,7 +136,7 @@ void write_record_copy(const fs::path& copy, const Record& record, Durable durab
 
 std::optional<Record> read_record_copy(const fs::path& copy) {
   try {
-    const Bytes checked = Bytes::copy_of(read_file(copy).value_or(""));
+    const Bytes checked = Bytes::copy_of(read_anyones_file(copy).value_or(""));
     return decode_record(storage::unwrap_checked(0, checked).value_or(Bytes()));
   } catch (const Malformed&) {
     return std::nullopt;

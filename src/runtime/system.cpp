@@ -183,7 +183,7 @@ std::uint64_t thread_clock_ticks(pid_t process, pid_t thread) {
   return user + system;
 }
 
-std::optional<std::string> read_file(const fs::path& path) {
+static std::optional<std::string> read_up_to(std::uint64_t max_bytes, const fs::path& path) {
   const storage::File file(path, O_RDONLY);
   const std::optional<storage::FileStatus> status = file.status();
   if (!status || !status->regular) return std::nullopt;  // a pipe or a device may never end
@@ -192,8 +192,18 @@ std::optional<std::string> read_file(const fs::path& path) {
   for (ssize_t count = 0; (count = read(file.fd(), part.data(), part.size())) != 0;) {
     if (count < 0 && errno != EINTR) break;
     if (count > 0) text.append(part.data(), count);
+    if (std::max<std::uint64_t>(status->bytes, text.size()) > max_bytes) {
+      throw BadInput(path.string() + " is too large to be a job's; move it away");
+    }
   }
   return text;
+}
+
+std::optional<std::string> read_file(const fs::path& path) { return read_up_to(UINT64_MAX, path); }
+
+std::optional<std::string> read_anyones_file(const fs::path& path) {
+  constexpr std::uint64_t max_bytes = 1 << 30;
+  return read_up_to(max_bytes, path);
 }
 
 void replace_file(const fs::path& path, std::string_view text, Durable durable, Readers readers) {

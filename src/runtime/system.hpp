@@ -73,6 +73,8 @@ char thread_state(pid_t process, pid_t thread);
 std::uint64_t thread_clock_ticks(pid_t process, pid_t thread);
 
 std::optional<std::string> read_file(const fs::path& path);
+// For a file that may be another account's. Throws BadInput if it is absurdly large.
+std::optional<std::string> read_anyones_file(const fs::path& path);
 
 // The file appears whole or not at all. Throws JobFailed.
 void replace_file(const fs::path& path, std::string_view text, Durable durable,

@@ -291,6 +291,15 @@ def test_status_does_not_wait_at_a_named_pipe(jobs):
     assert blockwork("status", jobs.folder).returncode == 2
 
 
+@pytest.mark.parametrize("name", ["job.json", "logs/m0.jsonl", "logs/m0-*.profile"])
+def test_the_report_refuses_a_file_that_claims_to_be_huge(jobs, name):
+    job = jobs.start("drill", DRILL, LAYOUT)
+    job.outcome()
+    os.truncate(file := next(job.dir.glob(name)), 1 << 31)
+    done = blockwork("report", job.dir, "-o", jobs.folder / "report.html")
+    assert done.returncode == 2 and f"{file} is too large" in done.stderr
+
+
 @needs_root
 def test_a_directory_that_keeps_changing_places_with_a_dangling_link_is_never_taken(jobs):
     dir, link = jobs.folder / "job", jobs.folder / "link"

@@ -24,7 +24,7 @@ struct Logs {
 };
 
 void read_events(const fs::path& file, std::vector<Json>& events) {
-  std::istringstream lines(bw::read_file(file).value_or(""));
+  std::istringstream lines(bw::read_anyones_file(file).value_or(""));
   for (std::string line; std::getline(lines, line);) {
     Json note = Json::parse(bw::EventLog::last_note_in(line), nullptr, false);
     if (note.is_object() && note["time"].is_number() && note["event"].is_string()) {
