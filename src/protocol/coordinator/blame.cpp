@@ -58,13 +58,15 @@ bool fails_on_every_machine(const Incident& incident, const Health& health,
 }
 
 // The few machines that are left would have to take the blocks of all the others to fail as well.
+// One that has been released does not count, since in a long round each may be unlucky in turn.
 bool fails_on_nearly_all(const Incident& incident, const Health& health,
                          std::span<const std::string> candidates) {
   constexpr std::size_t machines_for_each_spared = 8;
   if (candidates.size() <= machines_for_each_spared) return false;
   std::size_t spared = 0;
   return std::ranges::all_of(candidates, [&](const std::string& machine) {
-    if (!are_alike(incident, health.of(machine).last)) ++spared;
+    const MachineHistory& history = health.of(machine);
+    if (!history.quarantined || !are_alike(incident, history.last)) ++spared;
     return spared * machines_for_each_spared < candidates.size();
   });
 }

@@ -186,6 +186,17 @@ TEST(Quarantine, TheJobIsBlamedOnlyOnceAnotherMachineHasNotHelped) {
   }
 }
 
+TEST(Quarantine, MachinesThatFailedOneAfterAnotherAndWereReleasedDoNotFailTheJob) {
+  const std::vector<std::string> nine{"a", "b", "c", "d", "e", "f", "g", "h", "i"};
+  std::vector<Incident> incidents;
+  incidents.reserve(8);
+  for (std::uint32_t i = 0; i < 8; ++i) incidents.push_back(at(Kind::threw, nine[i].c_str(), i));
+  Health health = after(incidents);
+  EXPECT_TRUE(is_fault_of_job(incidents.back(), health, nine));
+  health.machines.at("a").quarantined = false;
+  EXPECT_FALSE(is_fault_of_job(incidents.back(), health, nine));
+}
+
 TEST(Quarantine, ThousandsOfFailuresFitInTheLedger) {
   Health health;
   for (int i = 0; i < 4096; ++i) {
