@@ -12,15 +12,18 @@ namespace {
 
 constexpr Clock::duration profile_interval = 5s;
 
+std::string describe_commit(const Status& status) {
+  if (!status.record || !status.record->commit) return "no round is saved";
+  return fmt::format("round {} is saved", status.record->commit->round.value);
+}
+
 // Says what work is lost when a job is stopped without a last commit.
 std::string describe_loss(const Status& status) {
   if (status.state == JobState::starting || !status.record) return "stopped by a signal";
-  const auto& commit = status.record->commit;
   return fmt::format(
       "stopped by a signal before one more commit could be made: {}, and {:.0f} s of work will be "
       "done again",
-      commit ? fmt::format("round {} is saved", commit->round.value) : "no round is saved",
-      status.unsaved.count());
+      describe_commit(status), status.unsaved.count());
 }
 
 class Watch {
@@ -62,7 +65,11 @@ class Watch {
       if (!any_running) {
         stop(job_.file.node ? "this machine's node has died" : "every machine has died");
       }
-      if (StopSignals::count() > 0) wind_down(status);
+      if (StopSignals::count() > 0) {
+        wind_down(status);
+      } else {
+        before_signal_ = {status.round, status.counters.recoveries};
+      }
     }
   }
 
@@ -116,9 +123,17 @@ class Watch {
     const bool saved = status.counters.commits > stopping_->commits;
     const bool cannot_save =
         !status.saving || status.state == JobState::paused || status.state == JobState::starting;
-    if (saved || cannot_save || StopSignals::count() > 1 || Clock::now() > stopping_->deadline) {
-      stop(saved ? "stopped by a signal, after saving" : describe_loss(status));
+    if (!saved && !cannot_save && StopSignals::count() == 1 && Clock::now() <= stopping_->deadline)
+      return;
+    // The signal itself may have ended workers, and the next commit then saves little or nothing.
+    const Round kept = status.committed_round.value_or(Round());
+    if (status.counters.recoveries > before_signal_.recoveries && kept < before_signal_.round) {
+      stop(fmt::format(
+          "stopped by a signal, and a recovery has set it back: {}, and the work up to round {} "
+          "will be done again",
+          describe_commit(status), before_signal_.round.value));
     }
+    stop(saved ? "stopped by a signal, after saving" : describe_loss(status));
   }
 
   [[noreturn]] void stop(std::string_view why) {
@@ -131,6 +146,11 @@ class Watch {
     std::uint64_t commits = 0;
   };
 
+  struct Reached {
+    Round round;
+    std::uint64_t recoveries = 0;
+  };
+
   const PreparedJob& job_;
   Machines& machines_;
   LedgerClient& ledger_;
@@ -141,6 +161,7 @@ class Watch {
   DependencyFile dependencies_;
   std::optional<Epoch> synced_epoch_;
   std::uint64_t seen_version_ = 0;
+  Reached before_signal_;
   std::optional<Stopping> stopping_;
 };
 

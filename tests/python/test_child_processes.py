@@ -1,5 +1,6 @@
 """What callbacks start, and what they leave behind."""
 
+import re
 import signal
 import sys
 
@@ -78,6 +79,32 @@ job.run()
     send_signal([*job.processes(), *readers], signal.SIGTERM)
     assert job.wait() == 1 and "after saving" in job.stderr, job.stderr
     assert "worker-lost" not in [note["event"] for note in job.events()]
+
+
+def test_a_commit_after_sigterm_has_set_the_job_back_is_not_passed_off_as_saving_it(jobs, script):
+    dir = jobs.folder / "job"
+    job = jobs.spawn([sys.executable, script("""
+import os, subprocess, time
+import blockwork as bw
+def count(number):
+    if os.path.exists("waiting"):
+        time.sleep(0.2)  # so that the job cannot catch up
+    elif number == 150:
+        subprocess.run(["sh", "-c", "echo $$ > waiting; exec sleep 1000"])
+    time.sleep(0.01)
+    return number + 1
+job = bw.Job(blocks=1)
+job.load(lambda: 0, rereadable=True)
+with job.repeat(10**6):
+    job.each(count)
+    job.merge(int, lambda a, b: a + b)
+job.run()
+"""), *"--machines 2 --processes 1 --commit 10000000 --dir".split(), dir], dir)
+    note = jobs.folder / "waiting"
+    child = int(wait_until(lambda: note.exists() and note.read_text(), "the child"))
+    wait_until(lambda: re.search(r"round \d{3},", job.stderr), "the launcher to show the round")
+    send_signal([job.process.pid, *set(job.processes()) - {job.process.pid}, child], signal.SIGTERM)
+    assert job.wait() == 1 and "after saving" not in job.stderr and "done again" in job.stderr, job.stderr
 
 
 def test_a_worker_that_keeps_dying_between_callbacks_fails_the_job(start):
