@@ -43,7 +43,9 @@ def test_what_a_callback_starts_obeys_sigterm_and_ends_with_the_job(start, work)
 
 @pytest.mark.parametrize("children_first", [False, True])
 def test_no_callback_goes_on_whose_child_a_batch_system_has_ended(jobs, start, children_first):
-    job = start("subprocess.run(['sh', '-c', f'echo $$ > child{number}; exec sleep 1000']); "
+    # A replay starts no second child, which would outlive the launcher when the test kills that.
+    job = start("os.path.exists(f'child{number}') or "
+                "subprocess.run(['sh', '-c', f'echo $$ > child{number}; exec sleep 1000']); "
                 "pathlib.Path(f'reaped{number}').touch(); time.sleep(1000)")
     notes = [jobs.folder / f"child{number}" for number in range(2)]
     wait_until(lambda: all(note.exists() and note.read_text() for note in notes), "both children")
