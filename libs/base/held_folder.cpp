@@ -198,7 +198,13 @@ HeldFolder HeldFolder::anyones(const Path& name) {
   return opened.fd ? HeldFolder(enter(std::move(opened))) : HeldFolder();
 }
 
-bool HeldFolder::is_own() const { return hold_ && renew(*hold_) && judge(*hold_).empty(); }
+// It leaves errno alone, which may say why the folder could not be made.
+bool HeldFolder::is_own() const {
+  const int reason = errno;
+  const bool is_ours = hold_ && renew(*hold_) && judge(*hold_).empty();
+  errno = reason;
+  return is_ours;
+}
 
 bool HeldFolder::has_its_name() const {
   std::error_code absent;
