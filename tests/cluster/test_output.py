@@ -150,6 +150,16 @@ def test_a_finished_job_writes_a_zarr_field_again(jobs):
     assert load.check(jobs.resume(job).outcome(), jobs.folder)
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_the_removal_of_the_staging_area_is_synced(jobs):
+    trace = jobs.folder / "trace"
+    tracer = words("strace -y -z -e trace=rmdir,unlinkat,fsync -o", trace)
+    job = jobs.spawn([*tracer, *Writing().command, *words(LAYOUT, "--dir job")], jobs.folder / "job")
+    assert job.wait() == 0, job.stderr
+    _, removed, afterwards = trace.read_text().rpartition('-staged"')
+    assert removed and f"<{jobs.folder}>)" in afterwards
+
+
 def start_one_machine_held(jobs, load):
     """It cannot write to the ledger, and so cannot begin, until the shim lets its syncs through."""
     shim = Shim.create(jobs.folder / "dials")
@@ -375,6 +385,19 @@ def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_miss
     assert not load.field.exists()
     away.rename(first)
     assert cluster.start().answers(cluster) and leftovers(jobs.folder) == []
+
+
+def test_an_earlier_output_does_not_stand_in_for_a_missing_piece(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice")
+    run(jobs, load, LAYOUT)  # with other rolls: a chunk that has the very same bytes may stand in
+    commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
+    for machine in cluster:
+        machine.kill()
+    for file in staged_files(jobs.folder):
+        if file.suffix == ".1":  # the chunks of the rolls
+            file.unlink()
+    cluster.start().release()
+    assert all(machine.node.wait() == 1 and "is missing" in machine.node.stderr for machine in cluster)
 
 
 @pytest.mark.known_issue("a-lost-staged-piece-is-not-made-again")

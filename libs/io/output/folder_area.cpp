@@ -136,7 +136,10 @@ class FolderArea final : public StagingArea {
       }
     }
     ::rmdir(markers.c_str());
-    ::rmdir(name_of_root().c_str());
+    if (::rmdir(name_of_root().c_str()) != 0) return;
+    // Or a loss of power could bring the area back, when nobody is left to remove it.
+    const Fd folder(::open(target_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (folder) ::fsync(folder.get());
   }
 
   void begin_attempt(const std::string& name) override {
