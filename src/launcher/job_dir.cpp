@@ -111,9 +111,9 @@ bool is_local_store(const std::string& name) {
 
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
-  static const std::set<std::string> names = {"secret",       "ledger",       "etcd",
-                                              "last-record",  "shown-record", "noted-dependencies",
-                                              from_start_mark};
+  static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
+                                              "last-record",   "shown-record", "noted-dependencies",
+                                              "last-delivery", from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 

@@ -9,6 +9,7 @@
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
+//   last-delivery   the last run whose result this host knows to have been delivered
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   epoch-record  likewise, the first of the last epoch; only this one outlasts a loss of power
 //   logs/         m0.jsonl and so on, and a profile for each launch
@@ -132,6 +133,7 @@ class JobDir {
   }
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
+  fs::path last_delivery() const { return path_ / "last-delivery"; }
   fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }

@@ -85,6 +85,7 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
     has_printed = true;
     log.write(Event::delivered, "");
   });
+  note_delivery(job, record);
   if (!has_printed) point_elsewhere(record, delivery.machine, options);
   return std::move(delivery.result);
 }

@@ -49,16 +49,27 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
 
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
 // one, and delete their replicas of the commit as garbage.
-void check_not_gone_back(const PreparedJob& job, const LedgerReading& reading) {
-  const std::optional<Record> seen = last_known(job.dir).record;
-  const std::uint64_t version = reading.record ? reading.record->version : 0;
+void check_not_gone_back(const PreparedJob& job, const std::optional<Record>& seen,
+                         const std::optional<Record>& record) {
   if (!seen || seen->fingerprint != job.file.fingerprint) return;
-  if (reading.record && reading.record->run != seen->run) return;  // versions do not compare
-  if (!seen->commit || is_done(*seen) || version >= seen->version) return;
-  throw JobFailed(
-      fmt::format("the ledger has gone back from version {} to {}: put the right one in its place, "
-                  "or drop the commit with: {}",
-                  seen->version, version, job.resume_command(/*drops_commit=*/true)));
+  if (!seen->commit && !is_done(*seen)) return;
+  if (record && (record->run != seen->run || can_follow(*record, *seen))) return;
+  // The same command on an empty ledger may ask for a new run, but a resume does not.
+  if (!record && is_done(*seen) && !(job.resumed && job.file.node)) return;
+  throw JobFailed(fmt::format(
+      "the ledger has gone back: it lacks what version {} had saved; put the right one in its "
+      "place, or drop that with: {}",
+      seen->version, job.resume_command(/*drops_commit=*/true)));
+}
+
+// A run that is started again keeps its identity, but ends in a later epoch.
+std::string name_of_delivery(const Record& record) {
+  return fmt::format("{:016x} {}\n", record.run.value, record.view->epoch.value);
+}
+
+// Until then, the stores of a job that is done have the only copies of its result.
+bool was_delivered(const PreparedJob& job, const Record& record) {
+  return read_file(job.dir.last_delivery()) == name_of_delivery(record);
 }
 
 // Lets this host's stores serve the ledger's run, unless they may hold all that is left of another.
@@ -69,8 +80,8 @@ void hand_over_stores(const PreparedJob& job, const std::optional<Record>& recor
   for (const fs::path& store : stores_of(job)) {
     const std::optional<RunId> run = storage::run_of_store(store);
     if (!run || (record && record->run == run)) continue;
-    const bool is_over =
-        seen && seen->run == run && seen->outcome && (is_done(*seen) || !seen->commit);
+    const bool is_over = seen && seen->run == run && seen->outcome &&
+                         (is_done(*seen) ? was_delivered(job, *seen) : !seen->commit);
     if (!is_over && !job.from_start) {
       throw JobFailed(fmt::format(
           "the ledger has gone back: it {}, and this machine has replicas of an earlier one; put "
@@ -182,6 +193,13 @@ void note_part_taken(const PreparedJob& job, const Record& record) {
                            O_WRONLY | O_CREAT);
 }
 
+void note_delivery(const PreparedJob& job, const Record& record) {
+  try {
+    replace_file(job.dir.last_delivery(), name_of_delivery(record), Durable::no);
+  } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): the stores then keep their run
+  }
+}
+
 LedgerReading read_earlier_launches(const PreparedJob& job) {
   // A machine that is new to the job holds no result, so it starts its node without reading the
   // ledger first.
@@ -190,10 +208,12 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   if (const Joining& joining = job.setup.joining;
       joining.peer && joining.record && !job.from_start) {
     const std::optional<Record> seen = read_record_copy(job.dir.last_record());
-    if (!seen || (!seen->outcome && seen->run == joining.record->run &&
-                  seen->version <= joining.record->version))
+    if (!seen ||
+        (!seen->outcome && seen->run == joining.record->run && can_follow(*joining.record, *seen)))
       return {};
   }
+  // Before the ledger is read, since status may copy a newer record at any time.
+  const std::optional<Record> known = last_known(job.dir).record;
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {
@@ -213,7 +233,7 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   }
   if (!job.from_start) {
     if (!job.file.node) ledger.amend([](Record& /*record*/) { return false; });  // only reads it
-    check_not_gone_back(job, ledger.latest());
+    check_not_gone_back(job, known, ledger.latest().record);
     hand_over_stores(job, ledger.latest().record);
   }
   if (job.resumed) clear_failure(job, ledger);

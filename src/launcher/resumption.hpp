@@ -26,5 +26,8 @@ EarlierWork find_earlier_work(const PreparedJob& job);  // it changes nothing
 bool took_part_in(const PreparedJob& job, const Record& record);
 // Keeps that known. Call it before the record replaces the copy in the job's directory.
 void note_part_taken(const PreparedJob& job, const Record& record);
+// Call it once the result has been delivered, here or elsewhere. Only then may the stores be given
+// to another run without --from-start.
+void note_delivery(const PreparedJob& job, const Record& record);
 
 }  // namespace bw

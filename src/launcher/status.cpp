@@ -93,6 +93,9 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
 
 void remember_shown(const JobDir& dir, const Record& record) {
   if (!dir.is_own()) return;
+  // A ledger that has gone back must not wipe out the proof of that.
+  const std::optional<Record> known = last_known(dir).record;
+  if (known && known->run == record.run && !can_follow(record, *known)) return;
   try {
     write_record_copy(dir.shown_record(), record);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk

@@ -16,6 +16,12 @@ void LedgerView::learn(Record record) {
   }
   const std::optional<RunId> own = record_.view ? record_.run : context_.host.stored_run();
   if (own && record.run != own) return refuse_other_run();
+  if (record_.view && !can_follow(record, record_)) {
+    return context_.host.refuse(
+        {OutcomeKind::failed,
+         "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
+         "trusted"});
+  }
   if (!record_.view) context_.host.store().dedicate(record.run);
   if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance) {
     status_ = {};

@@ -4,6 +4,18 @@
 
 namespace bw {
 
+bool can_follow(const Record& record, const Record& seen) {
+  if (record.version < seen.version || record.counters.commits < seen.counters.commits)
+    return false;
+  if (record.counters.commits > seen.counters.commits || !record.commit) return true;
+  if (!seen.commit || record.commit->generation != seen.commit->generation) return false;
+  // Only the operator takes a result back, and then the commit goes with it.
+  const auto is_done = [](const Record& of) {
+    return of.outcome && of.outcome->kind == OutcomeKind::done;
+  };
+  return !is_done(seen) || is_done(record) || record.start_over;
+}
+
 std::optional<MachineId> View::find(std::string_view name) const {
   for (std::size_t i = 0; i < members.size(); ++i) {
     if (members[i].node.name == name) return MachineId(i);

@@ -121,6 +121,17 @@ def test_a_ledger_that_takes_no_writes_is_named(jobs):
     wait_until(lambda: "takes no writes" in job.stderr, lambda: job.stderr)
 
 
+def test_a_disk_that_is_too_full_for_the_directory_is_named(jobs):
+    in_namespace = words("unshare --map-root-user --mount")
+    if subprocess.run([*in_namespace, "true"], capture_output=True).returncode:
+        pytest.skip("mount namespaces cannot be made here")
+    (jobs.folder / "full").mkdir()
+    script = 'mount -t tmpfs -o nr_inodes=1,mode=700 disk full && exec "$0" drill --dir full/job'
+    refusal = subprocess.run([*in_namespace, "sh", "-c", script, BLOCKWORK], cwd=jobs.folder, text=True,
+                             capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert refusal.returncode == 2 and "No space left on device" in refusal.stderr
+
+
 def test_names_that_are_not_utf8_survive_a_resume(jobs):
     latin = os.fsdecode(b"mar\xe9e")
     home = jobs.folder / latin
@@ -201,3 +212,66 @@ def test_a_machine_does_not_join_a_run_that_others_have_begun_on_a_wrong_ledger(
     away.rename(ledger)
     outcome = jobs.resume(node).outcome()
     assert (outcome["answer"], outcome["recoveries"] > 0) == (probe.answer(), True)
+
+
+def test_a_result_that_was_not_delivered_outlasts_an_absent_ledger(jobs, start_node):
+    command = [BLOCKWORK, *words("drill --json")]
+    node = start_node("ash", ["sh", "-c", 'exec "$@" >/dev/full', "sh", *command], machines=1)
+    assert node.wait() == 1 and node.status()["state"] == "done"
+    away = (jobs.folder / "ledger").rename(jobs.folder / "away")
+    assert "the ledger has gone back" in start_node("ash", command, machines=1).outcome(exit_status=1)["reason"]
+    away.rename(jobs.folder / "ledger")
+    assert start_node("ash", command, machines=1).outcome()["answer"] == drill_answer("")
+
+
+def test_the_store_of_a_delivered_run_serves_a_new_run_but_no_resume_on_an_empty_ledger(jobs, start_node):
+    command = [BLOCKWORK, *words("drill --json")]
+    node = start_node("ash", command, machines=1)
+    assert node.outcome()["answer"] == drill_answer("")
+    shutil.rmtree(jobs.folder / "ledger")
+    assert "the ledger has gone back" in jobs.resume(node).outcome(exit_status=1)["reason"]
+    assert start_node("ash", command, machines=1).outcome()["answer"] == drill_answer("")
+
+
+def test_a_restored_ledger_is_refused_after_the_job_has_finished(jobs, probe, start_node):
+    node = stopped_after_a_commit(start_node, probe.command("--json --commit 3"), "ash")
+    ledger = jobs.folder / "ledger"
+    backup = shutil.copytree(ledger, jobs.folder / "backup")
+    probe.clear("slow")
+    assert jobs.resume(node).outcome()["answer"] == probe.answer()
+    right = ledger.rename(jobs.folder / "right")
+    backup.rename(ledger)
+    assert "the ledger has gone back" in jobs.resume(node).outcome(exit_status=1)["reason"]
+    shutil.rmtree(ledger)
+    right.rename(ledger)
+    assert jobs.resume(node).outcome()["answer"] == probe.answer()
+
+
+def test_a_restored_ledger_is_refused_though_a_lagging_machine_has_raised_its_version(jobs, probe, start_node):
+    def newest_record():
+        return max((record.name for record in ledger.glob("record-????????")), default="")
+
+    ledger, backup = jobs.folder / "ledger", jobs.folder / "backup"
+    command = probe.command("--json --commit 10")
+    probe.set("hold")
+    ash, birch = (start_node(name, command, machines=2) for name in NAMES[:2])
+    probe.wait_until_held()
+    backup.mkdir(mode=0o700)
+    shutil.copy(ledger / newest_record(), backup)
+    probe.clear("hold")
+    wait_until(lambda: ", committed" in ash.stderr, "the launcher to see a commit")
+    for node in [ash, birch]:
+        node.kill()
+    newest = newest_record()
+    right = ledger.rename(jobs.folder / "right")
+    backup.rename(ledger)
+    while (before := newest_record()) < newest:
+        cedar = start_node("cedar", command, machines=2)  # alone, it can commit nothing
+        wait_until(lambda: newest_record() > before, "a takeover")
+        cedar.kill()
+    probe.clear("slow")
+    assert "the ledger has gone back" in jobs.resume(ash).outcome(exit_status=1)["reason"]
+    shutil.rmtree(ledger)
+    right.rename(ledger)
+    nodes = [jobs.resume(node) for node in [ash, birch]]
+    assert probe.answer() in [node.outcome().get("answer") for node in nodes]

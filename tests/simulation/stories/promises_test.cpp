@@ -247,6 +247,26 @@ TEST(Promise, AJobRefusesALedgerThatHasGoneBackInTime) {
       << outcome.violation->text;
 }
 
+// As when machines that had missed the newer records have written to it.
+TEST(Promise, AJobRefusesALedgerThatHasGoneBackUnderAHigherVersion) {
+  Scenario scenario = one_block_each(3, long_job, 20s);
+  scenario.settings.commit_every = 5;
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.at(Time() + 3s, nullptr, [&] {
+    world.timeline.after(3s, [&, old = world.ledger.entry()]() mutable {
+      Record record = decode_record(old.record);
+      record.version = old.version = world.ledger.entry().version + 10;
+      old.record = to_bytes(record);
+      world.ledger.go_back_to(old);
+    });
+  });
+  const RunResult outcome = run.finish();
+  ASSERT_TRUE(outcome.violation);
+  EXPECT_NE(outcome.violation->text.find("the ledger has gone back"), std::string::npos)
+      << outcome.violation->text;
+}
+
 TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   Scenario scenario = one_block_each(3, long_job, 20s);
   scenario.faults = {exemption};
