@@ -14,4 +14,6 @@ The checker excuses only damage from the commit's own generation.
 
 **Test.** `HeldReplica.CountsTowardALaterCommitOnlyOnceItHasBeenVerifiedAgain`. Planted again, the bug is also caught by the random runs, in seed 3108.
 
+**Review.** A reviewer cut short, zeroed (also with the old time of modification), replaced and deleted a live node's pack, and renamed its store. Five commits later the other machine was destroyed, and the answer and the table were right all six times.
+
 **Cost.** Both holders read an unchanged shard at each commit, which also waits for one more message. Heartbeats have a new field.

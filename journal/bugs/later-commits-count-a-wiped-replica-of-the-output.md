@@ -13,5 +13,7 @@ a failed sync the whole log is read back. The store also reads 4 MB of what it k
 **Test.** `HeldLog.IsNotClaimedAfterItsStoreWasWiped`, `PackSet.FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept`. Planted again, the bug is
 also caught by the random runs, in seed 5000001391.
 
+**Review.** The six kinds of damage in the review of [the states' case](later-commits-count-a-replica-that-is-gone.md) also hit committed rows, and none was lost.
+
 **Cost.** One more sync of the store in each round on the output's replicas, and 4 MB of reading for each commit. The whole log is not read for each
 commit, so rot that leaves no trace on a file is found only in its turn.

@@ -12,5 +12,7 @@ launcher and the node both refuse a ledger that does not hold that run.
 
 **Test.** `test_operator.py::test_a_store_knows_its_run_without_the_files_that_were_never_synced`
 
+**Review.** Testers found two holes, both mended: [a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md), and [a restored ledger](old-ledger-is-accepted-after-a-lagging-machine-writes.md).
+
 **Cost.** The record and heartbeats have a new field. A machine whose store has served an unfinished run refuses any other ledger without
 `--from-start`, even if no round was committed.

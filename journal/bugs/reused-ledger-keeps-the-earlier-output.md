@@ -10,4 +10,6 @@ Group: commits. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_node.py::test_the_registers_of_an_earlier_run_do_not_say_that_this_one_is_published`
 
+**Review.** A reviewer ran the check of the promises' story of a reused ledger six times, with other faults. No promise was broken.
+
 **Cost.** The registers have new names.
