@@ -256,6 +256,7 @@ void run_census_plan(const CensusConfig& config, const bw::TableOutput<Row>& cat
                      bw::RunOptions options, const std::function<void(bw::Result&)>& finish) {
   // A death can be replayed however much a window sends, for as long as --memory has room.
   if (!options.replay_log_mb) options.replay_log_mb = UINT32_MAX;
+  options.finish_may_change_outputs = false;
   Plan(config, std::move(options)).run(catalog, finish);
 }
 

@@ -56,6 +56,8 @@ struct RunOptions {
   std::vector<Fault> faults;
   // Lines of the program's own, shown as the job starts. A job that is refused never shows them.
   std::vector<std::string> announcements;
+  // If not, a change to an output while `finish` runs is the user's, and no job replaces that file.
+  bool finish_may_change_outputs = true;
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats
   std::vector<std::string> arguments;  // those of its words that are the program's own

@@ -150,6 +150,12 @@ class Output {
   virtual bool is_published(const Bytes& /*summary*/) const { return false; }
   // Whether the name has anything, other than an empty file or folder.
   virtual bool is_occupied() const { return false; }
+
+  // The program's `finish` may add to the published file, between these two calls. The second makes
+  // that a part of the output, but first calls `confirm`, which throws if it is too late for that.
+  virtual void lend() {}
+  virtual void take_back(const std::function<void()>& /*confirm*/) {}
+  virtual bool was_amended(const Bytes& /*summary*/) const { return false; }
 };
 
 // The file that `path` names. A rename would replace a symbolic link, and leave the old output in

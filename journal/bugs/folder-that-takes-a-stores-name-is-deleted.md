@@ -8,8 +8,10 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Cause.** A rename has no condition, and the writer removed whatever it had displaced.
 
-**Fix.** It compares that with the store that it had checked. Anything else is kept beside the output as `displaced-*`, and the job fails and names it. A writer that dies or is fenced in just that moment still loses it, and a single file that is saved in that moment is still replaced.
+**Fix.** It compares that with the store that it had checked. Anything else is kept beside the output as `displaced-*`, and the job fails and names it. A writer that dies or is fenced in just that moment still loses it.
 
 **Test.** `test_publishing.py::test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept`
+
+**Review.** A tester did the same with [a single file](file-saved-just-before-the-rename-is-replaced.md), which was lost.
 
 **Cost.** One more look at each file of the earlier store.

@@ -10,4 +10,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `Publishing.ASlowFinishKeepsItsRole`, `Planted.replace-a-slow-finish`, `Planted.publishing-again-without-finish`
 
-**Cost.** A `finish` that hangs in a live process is waited for. If a holder dies after its `finish` has changed an output, the other refuses to replace that, as does a second run: nothing tells that change from a user's.
+**Review.** A tester killed the writer in `finish`, and froze its disk there. [Both](finish-that-adds-to-the-output-fails-the-job.md) [broke it](hung-disk-of-the-writer-stops-delivery.md), and were mended.
+
+**Cost.** A `finish` that hangs in a live process is waited for.

@@ -16,7 +16,7 @@ The reviewers of c3405da saw these once, or only by reading.
 | A resume makes a store in a bucket unreadable while it publishes it again. | Fixed: a store that already is what the writer would make is left alone. See `test_a_resume_leaves_a_store_alone_that_its_dead_writer_had_published`. |
 | While a store is replaced, there is neither the old one nor the new. | [Fixed in a bucket](../bugs/failed-job-destroys-the-earlier-store-in-a-bucket.md), for readers of consolidated metadata. On NFS, which cannot exchange two names, it holds between two renames, and a resume completes the second. |
 | A job aborts any unfinished upload to its key, also one that no job began. | No bug. Completed later, that upload would replace the output, and a dead job's cannot be told from another program's. Its sender gets an error, and nothing that was stored is lost. |
-| Of two jobs that write one path at once, the last wins, and both exit with 0. | No bug for one output: it is what one job after the other gives. Whether two jobs with several outputs can leave some of each is unconfirmed. Nothing keeps their renames apart. |
+| Of two jobs that write one path at once, the last wins, and both exit with 0. | No bug for one output: it is what one job after the other gives. Two jobs with several outputs [could leave some of each](../bugs/two-jobs-mix-their-outputs.md). |
 | A killed launcher leaves the staging area of a map, or a NetCDF file under `$TMPDIR`. | The first is cleared by the job's next writer of that map. The second stays, and only takes up room. |
 | A CSV in a bucket cannot exceed 83 GB. | No bug: it fails, and names Zarr as the remedy. |
 | If neither holder can write, the other machines exit with 0. | It belongs to the group `commits`, as "machines name the wrong writer". |

@@ -481,6 +481,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
     def _launch(self, run_options: Any, identity: str, rereadable: Any, dependencies: Dependencies,
                 remote: _remote.RemoteInput, live: list[Any], finish: Callable[[Result], None] | None) -> Result:
         results = []
+        run_options.finish_may_change_outputs = finish is not None
 
         def deliver(raw: Any) -> dict[str, Any]:
             remote.check_unchanged()

@@ -128,6 +128,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::RunOptions>(module, "RunOptions")
       .def_static("parse", parse)
       .def_static("help", &bw::RunOptions::help)
+      .def_rw("finish_may_change_outputs", &bw::RunOptions::finish_may_change_outputs)
       .def_ro("given", &bw::RunOptions::given)
       .def_ro("json", &bw::RunOptions::json)
       .def_ro("check", &bw::RunOptions::check)

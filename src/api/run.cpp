@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/publisher_role.hpp>
+
 #include "check/check.hpp"
 #include "launcher/failed_start.hpp"
 #include "launcher/job_sequence.hpp"
@@ -45,6 +47,24 @@ std::optional<Bytes> take_turn(std::string_view identity, const Outputs& outputs
       sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run, plan);
   if (sequence->has_ended()) std::exit(0);
   return saved;
+}
+
+// The program's `finish` may take any time, and what it adds to the outputs is the job's work.
+void run_finish(const detail::Plan& plan, const RunOptions& options, const Finish& finish,
+                Result& result) {
+  const detail::PublisherRole role = detail::publisher_role().value_or(detail::PublisherRole());
+  const Outputs lent = options.finish_may_change_outputs ? plan.outputs : Outputs();
+  const auto take_back = [&] {
+    for (const std::shared_ptr<Output>& output : lent) output->take_back(role.confirm);
+  };
+  try {
+    for (const std::shared_ptr<Output>& output : lent) output->lend();
+    role.run_unhurried([&] { finish(result); });
+  } catch (const std::exception&) {
+    take_back();
+    throw;
+  }
+  take_back();
 }
 
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
@@ -104,7 +124,10 @@ std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs&
   return bw::take_turn(identity, outputs, run, nullptr);
 }
 
-Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& finish) {
+Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& own_finish) {
+  const Finish finish = !own_finish ? Finish() : [&](Result& result) {
+    run_finish(plan, options, own_finish, result);
+  };
   occupy_standard_files();
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request

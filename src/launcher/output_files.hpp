@@ -49,6 +49,7 @@ class OutputFiles {
   bool match_written();
   bool write_next_piece();
   void open_writers();
+  void refuse_a_mixture();
   void remove_garbage(const Record& record);
 
   Outputs outputs_;

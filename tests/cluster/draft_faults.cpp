@@ -4,7 +4,9 @@
 //   DRAFT_FULL_AT_SYNC=TEXT   a sync fails for a draft that has this text in its first bytes
 //   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
 //   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
-//   DRAFT_SWAP_IN=FOLDER      that folder is given a store's name just before the draft is
+//   DRAFT_SWAP_IN=FOLDER      that folder or file is given the output's name just before the draft
+//   is DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", only a plain one
+//   swaps DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -12,6 +14,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -56,10 +59,27 @@ int fsync(int fd) {
 }
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  const char* no_exchange = flags == 0 ? nullptr : std::getenv("DRAFT_NO_EXCHANGE");
+  if (no_exchange != nullptr && std::string(no_exchange) == "last") return fail_with(EINVAL);
   if (const char* folder = std::getenv("DRAFT_SWAP_IN"); folder != nullptr) {
-    syscall(SYS_renameat2, AT_FDCWD, folder, to_folder, to, flags);
+    syscall(SYS_renameat2, AT_FDCWD, folder, to_folder, to, flags & ~RENAME_NOREPLACE);
   }
+  if (no_exchange != nullptr) return fail_with(EINVAL);
   return static_cast<int>(syscall(SYS_renameat2, from_folder, from, to_folder, to, flags));
+}
+
+int rename(const char* from, const char* to) {
+  if (std::filesystem::path(to).stem() == "out") return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0);
+  return static_cast<int>(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0));
+}
+
+int rmdir(const char* path) {
+  const char* file = std::getenv("DRAFT_HUNG");
+  std::error_code none;
+  while (file != nullptr && std::filesystem::read_symlink(file, none) == std::to_string(getpid())) {
+    usleep(10'000);
+  }
+  return static_cast<int>(syscall(SYS_unlinkat, AT_FDCWD, path, AT_REMOVEDIR));
 }
 
 ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {

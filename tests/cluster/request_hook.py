@@ -8,14 +8,14 @@ import threading
 
 class Request:
     def __init__(self, handler, server):
-        self._server, self._headers = server, handler.headers
+        self._server, self.headers = server, handler.headers
         self.method, self.target = handler.command, handler.path
         self._body = handler.rfile.read(int(handler.headers.get("content-length", 0)))
 
     def send(self):
         """Has the server carry it out, now or long after its sender has given up. Returns the reply."""
         with contextlib.closing(http.client.HTTPConnection(self._server)) as connection:
-            headers = {name: value for name, value in self._headers.items() if name.lower() != "expect"}
+            headers = {name: value for name, value in self.headers.items() if name.lower() != "expect"}
             connection.putrequest(self.method, self.target, skip_host=True, skip_accept_encoding=True)
             for header in headers.items():
                 connection.putheader(*header)

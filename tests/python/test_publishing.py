@@ -1,15 +1,19 @@
 """A job publishes all of its output or none, and nothing that a writer does late harms a later output."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import threading
+from urllib.parse import unquote
 
+import numpy as np
 import pytest
 import xarray as xr
 from harness import BLOCKWORK, blockwork, wait_until
 from request_hook import hooked, refusal
+from test_replacing import add_a_variable
 from test_several_jobs import start_nodes
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -110,6 +114,20 @@ def test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept(tmp_path, 
     assert done.returncode == 1 and kept.parent.name in done.stderr
     poor_disk.delenv("DRAFT_SWAP_IN")
     assert blockwork("resume job", cwd=tmp_path).returncode == 0 and kept.read_text() == "precious"
+
+
+@pytest.mark.parametrize("on_nfs", [
+    "", "before the link",
+    pytest.param("last", marks=pytest.mark.known_issue("file-saved-on-nfs-just-before-the-rename"))])
+def test_so_is_a_file_that_is_saved_in_that_moment(tmp_path, poor_disk, on_nfs):
+    (tmp_path / "mine").write_text("precious")
+    poor_disk.setenv("DRAFT_SWAP_IN", str(tmp_path / "mine"))
+    if on_nfs:
+        poor_disk.setenv("DRAFT_NO_EXCHANGE", on_nfs)
+    done = blockwork(CENSUS, "-o out.csv", cwd=tmp_path)
+    assert done.returncode == 1
+    [kept] = tmp_path.glob("displaced-*.csv")
+    assert kept.name in done.stderr and kept.read_text() == "precious"
 
 
 def test_a_job_may_have_more_outputs_than_the_soft_limit_of_open_files_allows(tmp_path, script):
@@ -280,3 +298,163 @@ def test_a_resume_leaves_a_store_alone_that_its_dead_writer_had_published(s3, jo
         assert blockwork("resume", jobs.folder / "job").returncode == 0
     assert all(request.target.endswith(".blockwork-claim") for request in filter(changes_the_store, sent))
     assert cells() == [1] * 80
+
+
+def test_a_job_fails_if_another_has_replaced_some_of_its_outputs_between_its_renames(s3, monkeypatch):
+    census, others = f"{CENSUS} -o s3://bucket/out.csv --labels s3://bucket/out.nc", []
+
+    def let_another_job_in(request):
+        reply = request.send()
+        if request.method == "POST" and "uploadId" in request.target and not others:
+            others.append(f"s3:/{request.target.partition('?')[0]}")
+            option = "-o" if others[0].endswith(".csv") else "-o s3://bucket/other.csv --labels"
+            others.append(blockwork(CENSUS, "--seed 2", option, others[0]).returncode)
+        return reply
+
+    with hooked(s3, monkeypatch, let_another_job_in):
+        done = blockwork(census)
+    assert others[1] == 0 and done.returncode == 1 and f"has replaced {others[0]}" in done.stderr
+
+
+@pytest.mark.known_issue("file-uploaded-just-before-the-output-is-replaced")
+def test_a_file_that_is_uploaded_at_the_last_moment_stays(s3, monkeypatch):
+    def upload_first(request):
+        if request.method == "POST" and "uploadId" in request.target:
+            s3.put("s3://bucket/out.csv", b"precious")
+        return request.send()
+
+    with hooked(s3, monkeypatch, upload_first):
+        blockwork(CENSUS, "-o s3://bucket/out.csv")
+    assert s3.get("s3://bucket/out.csv") == b"precious"
+
+
+@pytest.mark.known_issue("slow-copy-lands-on-a-later-store")
+def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, monkeypatch, write_store, cells):
+    """The server reads the source of a first try, and stores it long after the client has repeated the request."""
+    begun = {}
+
+    def begin_a_copy(request):
+        if begun or not (changes_the_store(request) and request.target.endswith("/c.0")):
+            return request.send()
+        begun[f"s3:/{request.target}"] = s3.get("s3://" + unquote(request.headers["x-amz-copy-source"]).lstrip("/"))
+        return refusal(504, "GatewayTimeout")
+
+    with hooked(s3, monkeypatch, begin_a_copy):
+        assert write_store(8, 1) == 0
+    assert write_store(8, 2) == 0 and write_store(8, 3) == 0
+    s3.put(*begun.popitem())
+    assert cells() == [3] * 80
+
+
+@pytest.mark.known_issue("open-store-in-a-bucket-turns-to-nan")
+def test_xarray_reads_no_fill_values_from_a_store_that_has_been_replaced(s3, write_store):
+    assert write_store(8, 1) == 0
+    earlier = xr.open_zarr(URL, chunks=None, storage_options={"skip_instance_cache": True}).cells
+    assert write_store(8, 2) == 0
+    with contextlib.suppress(OSError, RuntimeError, ValueError):
+        assert np.isin(earlier.values, [1, 2]).all()
+
+
+# ---- What `finish` does
+
+AMENDING = """
+import os, sys, time, netCDF4, numpy as np, zarr, blockwork as bw
+path = "{path}"
+job = bw.Job({{"x": 20}}, blocks=2)
+job.load(lambda block: np.ones(block.shape))
+job.write_field(path, cells=lambda own: own)
+
+def is_first():
+    try:
+        return not os.symlink(str(os.getpid()), "first")
+    except FileExistsError:
+        return False
+
+def add_to(attrs):
+    attrs["finishes"] = int(attrs.get("finishes", 0)) + 1
+
+def finish(result):
+    if path.endswith(".zarr"):
+        add_to(zarr.open_group(path).attrs)
+    else:
+        with netCDF4.Dataset(path, "a") as file:
+            file.finishes = getattr(file, "finishes", 0) + 1
+    if is_first():
+        {fault}
+
+job.run(finish)
+"""
+AMENDED = pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+
+
+@pytest.fixture
+def amending(script, jobs):
+    """Returns what runs a job whose `finish` counts its calls in the output, and then has that fault once."""
+    def prepare(name, fault="pass"):
+        command = [sys.executable, script(AMENDING.format(path=name, fault=fault), "analysis.py"), "--processes", "1"]
+        return lambda *more: subprocess.run([*command, *more], cwd=jobs.folder).returncode
+
+    return prepare
+
+
+def finishes_in(path):
+    return xr.load_dataset(path).finishes
+
+
+@pytest.mark.parametrize("name, has_attributes", [("out.nc", True), ("out.nc", False), ("out.zarr", True)])
+def test_a_job_whose_finish_adds_to_its_output_can_run_again(jobs, amending, request, name, has_attributes):
+    if not has_attributes:
+        request.getfixturevalue("poor_disk")
+    run, path = amending(name), jobs.folder / name
+    assert run() == run("--dir", "job") == blockwork("resume job", cwd=jobs.folder).returncode == 0
+    assert finishes_in(path) == 1 and not [*jobs.folder.glob(".blockwork-*"), *jobs.folder.glob("displaced-*")]
+    add_a_variable(path)
+    assert run() == 2
+
+
+@pytest.mark.known_issue("finish-that-adds-to-a-store-in-a-bucket")
+def test_so_can_one_that_writes_to_a_bucket(s3, amending):
+    run = amending(URL)
+    assert run() == run() == 0
+
+
+def test_so_can_one_whose_finish_has_raised(jobs, amending):
+    run = amending("out.nc", "raise ValueError")
+    assert run() == 1 and run() == 0 and not list(jobs.folder.glob("displaced-*"))
+
+
+@AMENDED
+def test_the_second_holder_takes_over_from_a_finish_that_has_added_to_the_output(jobs, amending, name):
+    amending(name, "os.kill(os.getpid(), 9)")
+    assert sorted(node.wait() for node in start_nodes(jobs, "ab")) == [-9, 0]
+    assert finishes_in(jobs.folder / name) == 1 and not list(jobs.folder.glob(".blockwork-*"))
+
+
+@AMENDED
+def test_a_resume_does_so_too_and_keeps_what_the_user_may_have_added(jobs, amending, name):
+    assert amending(name, "os.kill(os.getpid(), 9)")("--dir", "job") == -9
+    add_a_variable(jobs.folder / name)
+    resumed = blockwork("resume job", cwd=jobs.folder)
+    assert resumed.returncode == 0
+    [kept] = jobs.folder.glob("displaced-*")
+    assert kept.name in resumed.stderr
+    assert xr.load_dataset(kept).mine == 7 and finishes_in(jobs.folder / name) == 1
+
+
+# The launcher's log becomes a pipe that is full.
+BLOCK_THE_LOG = """[log] = [int(fd) for fd in os.listdir("/proc/self/fd")
+                 if "logs/launcher" in os.path.realpath(f"/proc/self/fd/{fd}")]
+        os.dup2(os.pipe()[1], log)
+        os.write(log, bytes(__import__("fcntl").fcntl(log, 1032)))  # F_GETPIPE_SZ"""
+
+
+@pytest.mark.parametrize("fault", [BLOCK_THE_LOG, "os.symlink(str(os.getpid()), 'hung'), os.rmdir('scratch')"],
+                         ids=["after finish", "in finish"])
+def test_a_writer_whose_disk_hangs_is_replaced(jobs, amending, poor_disk, fault):
+    poor_disk.setenv("DRAFT_HUNG", str(jobs.folder / "hung"))
+    amending("out.nc", fault)
+    nodes, first = start_nodes(jobs, "ab"), jobs.folder / "first"
+    wait_until(first.is_symlink, "the writer")
+    writer, other = sorted(nodes, key=lambda node: node.process.pid != int(os.readlink(first)))
+    assert other.wait() == 0 and writer.process.poll() is None
+    writer.process.kill()

@@ -15,6 +15,8 @@ struct PublisherRole {
   OutputContext context;
   // Throws JobFailed if another launcher has taken the role.
   std::function<void()> confirm = [] {};
+  // Runs the program's own code, and keeps the role however long that takes.
+  std::function<void(const std::function<void()>&)> run_unhurried = [](auto& work) { work(); };
 };
 
 // It has a value while this process runs a job's `finish`.

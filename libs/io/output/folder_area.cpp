@@ -17,6 +17,7 @@
 #include "base/threads.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_draft.hpp"
+#include "io/output/folder_loan.hpp"
 #include "io/output/piece.hpp"
 
 namespace bw::io {
@@ -173,6 +174,12 @@ class FolderArea final : public StagingArea {
 
   void erase(const std::string& fenced) noexcept override {
     if (is_own()) remove_tree(root() / fenced);
+  }
+
+  void lend() override { lend_output(destination_, target_); }
+
+  std::optional<std::string> take_back(const std::function<void()>& confirm) override {
+    return take_output_back(destination_, target_, confirm);
   }
 
   Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const override {

@@ -10,6 +10,7 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/files.hpp"
+#include "io/output/folder_loan.hpp"
 #include "io/output/folder_seal.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/replacing.hpp"
@@ -94,6 +95,7 @@ class FolderDraft final : public Draft {
     }
     if (const std::optional<fs::path> displaced = take_name()) spare_if_unchecked(*displaced);
     destination_.set_stamp(stamp_);
+    end_loan(target_);
     sync_directory(destination_, around);
     if (labels.empty()) return;
     for (const std::string& label : label_files_in(destination_, around)) {
@@ -168,8 +170,26 @@ class FolderDraft final : public Draft {
     return place;
   }
 
-  // An earlier store ends up in the attempt's folder, and is removed with that. Returns its place.
+  // An earlier output ends up in the attempt's folder, and is removed with that. Returns its place.
   std::optional<fs::path> take_name() const {
+    return destination_.format() == Format::zarr ? take_name_of_store() : take_name_of_file();
+  }
+
+  std::optional<fs::path> take_name_of_file() const {
+    const auto rename_with = [&](unsigned flags) {
+      return ::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), flags) == 0;
+    };
+    if (rename_with(RENAME_NOREPLACE)) return std::nullopt;
+    if (errno == EEXIST && rename_with(RENAME_EXCHANGE)) return output_;
+    // The file system has neither, as NFS. A second name keeps what is saved up to this moment, and
+    // what is written into that file after it.
+    const fs::path aside = folder_ / "earlier";
+    const bool is_kept = ::link(target_.c_str(), aside.c_str()) == 0;
+    destination_.check(::rename(output_.c_str(), target_.c_str()) == 0);
+    return is_kept ? std::optional(aside) : std::nullopt;
+  }
+
+  std::optional<fs::path> take_name_of_store() const {
     if (::rename(output_.c_str(), target_.c_str()) == 0) return std::nullopt;
     destination_.check(errno == ENOTEMPTY || errno == EEXIST);
     if (::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE) == 0) {
@@ -185,13 +205,25 @@ class FolderDraft final : public Draft {
     destination_.fail(std::generic_category().message(reason));
   }
 
-  // A rename has no condition, so a folder may have been edited, or given the output's name, just
+  // A rename has no condition, so something may have been edited, or given the output's name, just
   // after the check. It is not put back, since a writer that has been fenced must not touch the
   // name.
   void spare_if_unchecked(const fs::path& displaced) const {
-    if (OutputListing(destination_, displaced).stamp() == replacement_.condemned()) return;
-    const fs::path kept = target_.parent_path() / ("displaced-" + random_word());
+    const OutputListing found(destination_, displaced);
+    std::error_code gone;
+    if (found.stamp() == replacement_.condemned() || fs::is_empty(displaced, gone) ||
+        found.is_intact(Scrutiny::in_full)) {
+      return;
+    }
+    const fs::path kept =
+        target_.parent_path() / ("displaced-" + random_word() + target_.extension().native());
     if (::rename(displaced.c_str(), kept.c_str()) != 0) return;  // this writer has been fenced
+    if (replacement_.is_lent()) {
+      return fmt::print(stderr,
+                        "blockwork: {} was changed during or after a `finish` that did not end; "
+                        "that version is kept as {}\n",
+                        destination_.path(), kept.native());
+    }
     destination_.fail("what had its name was changed at the last moment, and is now " +
                       kept.native() + "; to finish: blockwork resume");
   }
@@ -245,7 +277,8 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
                   .holds = [found](const std::string& input) { return lies_in(input, found); },
                   .is_intact = std::bind_front(&OutputListing::is_intact, listing),
                   .stamp = listing->stamp(),
-                  .version = listing->version()};
+                  .version = listing->version(),
+                  .is_lent = is_lent(target, owner)};
 }
 
 }  // namespace bw::io

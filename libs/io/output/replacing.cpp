@@ -6,6 +6,7 @@ namespace {
 std::string objection(const Destination& destination, Scrutiny scrutiny,
                       Replacement::Passed& passed) {
   passed.stamp.clear();
+  passed.is_lent = false;
   // Another writer may publish while the output is being read, and the verdict is then void.
   constexpr int max_tries = 10;
   std::optional<std::string> failed;
@@ -17,12 +18,14 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
       if (!occupant->holds(input)) continue;
       return "it would replace the input " + input + "; choose another path";
     }
+    passed.is_lent = occupant->is_lent;
     if (occupant->is_empty) return "";
     if (occupant->version == failed) break;
     if (occupant->version == passed.version || occupant->is_intact(scrutiny)) {
-      passed = {occupant->version, occupant->stamp};
+      passed = {occupant->version, occupant->stamp, occupant->is_lent};
       return "";
     }
+    if (occupant->is_lent) return "";  // It is not condemned, so the writer keeps it.
     failed = occupant->version;
   }
   return "it exists and is not an earlier " + destination.author() +

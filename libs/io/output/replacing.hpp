@@ -22,9 +22,12 @@ class Replacement {
   // none.
   const std::string& condemned() const { return passed_.stamp; }
 
+  bool is_lent() const { return passed_.is_lent; }  // as the last check() found it
+
   struct Passed {
     std::optional<std::string> version;  // that was found intact, and need not be read again
     std::string stamp;
+    bool is_lent = false;
   };
 
  private:

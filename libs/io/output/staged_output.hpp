@@ -63,11 +63,15 @@ class StagedOutput : public Interface {
   void erase(const std::string& fenced) noexcept final { destination_.area().erase(fenced); }
   void clean_up(bool is_over) noexcept final { destination_.area().leave(is_over); }
 
-  Bytes summary() const final { return to_bytes(Summary{row_count_, destination_.stamp()}); }
+  Bytes summary() const final {
+    return to_bytes(
+        Summary{row_count_, destination_.stamp(), amended_stamp_ == destination_.stamp()});
+  }
 
   void set_summary(const Bytes& bytes) final {
     auto summary = from_bytes<Summary>(bytes);
     row_count_ = summary.rows;
+    if (summary.is_amended) amended_stamp_ = summary.stamp;
     destination_.set_stamp(std::move(summary.stamp));
   }
 
@@ -82,6 +86,17 @@ class StagedOutput : public Interface {
     return occupant && !occupant->is_empty;
   }
 
+  void lend() final { destination_.area().lend(); }
+
+  void take_back(const std::function<void()>& confirm) final {
+    amended_stamp_ = destination_.area().take_back(confirm);
+    if (amended_stamp_) destination_.set_stamp(*amended_stamp_);
+  }
+
+  bool was_amended(const Bytes& summary) const final {
+    return from_bytes<Summary>(summary).is_amended;
+  }
+
  protected:
   Destination destination_;
   std::int64_t row_count_ = 0;  // of a table, once it is complete
@@ -90,9 +105,11 @@ class StagedOutput : public Interface {
   struct Summary {
     std::int64_t rows = 0;
     std::string stamp;
+    bool is_amended = false;  // by `finish`
   };
 
   PieceStager stager_;
+  std::optional<std::string> amended_stamp_;
 };
 
 }  // namespace bw::io

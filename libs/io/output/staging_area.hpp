@@ -36,6 +36,8 @@ struct Occupant {
   // It differs from that of any other output that has had the name, or that has been changed.
   std::string stamp{};
   std::string version{};  // is_intact() gives the same answer for as long as this is the same
+  // A `finish` was given it and has not returned, so a change may be its work or the user's.
+  bool is_lent = false;
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
@@ -81,6 +83,12 @@ class StagingArea {
   virtual std::vector<std::string> attempts() const = 0;
   virtual std::string fence(const std::string& attempt) = 0;
   virtual void erase(const std::string& fenced) noexcept = 0;
+
+  // As those of Output. The second returns the new stamp, if it has sealed the output again.
+  virtual void lend() {}
+  virtual std::optional<std::string> take_back(const std::function<void()>& /*confirm*/) {
+    return std::nullopt;
+  }
 
   // Returns fewer bytes than were asked for if the file is shorter, and none if it is missing. Any
   // thread may call it.

@@ -119,7 +119,7 @@ Publisher::Status Publisher::work() {
 }
 
 // Only the ledger says whether this run has been published. A file under the output's name may be
-// an earlier run's.
+// an earlier run's. One to which `finish` has added is written again, since that is to run again.
 std::vector<bool> Publisher::keep_what_is_published() {
   const Outputs& outputs = attempts_.outputs();
   std::vector<bool> is_kept(outputs.size());
@@ -127,7 +127,8 @@ std::vector<bool> Publisher::keep_what_is_published() {
   if (done == nullptr) return is_kept;
   const std::vector<Bytes> summaries = note_of(*done).summaries;
   for (std::size_t i = 0; i < outputs.size(); ++i) {
-    is_kept[i] = outputs[i]->is_published(summaries.at(i));
+    is_kept[i] =
+        outputs[i]->is_published(summaries.at(i)) && !outputs[i]->was_amended(summaries[i]);
     if (is_kept[i]) outputs[i]->set_summary(summaries[i]);
   }
   return is_kept;
@@ -141,10 +142,9 @@ Publisher::Status Publisher::confirm() {
   return has_head_start_ ? go_to(Stage::looking) : give_way();
 }
 
-// The program's own work shows no progress, and however long it takes, that is not a fault. It may
-// add to the outputs, so it follows every publication, also a second one by the same launcher.
+// The program may add to the outputs, so this follows every publication, also a second one by the
+// same launcher.
 Publisher::Status Publisher::deliver() {
-  host_.renew(lease_.renewal().while_alive());
   try {
     host_.deliver();
     return go_to(Stage::recording);
@@ -152,6 +152,18 @@ Publisher::Status Publisher::deliver() {
     failure_ = std::current_exception();
     return go_to(Stage::failing);
   }
+}
+
+void Publisher::run_unhurried(const std::function<void()>& finish) {
+  if (lease_.is_held()) host_.renew(lease_.renewal().while_alive());
+  std::exception_ptr failure;
+  try {
+    finish();
+  } catch (const std::exception&) {
+    failure = std::current_exception();
+  }
+  if (lease_.is_held()) host_.renew(lease_.renewal());
+  if (failure) std::rethrow_exception(failure);
 }
 
 Answer Publisher::confirm_role() {

@@ -84,6 +84,9 @@ class Publisher {
   // For the files that the program writes while it is given its result: whether this launcher still
   // has the role.
   RoleLease::Answer confirm_role();
+  // For the program's own `finish`, within the host's deliver(). It shows no progress, and however
+  // long it takes, that is not a fault. The rest of the delivery must get on, like any other work.
+  void run_unhurried(const std::function<void()>& finish);
 
   // The machine that has published the job, or else the last to try. Empty if none has.
   std::string machine() const;

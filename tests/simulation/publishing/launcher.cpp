@@ -189,7 +189,7 @@ void Launcher::deliver() {
                "a program gets its result twice for one publication");
   if (world.is_faulty(10)) {
     event("slow-finish");
-    world.pass(draw_stall());
+    publisher_->run_unhurried([&] { world.pass(draw_stall()); });
   }
   for (const auto& output : outputs_) output->annotate();
   if (!reaches_call()) return;

@@ -33,7 +33,8 @@ struct Holder final : PublisherHost {
   void publish() override {}
   void drop_writers() override {}
   void deliver() override {
-    finish();
+    publisher.run_unhurried(finish);
+    after_finish();
     is_saved = true;
   }
   bool may_have_gone_on() override {
@@ -50,6 +51,7 @@ struct Holder final : PublisherHost {
   bool& is_saved;  // the result, for the script's other machines
   std::function<void()> stall = [] {};
   std::function<void()> finish = [] {};
+  std::function<void()> after_finish = [] {};
   Time time{};
   std::optional<LeaseRenewal> renewal;
   Attempts attempts;
@@ -98,6 +100,20 @@ TEST(Publishing, ASlowFinishKeepsItsRole) {
   };
   EXPECT_EQ(ash.run(), Status::published);
   EXPECT_EQ(birch.run(), Status::not_needed);
+}
+
+TEST(Publishing, ALauncherThatIsStuckAfterFinishLosesItsRole) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash("ash", false, registers, is_saved);
+  Holder birch("birch", false, registers, is_saved);
+  ash.after_finish = [&] {
+    for (; birch.run() == Status::waiting; birch.time += LeaseRenewal::interval) {
+      ash.renewal.value().tick(registers, birch.time, /*progress=*/0);
+      ASSERT_LT(birch.time, Time(1min));
+    }
+  };
+  EXPECT_EQ(ash.run(), Status::not_needed);
 }
 
 }  // namespace
