@@ -113,9 +113,10 @@ class Client {
                  std::int64_t bytes) const;
   // Makes the object from these parts, in rising order, and returns its ETag. It also succeeds if
   // the object already consists of them, so it may be repeated. With `if_absent`, it gives nothing
-  // if another object is there.
+  // if another object is there. With `if_etag`, it throws Refused unless that object is.
   std::optional<std::string> complete_upload(const Upload& upload, std::span<const Part> parts,
-                                             bool if_absent = false) const;
+                                             bool if_absent = false,
+                                             const std::string& if_etag = "") const;
   void abort_upload(const Upload& upload) const;  // It need not exist.
   std::vector<Upload> list_uploads(const std::string& prefix) const;
 

@@ -68,8 +68,8 @@ Part Client::copy_part(const Upload& upload, int number, const Object& source, s
 }
 
 std::optional<std::string> Client::complete_upload(const Upload& upload,
-                                                   std::span<const Part> parts,
-                                                   bool if_absent) const {
+                                                   std::span<const Part> parts, bool if_absent,
+                                                   const std::string& if_etag) const {
   std::string xml = "<CompleteMultipartUpload>";
   for (const Part& part : parts) {
     xml += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part.number,
@@ -80,6 +80,7 @@ std::optional<std::string> Client::complete_upload(const Upload& upload,
       "POST", upload.url, {{"uploadId", upload.id}}, {{"content-type", "application/xml"}}, xml};
   request.is_slow = true;
   if (if_absent) request.headers.emplace("if-none-match", "*");
+  if (!if_etag.empty()) request.headers.emplace("if-match", if_etag);
   const Reply reply = send_one(request, patience_);
   if (reply.is_ok()) return xml_text(reply.body, "ETag");
   if (reply.status == 404 || reply.status == 412) {  // An earlier try may have succeeded.

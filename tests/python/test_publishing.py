@@ -316,15 +316,27 @@ def test_a_job_fails_if_another_has_replaced_some_of_its_outputs_between_its_ren
     assert others[1] == 0 and done.returncode == 1 and f"has replaced {others[0]}" in done.stderr
 
 
-@pytest.mark.known_issue("file-uploaded-just-before-the-output-is-replaced")
-def test_a_file_that_is_uploaded_at_the_last_moment_stays(s3, monkeypatch):
+def test_a_file_is_published_by_a_server_that_knows_no_conditions(s3, monkeypatch):
+    def know_none(request):
+        has_one = "if-match" in request.headers or "if-none-match" in request.headers
+        return refusal(501, "NotImplemented") if has_one and request.method == "POST" else request.send()
+
+    with hooked(s3, monkeypatch, know_none):
+        for seed in 1, 2:
+            blockwork(CENSUS, f"--seed {seed} -o s3://bucket/out.csv").check_returncode()
+
+
+@pytest.mark.parametrize("earlier_runs", [0, 1])
+def test_a_file_that_is_uploaded_at_the_last_moment_stays(s3, monkeypatch, earlier_runs):
     def upload_first(request):
         if request.method == "POST" and "uploadId" in request.target:
             s3.put("s3://bucket/out.csv", b"precious")
         return request.send()
 
+    for _ in range(earlier_runs):
+        blockwork(CENSUS, "-o s3://bucket/out.csv").check_returncode()
     with hooked(s3, monkeypatch, upload_first):
-        blockwork(CENSUS, "-o s3://bucket/out.csv")
+        assert blockwork(CENSUS, "-o s3://bucket/out.csv").returncode == 1
     assert s3.get("s3://bucket/out.csv") == b"precious"
 
 

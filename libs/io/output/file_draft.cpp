@@ -101,21 +101,45 @@ class FileDraft final : public BucketDraft {
   }
 
   std::string take_name() override {
-    std::string etag = join_parts();
+    std::string etag = replace_what_is_checked();
     for (const objects::Upload& one : earlier_) {
       if (one.url == upload_.url && one.id != upload_.id) client_.abort_upload(one);
     }
     return etag;
   }
 
+  std::string etag_there() const {
+    return client_.head(destination_.path()).value_or(objects::Object()).etag;
+  }
+
+  // Somebody may upload to the key just after the check. A server that refuses the condition
+  // although it holds has no such conditions, and is asked without.
+  std::string replace_what_is_checked() {
+    constexpr int max_tries = 10;
+    std::optional<std::string> refused;
+    for (int tries = 0; tries < max_tries; ++tries) {
+      const std::string found = etag_there();
+      replacement_.check();
+      if (found == refused) return join_parts(false, "").value_or("");
+      try {
+        if (auto etag = join_parts(found.empty(), found)) return *etag;
+      } catch (const objects::Refused& refusal) {
+        if (refusal.status >= 500 && refusal.status != 501) throw;
+      }
+      refused = found;
+    }
+    destination_.fail("other jobs keep replacing it; to write it again: blockwork resume");
+  }
+
   // A store may copy all the bytes again before it replies. A successor would wait as long, so for
   // a second with each part the wait counts as progress, and the writer keeps its role.
-  std::string join_parts() const {
+  std::optional<std::string> join_parts(bool if_absent, const std::string& if_etag) const {
     using Clock = std::chrono::steady_clock;
     const auto wait = [this, until = Clock::now() + std::chrono::seconds(parts_.size())] {
       if (Clock::now() < until) destination_.count_progress();
     };
-    return objects::Client({.while_waiting = wait}).complete_upload(upload_, parts_).value_or("");
+    return objects::Client({.while_waiting = wait})
+        .complete_upload(upload_, parts_, if_absent, if_etag);
   }
 
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
