@@ -1,6 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
 project(Blockwork VERSION 0.1.0 LANGUAGES C CXX)
 
+# Finds errors of memory or races in the tests. It is off because it slows the programs, by an
+# amount that was not measured. `make test` turns it on in builds of its own; do so to chase a crash
+# (journal/processes.md).
 set(BLOCKWORK_SANITIZE "" CACHE STRING "address (with undefined behavior), thread, or nothing")
 option(BLOCKWORK_DEVELOP "Also build the examples, benchmarks and tests" ON)
 

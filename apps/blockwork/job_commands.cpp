@@ -53,6 +53,7 @@ int status(const Words& words) {
   bool json = false;
   CLI::App app("How a job is going.", "blockwork status");
   app.add_option("DIR", dir, "the job's directory, or a node's --store")->required();
+  // Off for people, on for scripts, like RunOptions::json.
   app.add_flag("--json", json, "as one JSON object");
   parse(app, words);
 
@@ -67,8 +68,14 @@ int resume(const Words& words) {
   bw::Handover handover;
   CLI::App app("Continues a job from its last commit, after all has stopped.", "blockwork resume");
   app.add_option("DIR", path, "the job's directory, or a node's --store")->required();
+  // Off for people, on for scripts, like RunOptions::json.
   app.add_flag("--json", json, "the outcome as one JSON object");
+  // Gets a job going whose commit cannot be used; there is no gain to measure. It is off because
+  // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
+  // Keeps saved work that a resume would refuse; there is no gain to measure. It is off because a
+  // real change would then mix old and new in the answer. Give it only if what the refusal names
+  // cannot bear on the answer (journal/fingerprint.md).
   app.add_flag_callback(
       "--unchanged", [] { setenv(bw::unchanged_variable, "1", 1); },
       "nothing that bears on the answer has changed, whatever the job suspects");

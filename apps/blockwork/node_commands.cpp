@@ -27,12 +27,18 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
   app.add_option("--store", node.dir, "a directory on this machine's own disk")->required();
   app.add_option("--logs", texts.logs, "a directory for the logs of all machines (in --store)");
+  // See RunOptions::share_with for why there is none by default.
   app.add_option("--share-with", node.share_with, "a group that may read status and logs (none)");
+  // Keeps other accounts out of the folder above the store too; there is no gain to measure. It is
+  // off because that folder is usually a project's, and not the job's to close. Give it if the
+  // folder was made for this job alone (journal/private-files.md).
   app.add_flag("--private-parent", texts.claims_parent,
                "the directory that holds --store is the job's too");
   app.add_option("--jobs-dir", texts.sequence_dir,
                  "a new directory that all machines share, for a program that runs several jobs");
-  // These are for `blockwork slurm` alone, so the help leaves them out.
+  // These are for `blockwork slurm` alone, so the help leaves them out. They tell a node that Slurm
+  // runs it, and what the user asked for. They are off because none holds for a node that is
+  // started by hand, and have no gain to measure (journal/slurm.md).
   app.add_flag("--by-slurm", node.is_slurms)->group("");
   app.add_flag("--resumed", texts.resumed)->group("");
   app.add_option("--start", texts.start)->group("");

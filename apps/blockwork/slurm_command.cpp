@@ -455,6 +455,7 @@ int slurm(const Words& words) {
       });
   app.add_option("--processes", request.processes, "workers on each node (its allocated cores)")
       ->transform(whole_number(1, 4096));
+  // RunOptions says why this and --json are off by default.
   app.add_option("--share-with", request.share_with,
                  "a group that may read status and logs (none)");
   app.add_flag("--json", request.json, "the outcome as one JSON object");

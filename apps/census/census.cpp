@@ -83,6 +83,7 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
              {{"grid", Orientation::grid}, {"east", Orientation::east}},
              "u and v point along the grid, or east and north; found if left out");
   app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
+  // ModelOptions and JoinOptions say why these two are off, and when to give them.
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
   app.add_flag("--ignore-dates", input.ignore_dates,
                "take the snapshots as given, although their dates fall, repeat or differ");
@@ -107,6 +108,8 @@ struct Request {
                    "NetCDF files or Zarr stores, in order of time; and any grid file");
     app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
+    // Labels are off because most runs need only the catalog, and a Zarr store of them added 17% to
+    // 26% to a census. Ask for them to work on the eddies' cells (journal/census-labels.md).
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
     app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");

@@ -24,7 +24,10 @@ void prefer_huge_pages(void* memory, std::size_t bytes);
 
 // A value for each cell of a box, in C order, indexed by the coordinates of the whole grid.
 // Make it over Block::ghost_bounds() to use it with Job::swap_ghosts.
-// Indices are checked only in a program that is compiled with -DBLOCKWORK_CHECK_BOUNDS.
+// Indices are checked only in a program that is compiled with -DBLOCKWORK_CHECK_BOUNDS. An index
+// outside the array then fails the job, where it would corrupt memory. That is off because it tests
+// every access in the inner loops, at a cost that was not measured. Turn it on until a new job
+// works. It has no journal entry; docs/tutorial.md shows its use.
 template <class T>
 class Array {
  public:

@@ -15,10 +15,17 @@ struct MergeHints {
   std::vector<std::uint32_t> schedule{};  // group sizes; by default, what --schedule says
   Split split = Split::when_it_pays;
   // A promise that `fill` sets every element of its array, which then need not be zeroed first.
+  // A drill of merges of 2 MiB took 1.09 to 1.10 s with it, and 1.27 to 1.29 s without. It is off
+  // because an element that `fill` skips would be merged as garbage. Turn it on for large arrays
+  // whose every element is assigned (journal/quiet-mistakes.md).
   bool fill_sets_all = false;
   // A promise that `combine` and `finish` give the same bits on every machine. Several blocks may
   // then each compute the result of a small merge, which saves broadcasting it. It goes without
   // saying for numbers that are combined by an operator such as std::plus.
+  // Among 32 machines a merge of 64 bytes took 25.7 ms for 47.2 with 20 ms added each way, and
+  // gained hardly more than the noise on a plain network. It is off because nothing would notice if
+  // the blocks' results differed. Turn it on for a small, deterministic merge in a loop, on a slow
+  // network (journal/all-reduce.md).
   bool pure = false;
 };
 

@@ -36,9 +36,12 @@ struct Resources {
 // How to run a job. The same for every program that is built on the library.
 struct RunOptions {
   int machines = 1;
-  int processes = 0;                    // on each machine; 0 shares out the cores
-  std::string dir;                      // empty for a new one
-  std::string share_with;               // a group that may read status and logs; or empty
+  int processes = 0;  // on each machine; 0 shares out the cores
+  std::string dir;    // empty for a new one
+  // A group that may read status and logs, so that colleagues can watch. It is empty by default
+  // because logs may hold what a job printed. Name one whose members may all see that. Its cost was
+  // not measured (journal/private-files.md).
+  std::string share_with;
   std::vector<std::uint32_t> schedule;  // empty for auto
   std::uint32_t commit_every = 0;       // in rounds; 0 for auto
   std::string ledger = "dir";
@@ -51,8 +54,16 @@ struct RunOptions {
   // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
   std::optional<std::uint32_t> read_cache_mb;
   double failure_timeout_seconds = 1.5;  // how long a machine may go unheard
+  // Prints the outcome as JSON. It is off because people read the default; turn it on for a script.
+  // It changes only the form, so nothing was measured and it has no journal entry.
   bool json = false;
-  bool check = false;  // look for flaws in the job, under layouts that the library chooses
+  // Looks for flaws in the callbacks that only a death would show, under layouts that the library
+  // chooses. It is off because it runs the job several times on this host: a small census took 1.83
+  // s for 0.19 s. Turn it on for a new or changed job, on a small input (journal/check.md).
+  bool check = false;
+  // --kill and --freeze, which show that a job survives a death. There are none by default because
+  // each costs a recovery. Give them only in a test or a demonstration (journal/census-death.md has
+  // what a death costs).
   std::vector<Fault> faults;
   // Lines of the program's own, shown as the job starts. A job that is refused never shows them.
   std::vector<std::string> announcements;

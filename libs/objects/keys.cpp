@@ -184,6 +184,9 @@ std::optional<Keys> keys_of_instance() {
 }  // namespace
 
 Keys find_keys(const Profile& profile, const std::string& region) {
+  // AWS's own switch, which reads a public bucket whatever keys are configured. It is off because a
+  // private bucket refuses such requests. Set it if a public one rejects your keys. It has no gain
+  // to measure (journal/object-client.md is on finding keys).
   const std::string unsigned_requests = variable("AWS_NO_SIGN_REQUEST");
   if (unsigned_requests.find_first_of("1YyTt") == 0) return {};
   if (!profile.is_chosen && !variable("AWS_ACCESS_KEY_ID").empty()) {

@@ -29,6 +29,8 @@ def _command() -> str:
     return next(str(file.locate()) for file in files if file.parts[-2:] == ("bin", "blockwork"))
 
 
+# `ignore_dates` is off because dates show a missing or misplaced file; see JoinOptions in io/series.hpp and
+# journal/joining-files.md.
 def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Dataset" = (), *,
            u: str | None = None, v: str | None = None, blocks: Sequence[int] | None = None,
            output: str | os.PathLike | None = None, ignore_dates: bool = False,

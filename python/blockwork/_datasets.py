@@ -146,6 +146,8 @@ class Variable:
 class Dataset(Mapping[str, Variable]):
     """The variables of some files, by name. See `open`."""
 
+    # `ignore_dates` is off because dates show a missing or misplaced file; see JoinOptions in io/series.hpp
+    # and journal/joining-files.md.
     def __init__(self, paths: Paths, *, ignore_dates: bool = False) -> None:
         self.paths: list[str] = expanded_paths(paths)
         self._raw = _engine.Dataset(self.paths)

@@ -193,6 +193,8 @@ class ModelGrid:
         curvilinear: the `CurvilinearGrid`, or None if the coordinates are 1-D.
     """
 
+    # ModelOptions in grids/model_grid.hpp says why `zero_is_land` and `ignore_dates` are off, and when to
+    # turn them on.
     def __init__(self, paths: Paths, *, u: str | None = None, v: str | None = None, x: str | None = None,
                  y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
                  components: Literal["grid", "east"] | None = None, mask: str | None = None,

@@ -5,6 +5,7 @@
 namespace bw {
 
 // If it is set, the user says that the job is as it was. It passes through a batch system.
+// `resume --unchanged` sets it, and says why it is off by default.
 inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
 
 // What a launch of the same job has left on this host.

@@ -34,7 +34,10 @@ struct ComponentOptions {
   // of consecutive snapshots are on one track if each is the other's largest overlap in cells. A
   // tie goes to the lowest id. The regions of one snapshot must fit in the memory of one worker.
   std::optional<int> track_axis{};
-  bool keep_labels = false;  // for Labelling::take_labels, which takes more rounds
+  // Lets Labelling::take_labels give each cell's label. It is off because the labels take more
+  // rounds to come back down the tree; that cost was not measured by itself. Turn it on if you need
+  // more than the table of regions (journal/labelling.md).
+  bool keep_labels = false;
   // Without tracks: how many groups of blocks are joined in one place in each round.
   std::uint32_t ways = 16;
 };

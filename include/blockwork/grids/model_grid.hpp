@@ -37,6 +37,9 @@ struct ModelOptions {
   std::optional<std::string> ssh;   // a height of the sea, in place of u and v
   std::optional<Stagger> stagger;
   std::optional<Orientation> components;
+  // Finds the coast in files that store land as 0; it is not a gain in speed. It is off because
+  // still water is 0 too. Turn it on if land is neither missing nor given by a mask. No journal
+  // entry weighs it; journal/one-route.md has a case, and docs/spec/census.md the definition.
   bool zero_is_land = false;
   bool ignore_dates = false;  // see JoinOptions
 

@@ -23,6 +23,9 @@ class DataFile;
 
 struct JoinOptions {
   // Takes the snapshots in the order given, whatever their dates.
+  // That admits dates that fall or repeat; it is not a gain in speed. It is off because dates are
+  // what shows a missing or misplaced file: without that check, one census had 130 of 4,113 eddies
+  // right. Turn it on for an ensemble, or for dates known to be wrong (journal/joining-files.md).
   bool ignore_dates = false;
   // Variables that must be alike in all the files, beside the coordinates that the files declare.
   std::vector<std::string> coordinates{};

@@ -21,6 +21,8 @@ struct ColumnOptions {
   std::map<std::int64_t, std::string> labels{};
   // CSV gets a float64 in nine significant digits, like a float32. By default it gets as many as
   // are needed to read the same number back, which is several times slower.
+  // It is off because the digits that it drops are lost. Turn it on for a large table that needs no
+  // more, as the census does. Its gain was not measured by itself (journal/gather.md, on printing).
   bool nine_digits = false;
 };
 
