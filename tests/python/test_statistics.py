@@ -355,6 +355,13 @@ def test_a_group_without_cells_counts_zero(tmp_path, options, output):
     np.testing.assert_array_equal(found, [2, 0, 0, 1])
 
 
+@pytest.mark.known_issue("count-of-a-group-without-cells-differs-from-xarrays")
+def test_the_count_of_a_group_without_cells_is_xarrays(options):
+    sst = xr.DataArray([1., 2, 4], {"time": np.array(["2000-01", "2000-01", "2000-03"], "M8[ns]")})
+    found = bw.reduce(sst, "count", by={"time": TimeResampler("MS")}, **options())
+    np.testing.assert_array_equal(found, sst.groupby(time=TimeResampler("MS")).count())
+
+
 def test_text_from_zarr_can_be_the_coordinate_of_another_output(tmp_path, options):
     sst = xr.DataArray(np.ones((2, 3)), {"basin": ["north", "süd"]}, ("basin", "x"))
     kept = bw.map_overlap(np.negative, sst, depth=0, output=tmp_path / "first.zarr", **options())
