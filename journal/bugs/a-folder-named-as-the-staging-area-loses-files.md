@@ -8,8 +8,10 @@ Group: security. Kind: security. Rank: 2. State: fixed.
 
 **Cause.** The folder passes for our own, which it is, and the cleaning up took every file in `markers` and every empty subfolder.
 
-**Fix.** It takes only the names that markers and folders of pieces have. By reading, a subfolder whose name begins with `attempt-` is still taken for an attempt.
+**Fix.** It takes only the names that markers and folders of pieces have.
 
 **Test.** `staging_area_test.cpp`: `SwappedArea.AFolderOfOursThatIsGivenItsNameLosesNothing`
+
+**Review.** A tester showed that [subfolders named `attempt-...`](a-folder-named-as-the-staging-area-loses-its-attempts.md) were still lost.
 
 **Cost.** None.

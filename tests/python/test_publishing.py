@@ -104,6 +104,26 @@ def test_a_folder_that_is_given_the_name_of_a_seal_is_kept(tmp_path, poor_disk):
     assert thesis.exists() and not seal.exists()
 
 
+def test_a_folder_that_is_given_the_name_of_the_staging_area_keeps_the_users_own_attempts(tmp_path, script):
+    job = script("""
+        import pathlib, numpy as np, blockwork as bw
+
+        def load(block):
+            [area] = pathlib.Path().glob(".blockwork-*-staged")
+            for name in "attempt-0", "attempt-final":
+                (area / name).mkdir(exist_ok=True)
+                (area / name / "thesis").touch()
+            return np.ones(block.shape)
+
+        job = bw.Job({"x": 10}, blocks=1)
+        job.load(load)
+        job.write_field("out.nc", cells=lambda own: own)
+        job.run(processes=1)
+        """)
+    subprocess.run([sys.executable, job], cwd=tmp_path, check=True)
+    assert sorted(path.parent.name for path in tmp_path.rglob("thesis")) == ["attempt-0", "attempt-final"]
+
+
 def test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept(tmp_path, poor_disk):
     blockwork(CENSUS, "-o out.zarr", cwd=tmp_path).check_returncode()
     (tmp_path / "mine").mkdir()

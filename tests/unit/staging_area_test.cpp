@@ -163,6 +163,21 @@ TEST(WholeFile, TheNextWriterClearsAwayWhatADeathHasLeft) {
               testing::Not(testing::Contains(testing::StartsWith(".blockwork-"))));
 }
 
+TEST(WholeFile, TakesNoFolderOfTheUsersForAnAttempt) {
+  const storage_rig::Scratch dir;
+  const auto write = [&] {
+    WholeFile(dir / "map.png", {}).write([&](const std::string& path) {
+      std::ofstream(path) << "a picture";
+      const fs::path own = fs::path(path).parent_path().parent_path() / "attempt-2";
+      if (!fs::exists(dir / "map.png")) fs::create_directories(own / "thesis");
+    });
+  };
+  write();
+  write();
+  const auto is_thesis = [](const auto& entry) { return entry.path().filename() == "thesis"; };
+  EXPECT_EQ(std::ranges::count_if(fs::recursive_directory_iterator(dir / ""), is_thesis), 1);
+}
+
 // As a colleague can, in a project's folder.
 TEST(SwappedArea, NothingIsDeletedBehindTheLinksInIt) {
   const storage_rig::Scratch project;

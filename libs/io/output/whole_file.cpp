@@ -4,6 +4,7 @@
 #include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/io/whole_file.hpp>
 
+#include "base/attempt_name.hpp"
 #include "base/held_folder.hpp"
 #include "io/output/files.hpp"
 
@@ -33,7 +34,7 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
     const std::vector<std::string> attempts = area.attempts();
     role.confirm();
     for (const std::string& other : attempts) {
-      if (other != attempt) area.erase(area.fence(other));
+      if (other != attempt && is_writers_attempt(other)) area.erase(area.fence(other));
     }
     const std::unique_ptr<io::Draft> draft = area.open(attempt);
     fill(for_children(draft->path()));

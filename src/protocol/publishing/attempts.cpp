@@ -5,6 +5,8 @@
 #include <blockwork/errors.hpp>
 #include <charconv>
 
+#include "base/attempt_name.hpp"
+
 namespace bw {
 namespace {
 
@@ -94,7 +96,7 @@ void Attempts::on_failure(const Record& record) noexcept {
 void Attempts::discard_if(const std::function<bool(const std::string&)>& is_unwanted) const {
   for (const std::shared_ptr<Output>& output : outputs_) {
     for (const std::string& attempt : output->attempts()) {
-      if (is_unwanted(attempt)) discard(*output, attempt);
+      if (is_writers_attempt(attempt) && is_unwanted(attempt)) discard(*output, attempt);
     }
   }
 }
