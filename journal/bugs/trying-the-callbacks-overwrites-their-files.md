@@ -12,4 +12,6 @@ Group: identity. Kind: lost data. Rank: 2. State: fixed.
 
 **Test.** `test_identity.py::test_trying_the_callbacks_changes_no_file`
 
-**Cost.** A changed value is not noticed in a round whose callbacks write a file or start a program. A plain `write` to a descriptor or a map that `main` had opened is not stopped, and nothing is on a kernel without seccomp.
+**Review.** A tester showed that [files that `main` had opened](trying-the-callbacks-overwrites-open-files.md) were still written.
+
+**Cost.** A changed value is not noticed in a round whose callbacks write a file or start a program. On a kernel without seccomp, files that a callback opens are not guarded.

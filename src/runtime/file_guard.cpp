@@ -4,7 +4,9 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,6 +14,10 @@
 #include <csignal>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
 #include <vector>
 
 namespace bw {
@@ -58,11 +64,41 @@ class Rules {
   std::vector<sock_filter> code_;
 };
 
+// Those that are open for reading too have been opened again without leave to write.
+void divert_files_for_writing() {
+  const int nowhere = open("/dev/null", O_WRONLY);
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const int fd = std::stoi(entry.path().filename());
+    struct stat about {};
+    const bool overwrites = (fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_WRONLY;
+    if (overwrites && fstat(fd, &about) == 0 && S_ISREG(about.st_mode)) dup2(nowhere, fd);
+  }
+  close(nowhere);
+}
+
+// Shared memory that is in no file is listed as deleted.
+void protect_mapped_files() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    void* begin = nullptr;
+    void* end = nullptr;
+    char dash = 0;
+    std::string access;
+    std::istringstream(line) >> begin >> dash >> end >> access;
+    if (access != "rw-s" || line.ends_with("(deleted)")) continue;
+    mprotect(begin, static_cast<char*>(end) - static_cast<char*>(begin), PROT_READ);
+    std::signal(SIGSEGV, on_forbidden_call);
+  }
+}
+
 }  // namespace
 
 void end_before_changing_files() {
   guarded = getpid();
   std::signal(SIGSYS, on_forbidden_call);
+  divert_files_for_writing();
+  protect_mapped_files();
   Rules rules;
   rules.if_any(SYS_openat, 2, O_TRUNC, SECCOMP_RET_TRAP);  // the C library opens with no other call
   rules.if_any(SYS_openat, 2, O_APPEND, SECCOMP_RET_ALLOW);

@@ -1,6 +1,8 @@
 // Its callbacks capture the numbers in the file "settings". Between its first steps and its last,
 // it goes round until the file "go" exists.
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <blockwork/blockwork.hpp>
@@ -33,6 +35,14 @@ int main(int argc, char** argv) {
   job.each([](Tile& tile) { tile.process = getpid(); });  // as a time would, it differs in each run
   job.merge(count, std::plus());
   job.each([](Tile&) { std::ofstream("stage") << "first"; });
+  if (const int file = open("written", O_WRONLY); file >= 0) {
+    auto* const mapped = static_cast<char*>(
+        mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open("mapped", O_RDWR), 0));
+    job.merge(count, std::plus());
+    job.each([file](Tile&) { std::ignore = lseek(file, 0, SEEK_SET) + write(file, "1", 1); });
+    job.merge(count, std::plus());
+    job.each([mapped](Tile&) { *mapped = '1'; });
+  }
   job.repeat_while([&] { return job.merge(count, std::plus()); },
                    [](std::size_t) {
                      std::this_thread::sleep_for(std::chrono::milliseconds(10));

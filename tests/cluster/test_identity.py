@@ -31,6 +31,17 @@ def test_trying_the_callbacks_changes_no_file(jobs, stopped):
     assert jobs.resume(stopped).wait() == 0 and (jobs.folder / "stage").read_text() == "kept"
 
 
+def test_trying_the_callbacks_changes_no_file_that_the_program_has_open(jobs):
+    files = [jobs.folder / "written", jobs.folder / "mapped"]
+    for file in [*files, jobs.folder / "go"]:
+        file.write_text("0")
+    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
+    assert job.wait() == 0 and [file.read_text() for file in files] == ["1", "1"]
+    for file in files:
+        file.write_text("2")
+    assert jobs.resume(job).wait() == 0 and [file.read_text() for file in files] == ["2", "2"]
+
+
 @pytest.mark.known_issue("resume-mixes-two-values-captured-in-cpp")
 def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
     (jobs.folder / "settings").write_text("1 1 1 2")
