@@ -9,12 +9,12 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 **Attempts.** Most of it is fixed. Workers note the files that Python, netCDF4 and h5py open, the folders that are listed, and the variables that the analyst's code reads.
 Each host keeps them in the job's directory, and refuses a resume if one has changed. What is left is whatever a child process or other compiled code opens, which Python
 cannot see; and variables that only an installed package reads. A machine that is new to the job has nothing to compare.
-Nor are these seen: `os.path.exists`; `os.listdir` of the working directory; a new file in a folder that callbacks also write into; and a file that the script keeps open for writing, such as a `NamedTemporaryFile`.
+Nor are these seen: `os.path.exists`; `os.listdir` of the working directory, or a pattern for folders in it; a new file in a folder that callbacks also write into; and a file that the script keeps open for writing, such as a `NamedTemporaryFile`.
 Seeing the rest would need `ptrace` or a preloaded library.
 
 **To avoid it.** Declare such files in `load(..., rereadable=)`.
 
-**Test.** `test_resuming.py::test_a_file_that_a_callback_has_another_program_read_counts`; for what is fixed, the other tests of that file.
+**Test.** `test_resuming.py::test_a_file_that_a_callback_has_another_program_read_counts`, `test_what_a_callback_finds_by_another_route_counts`; for what is fixed, the other tests of that file.
 
 **Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
 

@@ -14,6 +14,7 @@ import re
 import stat
 import sys
 import time
+import urllib.parse
 import zlib
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
@@ -203,6 +204,8 @@ class Dependencies:
         given = arguments[event in ("import", "os.rename")]
         if not isinstance(given, (str, bytes, os.PathLike)):  # such as a descriptor
             return
+        if event == "sqlite3.connect" and os.fsdecode(given).startswith("file:"):
+            given = urllib.parse.unquote(urllib.parse.urlsplit(os.fsdecode(given)).path) or ":memory:"
         path = os.path.abspath(os.fsdecode(given))
         mode = arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) if event == "open" else 0
         if event in ("os.listdir", "os.scandir"):

@@ -144,6 +144,18 @@ def test_a_database_that_a_callback_opens_counts(tmp_path):
     assert "gain.db has changed" in job.refusal()
 
 
+def test_a_database_that_a_callback_opens_by_a_uri_counts(tmp_path):
+    def execute(statement):
+        with contextlib.closing(sqlite3.connect(tmp_path / "the gain.db", isolation_level=None)) as database:
+            database.execute(statement)
+
+    execute("create table t as select 1 as gain")
+    job = Stopped(tmp_path, "from sqlite3 import connect\nuri = 'file:the%20gain.db?mode=ro'\n"
+                            "value = lambda: connect(uri, uri=True).execute('select gain from t').fetchone()[0]")
+    execute("update t set gain = 2")
+    assert "gain.db has changed" in job.refusal()
+
+
 def test_what_callbacks_look_for_and_then_write_is_no_change(tmp_path):
     zarr.create_array(tmp_path / "out.zarr", shape=(2, 2), chunks=(1, 2), dtype=float)
     job = Stopped(tmp_path, """
@@ -294,6 +306,25 @@ def test_a_netcdf_file_that_a_callback_opens_counts(tmp_path, statement):
 def test_a_file_that_a_callback_has_another_program_read_counts(tmp_path):
     job = Stopped(tmp_path, "value = lambda: float(os.popen('cat gain.txt').read())", {"gain.txt": "1"})
     job.write({"gain.txt": "2"})
+    job.refusal()
+
+
+UNSEEN = {
+    "exists": "value = lambda: 1 + os.path.exists('day_2')",
+    "listdir": "value = lambda: sum(name.startswith('day_') for name in os.listdir())",
+    "a new folder": "import glob\nvalue = lambda: len(glob.glob('days_*/1'))",
+    "beside an output": "import glob\nvalue = lambda: open('log', 'a').write('.') * len(glob.glob('day_*'))",
+    "open for writing": "file = open('day_1', 'r+')\nvalue = lambda: float(os.pread(file.fileno(), 9, 0))",
+    "a temporary file": "import tempfile\nfile = tempfile.NamedTemporaryFile('w', buffering=1)\n"
+                        "print(setting, file=file)\nvalue = lambda: float(open(file.name).read())",
+}
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+@pytest.mark.parametrize("route", UNSEEN)
+def test_what_a_callback_finds_by_another_route_counts(tmp_path, route):
+    job = Stopped(tmp_path, UNSEEN[route], {"day_1": "1", "days_1/1": ""})
+    job.write({"day_1": "2", "day_2": "", "days_2/1": ""} | setting(2))
     job.refusal()
 
 

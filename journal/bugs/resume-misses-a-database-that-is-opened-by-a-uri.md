@@ -1,0 +1,15 @@
+# A resume missed a change to a database that a callback opened by a URI
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A tester of [an earlier fix](resume-misses-a-file-that-appears-or-is-mapped.md), by opening the database read-only.
+
+**How it showed.** A callback used `sqlite3.connect("file:gain.db?mode=ro", uri=True)`. The database was changed, and the resume was not refused.
+
+**Cause.** The whole URI was taken for a path.
+
+**Fix.** Its path is noted.
+
+**Test.** `test_resuming.py::test_a_database_that_a_callback_opens_by_a_uri_counts`
+
+**Cost.** None.
