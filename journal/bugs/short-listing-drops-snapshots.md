@@ -13,5 +13,6 @@ A folder to which its parent's page links must have a page.
 
 **Test.** `test_remote_input.py::test_a_reply_that_its_connection_cuts_short_is_repeated`, `test_a_linked_folder_without_a_page_is_not_taken_for_empty`
 
+**Review.** A tester showed that [a page without either tag that is always cut at one byte](a-bare-page-that-is-always-cut-drops-snapshots.md) is still believed.
+
 **Cost.** A server that gives no lengths is asked twice for each listing and document. If its pages are empty, or have `<html>` without `</html>`, a pattern fails with status 1.
-A page without either tag that is cut twice running at the same byte is still believed.

@@ -4,11 +4,12 @@ A callback may read a local store through Zarr itself, as `.values` does. So a w
 """
 
 import contextlib
+import importlib.machinery
 import json
 import os
 import pathlib
 import sys
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from typing import Any
 
 from . import _engine
@@ -23,28 +24,70 @@ def _is_array(folder: pathlib.Path) -> bool:
     return False
 
 
-def _check_never_written(root: pathlib.Path, key: str, listed: Container[str]) -> None:
+def chunks_under(paths: Iterable[str], without: Container[str]) -> dict[str, set[str]]:
+    """The files of each Zarr array in or at these paths, by the real path of its folder."""
+    arrays: dict[str, set[str]] = {}
+    for path in paths:
+        for folder, inner, files in _walk(path):
+            if {"zarr.json", ".zarray"}.intersection(files) and _is_array(pathlib.Path(folder)):
+                inner.clear()
+                if folder not in without:
+                    arrays[os.path.realpath(folder)] = {os.path.join(below, name)[len(folder) + 1:]
+                                                        for below, _, names in _walk(folder) for name in names}
+    return arrays
+
+
+def _walk(top: str) -> Iterable[tuple[str, list[str], list[str]]]:
+    """Follows links, but not in a circle."""
+    for folder, inner, files in os.walk(top, followlinks=True):
+        if os.path.islink(folder) and folder != top and any(
+                os.path.realpath(above) == os.path.realpath(folder) for above in pathlib.Path(folder).parents):
+            inner.clear()
+        else:
+            yield folder, inner, files
+
+
+def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], chunks: dict[str, set[str]]) -> None:
     folder = next(filter(_is_array, (root / above for above in pathlib.Path(key).parents)), None)
     if folder is None:
         raise BadInput(f"{root / key}: cannot be read, and nor can the metadata of its array; restore the store")
-    directory = os.path.abspath(folder)
-    if directory in listed and _engine.is_listed(directory, str((root / key).relative_to(folder))):
+    directory, name = os.path.abspath(folder), str((root / key).relative_to(folder))
+    if name in chunks.get(os.path.realpath(folder), ()) or (directory in listed and _engine.is_listed(directory, name)):
         raise BadInput(f"{root / key}: changed while it was being read; start a new job")
 
 
-def start_worker(listed: Container[str]) -> None:
-    """`listed` has the arrays that the engine has listed for this job."""
+def start_worker(listed: Container[str], chunks: dict[str, set[str]]) -> None:
+    """`listed` has the arrays that the engine has listed for this job, and `chunks` has the files of the others."""
+    def guard(storage: Any) -> None:
+        plain_get = storage.LocalStore.get
+
+        async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
+            value = await plain_get(store, key, *arguments, **keywords)
+            if value is not None or os.path.basename(key) in _DOCUMENTS:
+                return value
+            _check_never_written(store.root, key, listed, chunks)
+            return await plain_get(store, key, *arguments, **keywords)  # the store may have come back just now
+
+        storage.LocalStore.get = get
+
+    class Finder:
+        """A callback may be the first to import Zarr, as by `xr.open_zarr`."""
+
+        @staticmethod
+        def find_spec(name: str, path: Any, target: Any = None) -> Any:
+            spec: Any = importlib.machinery.PathFinder.find_spec(name, path) if name == "zarr.storage" else None
+            if spec is not None:
+                execute = spec.loader.exec_module
+
+                def execute_and_guard(module: Any) -> None:
+                    execute(module)
+                    if hasattr(module, "LocalStore"):  # Zarr 2 has none
+                        guard(module)
+
+                spec.loader.exec_module = execute_and_guard
+            return spec
+
     if "zarr" not in sys.modules:
-        return
-    from zarr.storage import LocalStore
-
-    plain_get = LocalStore.get
-
-    async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
-        value = await plain_get(store, key, *arguments, **keywords)
-        if value is not None or os.path.basename(key) in _DOCUMENTS:
-            return value
-        _check_never_written(store.root, key, listed)
-        return await plain_get(store, key, *arguments, **keywords)  # the store may have come back just now
-
-    setattr(LocalStore, "get", get)
+        sys.meta_path.insert(0, Finder)
+    elif hasattr(storage := sys.modules.get("zarr.storage"), "LocalStore"):
+        guard(storage)

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _engine, _fields, _identity
+from . import _absent_chunks, _engine, _fields, _identity
 from ._datasets import Dataset, Variable
 from ._digest import Digest, cells_of
 from ._dimensions import names_of
@@ -36,6 +36,7 @@ class Input:
     def __init__(self) -> None:
         self._files = Files()
         self.listed: set[str] = set()  # with all the Zarr arrays that the engine has listed for the latest run
+        self.chunks: dict[str, set[str]] = {}  # of the other local ones
 
     def prepare(self, declared: Sequence[Any], named: Iterable[Any], digest: Digest) -> None:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
@@ -69,7 +70,12 @@ class Input:
         rereadable = _engine.Rereadable(paths + more_paths, parts + more)
         self.listed = {path for part in parts + more for path in part.paths()}
         self.listed |= self._files.list_chunks(others, without=self.listed)
+        self.chunks = _absent_chunks.chunks_under(paths + more_paths, without=self.listed)
         return rereadable, [stamps, *(one.stamps() for one in more)]
+
+    def etag_of(self, url: str) -> str:
+        """Of a file beneath an xarray object, as the engine inspected it."""
+        return self._files.etag_of(url)
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""

@@ -441,7 +441,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             digest.unshared["the state of NumPy's global generator"] = digest_of(state)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
         self._declare_provenance(digest.arrays)
-        remote = _remote.RemoteInput(digest.arrays, watched=set(rereadable.paths()))
+        remote = _remote.RemoteInput(digest.arrays, set(rereadable.paths()), self.grid._input.etag_of)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         self._compare_dimensions_in_last_step(reachable)
         with remote:
@@ -494,7 +494,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads, live)
             remote.start_worker()
-            _absent_chunks.start_worker(self.grid._input.listed)
+            _absent_chunks.start_worker(self.grid._input.listed, self.grid._input.chunks)
             _state.save_with_states(self.grid._dimensions.axis_of)
             _state.check_before_saving(dependencies.before_saving)
             dependencies.start_worker()

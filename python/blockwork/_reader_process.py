@@ -105,13 +105,12 @@ def stamps(places: list[bytes], with_chunks: bool) -> list[tuple[str, Chunks | N
         return list(pool.map(lambda place: stamp_of(place, with_chunks), [_opened(place) for place in places]))
 
 
-def read(array: bytes, place: bytes, stamp: str, has_chunks: bool, is_listed_by_engine: bool, method: str,
-         arguments: tuple, keywords: dict) -> tuple[Any, list]:
+def read(array: bytes, place: bytes, stamp: str, has_chunks: bool, method: str, arguments: tuple,
+         keywords: dict) -> tuple[Any, list]:
     """If the stamp is the same after a read, then the read saw the version that the job began with. That does not hold
     for chunks of Zarr, so their versions are returned with the cells."""
     try:
-        is_noted = has_chunks or is_listed_by_engine
-        with noting_chunks(_opened(array), has_chunks) if is_noted else contextlib.nullcontext([]) as seen:
+        with noting_chunks(_opened(array)) if has_chunks else contextlib.nullcontext([]) as seen:
             cells = getattr(_opened(array), method)(*arguments, **keywords)
         return cells.get_duck_array() if hasattr(cells, "get_duck_array") else cells, seen  # xarray's may still be lazy
     finally:  # a change also explains why a read failed

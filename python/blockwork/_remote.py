@@ -7,12 +7,12 @@ leaves every read of such an array to a `ReaderProcess` of its own.
 import contextlib
 import dataclasses
 import pickle
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
 from . import _engine, _reader_process, _state
 from ._errors import BadInput, JobFailed, warn
-from ._stamps import Chunks, Version, header_of, is_other_header, place_of, without_secrets
+from ._stamps import GONE, Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
@@ -26,15 +26,24 @@ class _Place:
     pickled: bytes  # what `stamp_of` takes
     is_watched_by_engine: bool
     listed_as: tuple[str, str] | None  # of a Zarr array that the engine has listed: its URL, and its keys' prefix
+    etag: str = ""  # of a file that the engine watches
     stamp: str = ""  # by one request
     whole_stamp: str = ""
     chunks: Chunks | None = None  # of a Zarr array, as the job began
 
     def had(self, key: str, version: Version | None) -> bool:
-        if self.listed_as:  # then only absent keys are noted
-            return not _engine.is_listed(self.listed_as[0], key.removeprefix(self.listed_as[1]))
+        if self.listed_as:
+            etag = _engine.listed_etag(self.listed_as[0], key.removeprefix(self.listed_as[1]))
+            if etag is None or version is None:
+                return etag is None and version is None
+            return version != GONE and not _is_other(etag, version.stamp)
         listed = self.chunks.get(key)
         return listed.is_same(version) if listed and version else listed is version
+
+
+def _is_other(etag: str, stamp: str) -> bool:
+    """Whether a stamp has another ETag than the engine saw. A server may add to one for a compressed reply."""
+    return ("'etag'" in stamp or "'e_tag'" in stamp) and etag.strip('"') not in stamp
 
 
 def _pickled(value: Any) -> bytes:
@@ -66,7 +75,8 @@ class RemoteInput(contextlib.AbstractContextManager):
     case a callback reads one for itself.
     """
 
-    def __init__(self, arrays: Iterable[Any], watched: Container[str]) -> None:
+    def __init__(self, arrays: Iterable[Any], watched: Container[str], etag_of: Callable[[str], str]) -> None:
+        self._etag_of = etag_of
         self._reader = _reader_process.ReaderProcess()
         self._places: dict[Any, _Place] = {}
         self._arrays: list[tuple[Any, bytes, _Place]] = []
@@ -83,6 +93,8 @@ class RemoteInput(contextlib.AbstractContextManager):
             place = self._places.get(key) or _Place(name, _pickled(where), is_watched, listed_as)
             if not is_watched:
                 self._places[key] = place
+            elif listed_as is None:
+                place.etag = self._etag_of(path_of(array) or "")
             # netCDF4's own variables have no pickle. Its library connects again, and their reads pass us by.
             if not type(array).__module__.startswith("netCDF4"):
                 self._arrays.append((array, _pickled(array), place))
@@ -169,11 +181,13 @@ class RemoteInput(contextlib.AbstractContextManager):
                 raise BadInput(f"{place.name} is remote, and cannot be read with `out`: use what the call returns")
             try:
                 cells, seen = self._reader.call(place.name, _reader_process.read, pickled, place.pickled, place.stamp,
-                                                place.chunks is not None, place.listed_as is not None,
+                                                place.chunks is not None or place.listed_as is not None,
                                                 method, arguments, keywords)
             except _reader_process.Changed:
                 raise _changed(place) from None
             if not all(place.had(key, version) for key, version in seen):
+                raise _changed(place)
+            if place.etag and _is_other(place.etag, self._stamps(False, [place])[0][0]):
                 raise _changed(place)
             return cells
 

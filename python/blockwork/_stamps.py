@@ -152,6 +152,7 @@ class Version(NamedTuple):
         return self.etag == other.etag if self.etag and other.etag else self.stamp == other.stamp
 
 
+GONE = Version("gone")  # just after it was read
 Chunks = dict[str, Version]  # by key in the store. One that is absent has no entry.
 
 
@@ -233,19 +234,18 @@ def stamp_of(place: Any, with_chunks: bool = False) -> tuple[str, Chunks | None]
 
 
 @contextlib.contextmanager
-def noting_chunks(array: Any, with_found: bool) -> Iterator[list[tuple[str, Version | None]]]:
+def noting_chunks(array: Any) -> Iterator[list[tuple[str, Version | None]]]:
     """Gives the keys that the Zarr array fetches meanwhile, each with the version that it had just afterwards, or
-    None if it was not found. Zarr itself takes that for the fill value. Without `with_found`, only those."""
+    None if it was not found. Zarr itself takes that for the fill value."""
     store, seen = unwrapped(array.store), []
     plain_get = store.get
 
     async def get(key: str, *arguments: Any, **keywords: Any) -> Any:
         value = await plain_get(key, *arguments, **keywords)
         try:
-            if value is None or with_found:
-                seen.append((key, None if value is None else await _version_of_key(store, key)))
+            seen.append((key, None if value is None else await _version_of_key(store, key)))
         except FileNotFoundError:
-            seen.append((key, Version("gone")))
+            seen.append((key, GONE))
         return value
 
     store.get = get

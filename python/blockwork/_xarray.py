@@ -173,6 +173,9 @@ class Files:
                 found[path] = found.get(path) or self._stored(path, name)
         return found
 
+    def etag_of(self, url: str) -> str:
+        return self._files[url].etag() if url in self._files else ""
+
     def list_chunks(self, arrays: Iterable[Any], without: Container[str]) -> set[str]:
         """Has the engine list those of these Zarr arrays that it may read. Returns their paths."""
         listed = set()

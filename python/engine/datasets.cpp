@@ -197,6 +197,11 @@ void bind_datasets(nb::module_& module) {
     const auto latest = bw::io::ChunkListing::of(directory, 0);
     return latest != nullptr && latest->has(key);
   });
+  module.def("listed_etag", [](const std::string& directory, const std::string& key) -> nb::object {
+    const auto latest = bw::io::ChunkListing::of(directory, 0);
+    if (latest == nullptr || !latest->has(key)) return nb::none();
+    return nb::cast(latest->etag_of(key));
+  });
   module.def("wait_for_input", [](nb::handle wait_seconds) {
     return bw::wait_for_input([&](std::chrono::duration<double> time) {
       return nb::cast<bool>(wait_seconds(time.count()));

@@ -402,6 +402,14 @@ def test_a_reply_that_its_connection_cuts_short_is_repeated(jobs, path, cuts):
         assert census(jobs, f"{url}/year*/day*.nc").read_bytes() == expected and not left
 
 
+@pytest.mark.known_issue("a-bare-page-that-is-always-cut-drops-snapshots")
+def test_a_page_without_a_length_or_an_end_that_is_always_cut_drops_nothing(jobs):
+    expected = write_days(jobs)
+    with serving(jobs.folder, fault={"/year1/": lambda reply: reply.replace(b"<html>", b"")[:-35]}.get) as url:
+        done = blockwork("census --processes 1 -o", jobs.folder / "out.csv", f"{url}/year*/day*.nc")
+    assert done.returncode != 0 or (jobs.folder / "out.csv").read_bytes() == expected
+
+
 def test_a_linked_folder_without_a_page_is_not_taken_for_empty(jobs):
     expected = write_days(jobs)
     (jobs.folder / "years.txt").touch()

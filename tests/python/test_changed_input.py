@@ -5,6 +5,7 @@ import operator
 import os
 import subprocess
 import sys
+import types
 
 import blockwork as bw
 import numpy as np
@@ -150,6 +151,66 @@ def test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route(tmp_pat
     with serving(tmp_path) as url:
         done = subprocess.run([sys.executable, job, url, moved], capture_output=True, text=True)
     assert done.returncode == 2 and "sst" in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("opening, reading, rereadable, moved", [
+    ("import zarr; sst = zarr.open_array('a.zarr/sst', mode='r')", "sst", "sst", "a.zarr/sst/c/2"),
+    ("import zarr; sst = zarr.open_array('a.zarr/sst')", "sst", None, "a.zarr/sst/c"),
+    ("import zarr", "zarr.open_group('a.zarr')['sst']", "'a.zarr'", "a.zarr/sst/c/2"),
+    ("import xarray", "xarray.open_zarr('a.zarr').sst", "'.'", "a.zarr/sst/c/2"),
+    ("", "__import__('zarr').open_array('a.zarr/sst')", None, "a.zarr"),
+    pytest.param("import zarr", "zarr.open_array('a.zarr/sst')", None, "a.zarr/sst/c/2",
+                 marks=pytest.mark.known_issue("chunks-of-a-store-that-the-job-does-not-know-are-land"))],
+    ids=["declared", "undeclared", "by its path", "imported by xarray", "imported by a callback", "unknown"])
+def test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away(tmp_path, opening, reading, rereadable,
+                                                                             moved):
+    (tmp_path / "input").mkdir()
+    os.chdir("input")
+    create()[1:] = 1
+    done = subprocess.run([sys.executable, "-c", f"""
+import os, numpy as np, blockwork as bw
+{opening}
+
+def count():
+    array = {reading}
+    assert np.isnan(array[0]).all()
+    os.rename("{moved}", "../away")
+    try:
+        return int(np.isfinite(array[2]).sum())
+    finally:
+        os.rename("../away", "{moved}")
+
+job = bw.Job(blocks=1)
+job.load(count, rereadable={rereadable})
+job.run(processes=1, dir="../job")
+"""], capture_output=True, text=True)
+    assert done.returncode != 0 and "sst/c/2/" in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.known_issue("signed-urls-with-one-name-and-etag-are-one-file")
+def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
+    monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))  # as where it is a size and a time
+    for day in 1, 2:
+        forecast(day).to_netcdf(f"get?expires=9&signature={day}", engine="scipy")
+    job = script("""
+        import sys, blockwork as bw
+        first, second = [bw.open(f"{sys.argv[1]}/get?expires=9&signature={day}", "sst") for day in (1, 2)]
+        print(first.values[0, 0], second.values[0, 0])
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
+    assert done.stdout in ("", "1.0 2.0\n")
+
+
+@pytest.mark.parametrize("link", ["c/2/0/0", "c/2", "c"])
+def test_a_link_that_leads_nowhere_is_not_the_fill_value_outside_a_job(link):
+    create()[1:] = 1
+    os.rename(f"a.zarr/sst/{link}", "away")
+    os.symlink(os.path.abspath("elsewhere"), f"a.zarr/sst/{link}")
+    with pytest.raises(bw.BadInput, match=f"sst/{link}: cannot be read"):
+        bw.open("a.zarr", "sst").values
+    os.rename("away", "elsewhere")
+    assert np.nansum(bw.open("a.zarr", "sst").values) == 3 * 20 * 30
 
 
 @pytest.mark.parametrize("version", [2, 3])

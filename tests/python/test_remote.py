@@ -19,6 +19,7 @@ from urllib.parse import unquote
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from harness import BLOCKWORK
 
 import blockwork as bw
@@ -298,6 +299,39 @@ def test_a_chunk_that_is_back_before_the_last_check_is_not_taken_for_data(analys
         job.load(read_at_a_bad_moment)
         job.run(processes=1)
         """)
+    assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
+
+
+READING_ANOTHER_VERSION = """
+    import os
+
+    def read_at_a_bad_moment():
+        open("replace", "w").close()
+        try:
+            return np.array(u[9])
+        finally:
+            os.remove("replace")
+
+    job = bw.Job(cells=1, blocks=1)
+    job.load(read_at_a_bad_moment, rereadable={})
+    job.run(processes=1)
+    """
+
+
+@pytest.mark.parametrize("rereadable", ["u", None])
+def test_another_version_of_a_chunk_that_the_engine_has_listed_is_not_taken_for_data(analyse, tmp_path, rereadable):
+    for version in "old", "new":
+        zarr.consolidate_metadata(tmp_path / version / "u.zarr")
+    job = analyse("u = xr.open_zarr(url + '/u.zarr').u", READING_ANOTHER_VERSION.format(rereadable))
+    assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
+
+
+@pytest.mark.parametrize("source", [
+    SOURCES["h5netcdf"], pytest.param("import netCDF4\nu = netCDF4.Dataset(url + '/u.nc#mode=bytes')['u']",
+                                      marks=pytest.mark.known_issue("netcdf4-reads-a-file-that-is-put-back"))],
+    ids=["h5netcdf", "netCDF4"])
+def test_another_version_of_a_file_that_a_library_reads_is_not_taken_for_data(analyse, source):
+    job = analyse(source, READING_ANOTHER_VERSION.format("u"))
     assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
 
 

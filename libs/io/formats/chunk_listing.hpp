@@ -28,6 +28,8 @@ class ChunkListing {
 
   FileStamp stamp() const { return stamp_; }
   bool has(std::string_view key) const { return find(key) != nullptr; }
+  // The ETag of an object that it has.
+  const std::string& etag_of(std::string_view key) const { return find(key)->version; }
 
   // Null if the listing lacks it. An object needs no request. Throws BadInput if a local file is
   // not as it was listed.

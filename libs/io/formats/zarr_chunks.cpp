@@ -1,6 +1,7 @@
 #include "io/formats/zarr_chunks.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -15,6 +16,16 @@ namespace {
 
 constexpr std::int64_t entry_bytes = 16;  // an offset and a size
 
+// A link that leads nowhere, as into an archive that is not mounted, stands for written chunks.
+void refuse_dangling_links(const std::string& directory, std::string key) {
+  struct stat about {};
+  while (lstat((directory + "/" + key).c_str(), &about) != 0) {
+    if (key.find('/') == std::string::npos) return;
+    key.erase(key.rfind('/'));
+  }
+  if (S_ISLNK(about.st_mode)) InputFile::open(directory + "/" + key);
+}
+
 // Null if there is no such file. Without a listing, that is believed only if the array's metadata
 // can be seen between two looks.
 std::shared_ptr<const InputFile> find_file(const Storage& storage, const std::string& key,
@@ -23,6 +34,7 @@ std::shared_ptr<const InputFile> find_file(const Storage& storage, const std::st
   const std::string path = storage.directory + "/" + key;
   if (auto file = InputFile::open_if_present(path)) return file;
   InputFile::open(storage.directory + "/" + storage.document);
+  refuse_dangling_links(storage.directory, key);
   return InputFile::open_if_present(path);
 }
 

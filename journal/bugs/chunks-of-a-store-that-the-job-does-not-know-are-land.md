@@ -1,0 +1,15 @@
+# Chunks that are away are land, in a store that only a callback names
+
+Group: input. Kind: wrong answer. Rank: 3. State: open.
+
+**Found by.** A tester of the fixes for input, by moving a folder of chunks away and back.
+
+**How it showed.** A callback opened a local store that was not declared as `rereadable`, and read it while the folder was away. The job ended with status 0.
+
+**Cause.** No listing was made before the job began, and the store then looks like a valid one with unwritten chunks.
+
+**Attempts.** [Stores that the job knows of](chunks-that-only-zarr-reads-are-land-while-away.md) are listed, and a store that is away as a whole is noticed. Refusing by the time of the chunk's folder was not built: it would also refuse a store that callbacks write.
+
+**To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script.
+
+**Test.** `test_changed_input.py::test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away[unknown]`

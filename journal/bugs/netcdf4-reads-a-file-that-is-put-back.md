@@ -1,0 +1,15 @@
+# netCDF4 reads another version of a remote file unnoticed, if that is put back in time
+
+Group: input. Kind: wrong answer. Rank: 3. State: open.
+
+**Found by.** The developer of [an earlier fix](resume-publishes-what-netcdf4-read-from-another-version.md), by reading.
+
+**How it showed.** A callback read a variable of `netCDF4.Dataset(url)` while the server had another file. The old one was back, with its ETag and date, before the next check. The job ended with status 0.
+
+**Cause.** The library makes its own requests, and its variables cannot be sent to the reading process.
+
+**Attempts.** The file is compared before each state is saved, and at the end. Nothing was built to see the library's own replies.
+
+**To avoid it.** Open the URL with `bw.open`, or through xarray.
+
+**Test.** `test_remote.py::test_another_version_of_a_file_that_a_library_reads_is_not_taken_for_data[netCDF4]`
