@@ -13,4 +13,6 @@ It is also excused if cells were picked or computed, and its new values are fine
 
 **Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, `test_nor_is_a_lag_of_a_field_that_it_still_holds`
 
-**Cost.** Before it refuses, it looks through the process's objects once. A replaced file whose coordinate has moved by less than a cell now passes under picked or computed cells, unless that is a whole axis of dates.
+**Review.** A tester moved stores on by a month, a day and half a day. [A part of the old run passed](part-of-a-forecast-gets-the-old-dates.md), which is fixed.
+
+**Cost.** Before it refuses, it looks through the process's objects once. A replaced file whose coordinate has moved by less than a cell now passes under picked or computed cells, unless those are dates, and are a whole axis or begin before the file's.

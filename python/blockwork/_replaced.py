@@ -158,10 +158,12 @@ def _may_be_regridded(ours: Any, view: Any, whole: np.ndarray) -> bool:
     if len(old) < 2 or np.isin(new, old).all():
         return False
     steps = np.diff(old)
+    is_finer = len(new) > 1 and np.diff(new).min() < 0.9 * steps.min()
     if old[0] - steps[0] < new[0] and new[-1] < old[-1] + steps[-1]:
-        is_later_run = whole.dtype.kind in "MO" and len(new) == len(old)  # by less than a step
+        # A later run may begin less than a step later, and the script may have taken only some of its dates.
+        is_later_run = whole.dtype.kind in "MO" and (len(new) == len(old) or (new[0] < old[0] and not is_finer))
         return not is_later_run
-    return len(new) > 1 and np.diff(new).min() < 0.9 * steps.min()
+    return is_finer
 
 
 def _is_as_opened(array: Any, name: str, whole: np.ndarray) -> bool:

@@ -287,6 +287,16 @@ def test_nor_is_a_lag_of_one_that_it_has_let_go():
     assert found == [2, 3]
 
 
+@pytest.mark.parametrize("start, step", [("2001-03-01", "MS"), ("2001-02-01T12", "D")])
+@pytest.mark.parametrize("change", [lambda sst: (sst - 273.15)[:2], lambda sst: sst[[0, 2]] * 2])
+def test_a_part_of_a_forecast_that_has_moved_by_less_than_its_first_step_is_refused(change, start, step):
+    forecast(1).assign_coords(time=pd.date_range("2001-02-01", periods=3, freq=step)).to_zarr("latest.zarr")
+    part = change(opened_forecast())
+    forecast(2).assign_coords(time=pd.date_range(start, periods=3, freq=step)).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(part, "mean", "x", processes=1)
+
+
 def test_a_mean_that_dask_computes_does_not_get_the_old_dates():
     forecast(1).to_zarr("latest.zarr")
     sst = opened_forecast()
