@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares`
 
+**Review.** A tester compared the declared and computed types of some 45 operations of xarray, on float32 and int16. Only [interpolation](interp-of-float32-is-refused.md) differs, and was wrongly refused.
+
 **Cost.** Such a field needs its true type, or `.astype("float64")`. The refusal comes when the first such chunk is read.

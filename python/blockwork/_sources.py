@@ -21,14 +21,21 @@ def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
     return np.dtype(np.float32 if np.can_cast(dtype, np.float32) else np.float64)
 
 
+def _is_interpolated(cells: Any) -> bool:
+    """Whether it is an array of Dask that comes from xarray's `interp`, which declares float32 but computes float64."""
+    return any(str(name).startswith("interpnd") for name in getattr(getattr(cells, "dask", None), "layers", ()))
+
+
 def type_of(variable: Any) -> np.dtype:
     """That of its values, in which masked cells are NaN."""
     if type(variable).__module__.startswith("netCDF4"):  # whose `dtype` is that of the stored numbers
         packing = {"scale_factor", "add_offset"}.intersection(variable.ncattrs() if variable.scale else ())
         factors = [np.asarray(variable.getncattr(name)).dtype for name in packing]
         return np.result_type(variable.dtype, np.float32, *(one for one in factors if one.kind in "fiu"))
-    is_masked = isinstance(getattr(getattr(getattr(variable, "variable", None), "_data", variable), "_meta",
-                                   variable), np.ma.MaskedArray)
+    cells = getattr(getattr(variable, "variable", None), "_data", variable)
+    if variable.dtype == np.float32 and _is_interpolated(cells):
+        return np.dtype(np.float64)
+    is_masked = isinstance(getattr(cells, "_meta", variable), np.ma.MaskedArray)
     return np.result_type(variable.dtype, np.float32) if is_masked else np.dtype(variable.dtype).newbyteorder("=")
 
 

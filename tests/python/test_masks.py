@@ -132,3 +132,11 @@ def test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares(dtype):
         by_a_call(lazy)
     assert by_a_call(lazy.astype("float64")) == lazy.values.max()
     assert by_a_call(declared_alike(lambda chunk: chunk * 2)) == 6
+
+
+@pytest.mark.parametrize("then", [lambda field: field, lambda field: (field - 1).astype("f4")], ids=["bare", "formula"])
+def test_an_interpolation_has_the_doubles_that_xarray_computes_though_it_declares_floats(then):
+    cells = xr.DataArray(np.float32([1, 2, 4, 8]), {"x": np.arange(4.)}).chunk(2)
+    lazy = then(cells.interp(x=[0.1, 1.1, 2.1, 2.7]))
+    assert lazy.dtype == np.float32
+    assert by_a_call(lazy) == float(lazy.values.max())
