@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_likely_mistakes.py::test_a_large_offset_does_not_hide_too_little_depth`; `test_nor_is_the_rounding_of_doubles_taken_for_it` guards the other side.
 
+**Review.** A tester tried 18 filters with enough depth on real altimetry. [Three were wrongly refused](depth-check-refuses-the-rounding-of-weights.md), which is fixed; one whose float32 coordinates leave errors of 1e-4 still is refused.
+
 **Cost.** Four more calls for a comparison whose results differ by more than the last bits of a float64.

@@ -20,6 +20,9 @@ Read = Callable[[Box], list[np.ndarray]]  # new arrays, with the halo
 
 _MAX_ROUNDING = 1e-4  # of the largest value; a running sum in float32 depends that much on where it starts
 _ROUNDING_PER_NUDGE = 30
+# On doubles, an error passes if it is below this share of the tolerance for float32, or of the result's range, which an
+# offset does not widen. The rounding of a function's own weights does not follow its input.
+_NEGLIGIBLE = 2.0 ** -16
 _MAX_LINE_CELLS = 1 << 21
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
@@ -27,6 +30,11 @@ _LINES_FOR_EACH_WORKER = 3
 
 def _largest(*arrays: np.ndarray) -> float:
     return max(float(np.abs(array[np.isfinite(array)] * 1.0).max(initial=0)) for array in arrays)
+
+
+def _range_of(array: np.ndarray) -> float:
+    values = array[np.isfinite(array)]
+    return _largest(values - values[:1])
 
 
 def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
@@ -227,7 +235,8 @@ class DepthCheck:
                       for whole, cells in ((box, ours), (other_box, other))]
             tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
             finer = tolerance
-            if _differences(ours, other, least := tolerance * 2.0 ** -29).any() and _are_doubles(read(box)):
+            least = _NEGLIGIBLE * max(tolerance, _range_of(ours))
+            if _differences(ours, other, least).any() and _are_doubles(read(box)):
                 finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
             differs = _differences(ours, other, finer)
             for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error

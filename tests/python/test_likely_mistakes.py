@@ -259,6 +259,17 @@ def test_nor_is_the_rounding_of_doubles_taken_for_it(field, func):
                    output="out.nc", processes=2)
 
 
+@pytest.mark.parametrize("func, depth", [
+    (lambda cells: np.gradient(cells, np.linspace(-70, -70 + 0.1 * (cells.shape[1] - 1), cells.shape[1]), axis=1), 1),
+    (lambda cells: cells * signal.fftconvolve(np.ones(cells.shape, "f4"), np.ones((1, 3, 1), "f4") / 3, "same"), 1),
+    (lambda cells: ndimage.spline_filter1d(cells, axis=1), 16)], ids=["coordinates", "weights", "spline"])
+def test_nor_is_an_error_as_small_that_does_not_follow_the_input(func, depth):
+    found = bw.map_overlap(func, WAVES, depth={"lat": depth}, periodic="lat", blocks={"lat": 4}, output="out.nc",
+                           processes=2)
+    whole = func(np.pad(WAVES, [(0, 0), (depth, depth), (0, 0)], "wrap"))[:, depth:-depth]
+    np.testing.assert_allclose(found, whole, atol=1e-6 * np.ptp(whole))
+
+
 def on_a_plane(speed, x="m", y="m", **attrs):
     return U.copy(data=U.values * speed).rename(lon="x", lat="y").assign_attrs(attrs).assign_coords(
         x=("x", U.lon.values, {"units": x}), y=("y", U.lat.values, {"units": y}))
