@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_sharing.py::test_generators_that_are_spawned_or_imported_in_a_callback_are_seeded_too`
 
+**Review.** A tester drew in nine other ways, among them a frozen distribution, a generator expression and Philox with a key. Only [a generator in a table](generators-in-a-table-repeat.md) repeated.
+
 **Cost.** Seeding a generator makes one more seed sequence.

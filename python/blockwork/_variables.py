@@ -56,6 +56,9 @@ def _referents(value: Any) -> list[Any]:
         return [*vars(value).values(), *value.__bases__] if is_analysts(value.__module__) else []
     if isinstance(value, np.ndarray):
         return value.ravel().tolist() if value.dtype.kind == "O" else []
+    if (pandas := sys.modules.get("pandas")) and isinstance(value, (pandas.DataFrame, pandas.Series)):
+        table = pandas.DataFrame(value)  # as lists, since a column may have a generator for each block
+        return [table.iloc[:, i].tolist() for i, dtype in enumerate(table.dtypes) if dtype == object]
     # The generators in a graph of Dask are its data, and must not be touched.
     is_opaque = str(type(value).__module__).partition(".")[0] in (__package__, "dask", "logging", "pandas", "xarray")
     return [] if is_opaque or isinstance(value, (types.ModuleType, types.FrameType)) else gc.get_referents(value)

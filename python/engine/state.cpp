@@ -32,6 +32,12 @@ bool is_record(PyObject* object) {
   return is_instance(object, type);
 }
 
+// Whether it can lend changeable memory to an array.
+bool is_buffer(PyObject* object) {
+  static const nb::handle standard_array = function_in("array", "array");
+  return is_array(object) || PyByteArray_Check(object) || is_instance(object, standard_array);
+}
+
 bool holds_objects(nb::handle array) {
   return nb::cast<bool>(array.attr("dtype").attr("hasobject"));
 }
@@ -100,12 +106,10 @@ class ReferenceCounts {
   void add_referents_of_array(nb::handle array) {
     static const nb::handle objects_in = function_in("blockwork._pickling", "objects_in");
     const nb::object base = array.attr("base");
-    if (is_array(base.ptr()) || is_record(base.ptr()) || PyByteArray_Check(base.ptr())) {
-      return add(base.ptr());
-    }
+    if (is_buffer(base.ptr()) || is_record(base.ptr())) return add(base.ptr());
     if (PyMemoryView_Check(base.ptr())) {  // as from np.frombuffer
       const nb::object exporter = base.attr("obj");
-      if (is_array(exporter.ptr()) || PyByteArray_Check(exporter.ptr())) add(exporter.ptr());
+      if (is_buffer(exporter.ptr())) add(exporter.ptr());
       return;
     }
     // As from as_strided.

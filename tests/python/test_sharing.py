@@ -1,5 +1,6 @@
 """What blocks would share by accident, they do not: objects, and streams of random numbers."""
 
+import array
 import datetime
 import enum
 import functools
@@ -10,6 +11,7 @@ from types import SimpleNamespace
 
 import dask.array
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 from harness import BLOCKWORK
@@ -293,3 +295,29 @@ def test_seed_sequences_keep_their_own_numbers_and_each_blocks_own_keeps_its_chi
     job.load(lambda block: drawn_from(seeds[block.id]))
     drawn = job.gather(lambda numbers: [numbers])
     assert run(job).get(drawn) == list(map(drawn_from, np.random.SeedSequence(2).spawn(4)))
+
+
+@pytest.mark.parametrize("make, draw", [
+    (lambda seed: pd.Series([np.random.default_rng(seed)]), lambda column: column[0].random()),
+    (lambda seed: pd.DataFrame({"depth": [1], "rng": [random.Random(seed)]}), lambda table: table.rng[0].random())],
+    ids=["Series", "DataFrame"])
+def test_generators_in_a_table_are_seeded_too(run, make, draw):
+    test_generators_that_are_spawned_or_imported_in_a_callback_are_seeded_too(run, make, draw)
+
+
+def test_a_column_with_a_generator_for_each_block_is_loaded_as_the_script_made_it(run):
+    members = pd.DataFrame({"rng": map(np.random.default_rng, range(4))})
+    job = bw.Job(blocks=4)
+    job.load(lambda block: members.rng[block.id].random())
+    drawn = job.gather(lambda number: [number])
+    assert run(job).get(drawn) == [np.random.default_rng(block).random() for block in range(4)]
+
+
+def test_a_view_of_a_standard_array_becomes_each_blocks_own_too(run):
+    numbers = array.array("d", [0] * 4)
+    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: np.frombuffer(numbers), lambda own: own)
+
+
+@pytest.mark.known_issue("blocks-share-an-array-from-dlpack")
+def test_so_does_an_array_from_dlpack(run):
+    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: np.from_dlpack(ZEROS), lambda own: own)
