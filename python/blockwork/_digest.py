@@ -415,7 +415,8 @@ class Digest:
 
     def _parts_of_array(self, array: Any) -> Iterable[Any]:
         if isinstance(array, np.ma.MaskedArray):
-            return [np.ma.getmask(array), array.compressed(), array.shape, array.fill_value]
+            cells = np.asarray(array.filled()) if array.dtype.names else array.compressed()  # which fails on records
+            return [np.ma.getmask(array), cells, array.shape, array.fill_value]
         about = [str(array.dtype), array.shape]
         if not isinstance(array, (np.memmap, np.generic)) and _package(array) != "numpy":  # as with a unit
             about += [type(array), Lookup(getattr(array, "__dict__", {}))]

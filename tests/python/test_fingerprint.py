@@ -638,3 +638,12 @@ def test_a_callback_may_reach_what_no_longer_exists(run, tmp_path, gone):
     job.load(np.ones(4))
     total = job.merge(settings.total, max)
     assert run(job).get(total) == 2
+
+
+def test_a_masked_table_counts_by_its_cells_and_its_mask():
+    def table(row):
+        return np.genfromtxt(["depth,salt", "1,35", row], delimiter=",", names=True, usemask=True)
+
+    assert digest_of(table("2,")) == digest_of(table("2,"))
+    assert len({digest_of(table(row)) for row in ("2,", "3,", "2,34", ",34")}) == 4
+    assert digest_of(table("2,")[1]) != digest_of(table("3,")[1])
