@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_one_route.py::test_unmasked_land_is_refused_after_any_change`
 
+**Review.** A tester looked only for wrong refusals: real altimetry, POP and MITgcm, each plain and changed in five ways, gave the same counts and refusals as at c3405da.
+
 **Cost.** The first plane of a field's file is read whenever a Dataset is copied. A Dataset whose land was filled on purpose needs `.load().drop_encoding()`.
