@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_sharing.py::test_a_view_that_is_no_slice_becomes_each_blocks_own_too`; `test_pickling.py::test_a_record_stays_a_view_of_its_array`, `test_an_array_stays_a_view_of_its_bytearray`
 
-**Review.** A tester tried 13 other arrays, among them nested records, windows and mapped files. Two stayed shared: [a view of an `array.array`](blocks-share-a-view-of-a-standard-array.md), which is fixed, and [one from DLPack](blocks-share-an-array-from-dlpack.md).
+**Review.** A tester tried 13 other arrays, among them nested records, windows and mapped files. Two stayed shared: [a view of an `array.array`](blocks-share-a-view-of-a-standard-array.md) and [one from DLPack](blocks-share-an-array-from-dlpack.md). Both are fixed.
 
 **Cost.** A state with a view of its own bytearray is pickled twice.

@@ -1,6 +1,6 @@
-# Blocks share the script's array if they take it by `np.from_dlpack`
+# Blocks shared the script's array if they took it by `np.from_dlpack`
 
-Group: library. Kind: wrong answer. Rank: 3. State: open.
+Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A tester of the library's fixes.
 
@@ -8,10 +8,8 @@ Group: library. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** Such an array's base is a capsule, which does not show whose memory it holds.
 
-**Attempts.** None yet. The search could take any writable array on a capsule of DLPack for shared, and so copy it once.
-
-**To avoid it.** Give `copy=True`.
+**Fix.** A writable array on such a capsule counts as shared, and so is copied.
 
 **Test.** `test_sharing.py::test_so_does_an_array_from_dlpack`
 
-**Cost.** None.
+**Cost.** One copy of such an array, even if it was the block's own.

@@ -4,6 +4,7 @@
 #include "state.hpp"
 
 #include <algorithm>
+#include <string_view>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -36,6 +37,11 @@ bool is_record(PyObject* object) {
 bool is_buffer(PyObject* object) {
   static const nb::handle standard_array = function_in("array", "array");
   return is_array(object) || PyByteArray_Check(object) || is_instance(object, standard_array);
+}
+
+bool is_from_dlpack(PyObject* base) {
+  const char* name = PyCapsule_CheckExact(base) ? PyCapsule_GetName(base) : nullptr;
+  return name != nullptr && std::string_view(name).starts_with("numpy_dltensor");
 }
 
 bool holds_objects(nb::handle array) {
@@ -84,10 +90,11 @@ class ReferenceCounts {
 
   // Sorted. The pointers are valid while the state is unchanged.
   std::vector<PyObject*> shared() const {
-    std::vector<PyObject*> found;
+    std::vector<PyObject*> found(borrowed_.begin(), borrowed_.end());
     for (const auto& [object, count] : counts_) {
-      if (Py_REFCNT(object) > count && can_change(object)) found.push_back(object);
+      if (Py_REFCNT(object) > count && !borrowed_.contains(object)) found.push_back(object);
     }
+    std::erase_if(found, [](PyObject* object) { return !can_change(object); });
     std::ranges::sort(found);
     return found;
   }
@@ -112,6 +119,8 @@ class ReferenceCounts {
       if (is_buffer(exporter.ptr())) add(exporter.ptr());
       return;
     }
+    // A capsule does not show whose memory it holds, so the array counts as shared.
+    if (is_from_dlpack(base.ptr())) borrowed_.insert(array.ptr());
     // As from as_strided.
     if (!base.is_none() && nb::hasattr(base, "__array_interface__")) return add(base.ptr());
     if (!holds_objects(array)) return;
@@ -133,6 +142,7 @@ class ReferenceCounts {
 
   std::vector<PyObject*> objects_;
   std::unordered_map<PyObject*, Py_ssize_t> counts_;
+  std::unordered_set<PyObject*> borrowed_;
 };
 
 void learn_what_is_saved_by_name(const ReferenceCounts& original, nb::handle copy) {

@@ -318,6 +318,6 @@ def test_a_view_of_a_standard_array_becomes_each_blocks_own_too(run):
     test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: np.frombuffer(numbers), lambda own: own)
 
 
-@pytest.mark.known_issue("blocks-share-an-array-from-dlpack")
-def test_so_does_an_array_from_dlpack(run):
-    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: np.from_dlpack(ZEROS), lambda own: own)
+@pytest.mark.parametrize("share", [lambda _: np.from_dlpack(ZEROS), lambda _: np.from_dlpack(ZEROS)[1:]])
+def test_so_does_an_array_from_dlpack(run, share):
+    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, share, lambda own: own)
