@@ -13,7 +13,7 @@ By a tester who wrote none of them, at 237ef286. Seven bugs were found; three ha
 | [A masked table crashes `run`](../bugs/masked-table-crashes-run.md) | crash | no |
 
 **Reproducers.** All 29 of the group pass, and so do 15 of the 16 from the tester of the clients. The other wants NaN as the count of an empty group.
-I agree that [0 is right](finds-that-are-no-bugs.md). Five of the newest test functions were run on c3405da, and all 17 of their cases failed there.
+I agree that 0 is right, as [the library's page](../../docs/library.md) says. Five of the newest test functions were run on c3405da, and all 17 of their cases failed there.
 
 **Changed tests.** None is weaker.
 
