@@ -47,6 +47,15 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   return to_bytes(ledger.latest().coordinator_status) != first_status;
 }
 
+// The newest of this host's copies of the record. A loss of power may leave only the synced one.
+std::optional<Record> newest_copy(const JobDir& dir) {
+  std::optional<Record> known = last_known(dir).record;
+  std::optional<Record> synced = read_record_copy(dir.epoch_record());
+  const bool is_newer =
+      synced && (!known || (synced->run == known->run && synced->version > known->version));
+  return is_newer ? synced : known;
+}
+
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
 // one, and delete their replicas of the commit as garbage.
 void check_not_gone_back(const PreparedJob& job, const std::optional<Record>& seen,
@@ -207,13 +216,14 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   // Nor does one whose peer has seen the job go on from where this machine left it.
   if (const Joining& joining = job.setup.joining;
       joining.peer && joining.record && !job.from_start) {
-    const std::optional<Record> seen = read_record_copy(job.dir.last_record());
+    std::optional<Record> seen = read_record_copy(job.dir.last_record());
+    if (!seen) seen = read_record_copy(job.dir.epoch_record());
     if (!seen ||
         (!seen->outcome && seen->run == joining.record->run && can_follow(*joining.record, *seen)))
       return {};
   }
   // Before the ledger is read, since status may copy a newer record at any time.
-  const std::optional<Record> known = last_known(job.dir).record;
+  const std::optional<Record> known = newest_copy(job.dir);
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {

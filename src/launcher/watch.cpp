@@ -97,9 +97,12 @@ class Watch {
       note_part_taken(job_, *record);
       try {
         write_record_copy(job_.dir.last_record(), *record);
-        if (job_.file.node && synced_epoch_ != record->view->epoch) {
+        // What is shown as committed must be known after a loss of power too, or an older state of
+        // the ledger would be accepted.
+        const Milestone milestone{record->view->epoch, record->counters.commits};
+        if (job_.file.node && synced_ != milestone) {
           write_record_copy(job_.dir.epoch_record(), *record, Durable::yes);
-          synced_epoch_ = record->view->epoch;
+          synced_ = milestone;
         }
       } catch (const JobFailed& error) {
         log_.write(Event::record_not_copied, error.what());
@@ -146,6 +149,13 @@ class Watch {
     std::uint64_t commits = 0;
   };
 
+  struct Milestone {
+    Epoch epoch;
+    std::uint64_t commits = 0;
+
+    bool operator==(const Milestone&) const = default;
+  };
+
   struct Reached {
     Round round;
     std::uint64_t recoveries = 0;
@@ -159,7 +169,7 @@ class Watch {
   const StopSignals signals_;
   ProgressDisplay display_;
   DependencyFile dependencies_;
-  std::optional<Epoch> synced_epoch_;
+  std::optional<Milestone> synced_;
   std::uint64_t seen_version_ = 0;
   Reached before_signal_;
   std::optional<Stopping> stopping_;

@@ -123,7 +123,7 @@ def test_two_deaths_during_a_commit(cluster, load, victim):
     cluster.build(load, machines=5).start().wait_for_commit()
     first = victim(cluster)
     second = next(after for one, after in itertools.pairwise([*cluster, *cluster]) if one is first)
-    second.shim.slow_syncs(FOR_EVER)
+    second.shim.slow_syncs(FOR_EVER, "/pack")  # its launcher may still be syncing its note of the last commit
     cluster.wait_for(lambda status: second.shim.syncs_delayed, advance=True)
     first.lose_power()
     second.kill()

@@ -275,3 +275,43 @@ def test_a_restored_ledger_is_refused_though_a_lagging_machine_has_raised_its_ve
     right.rename(ledger)
     nodes = [jobs.resume(node) for node in [ash, birch]]
     assert probe.answer() in [node.outcome().get("answer") for node in nodes]
+
+
+def restore_the_ledger_after_a_commit(jobs, probe, start_node, every):
+    """Returns two killed machines, and the right ledger. In its place is a backup from before their first commit."""
+    ledger, backup = jobs.folder / "ledger", jobs.folder / "backup"
+    probe.set("hold")
+    nodes = [start_node(name, probe.command("--json --commit", every), machines=2) for name in NAMES[:2]]
+    probe.wait_until_held()
+    backup.mkdir(mode=0o700)
+    shutil.copy(max(ledger.glob("record-????????")), backup)
+    probe.clear("hold")
+    wait_until(lambda: all(", committed" in node.stderr for node in nodes), "the launchers to see a commit")
+    for node in nodes:
+        node.kill()
+    right = ledger.rename(jobs.folder / "right")
+    backup.rename(ledger)
+    return nodes, right
+
+
+def test_a_restored_ledger_is_refused_without_the_files_that_were_never_synced(jobs, probe, start_node):
+    nodes, right = restore_the_ledger_after_a_commit(jobs, probe, start_node, 10)
+    for node in nodes:
+        (node.dir / "last-record").write_bytes(b"")  # as XFS leaves it after a loss of power
+    probe.clear("slow")
+    for resumed in [jobs.resume(node) for node in nodes]:
+        assert "the ledger has gone back" in resumed.outcome(exit_status=1)["reason"]
+    shutil.rmtree(jobs.folder / "ledger")
+    right.rename(jobs.folder / "ledger")
+    assert probe.answer() in [resumed.outcome().get("answer") for resumed in [jobs.resume(node) for node in nodes]]
+
+
+@pytest.mark.known_issue("restored-ledger-overtakes-the-right-one")
+def test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it(jobs, probe, start_node):
+    (ash, _), right = restore_the_ledger_after_a_commit(jobs, probe, start_node, 40)
+    commits = int(max(right.glob("record-????????")).name[-8:])  # there were fewer than versions
+    others = [start_node(name, probe.command("--json --commit 1"), machines=2) for name in ["cedar", "elm"]]
+    others[0].wait_for(lambda status: status["commits"] > commits)
+    resumed = jobs.resume(ash)
+    wait_until(lambda: resumed.process.poll() is not None or ", committed" in resumed.stderr, "it to end or to join")
+    assert "the ledger has gone back" in resumed.stderr
