@@ -12,4 +12,6 @@ Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `Quarantine.MachinesThatFailedOneAfterAnotherAndWereReleasedDoNotFailTheJob`
 
+**Review.** A tester let every block throw, and then crash, on twelve machines. The job still failed within seconds.
+
 **Cost.** A step that fails everywhere, but at times that are more than a quarantine apart, may take more recoveries to fail the job. One that threw after 5 to 45 s on each of 32 machines took five.

@@ -117,3 +117,17 @@ def test_a_worker_that_keeps_dying_between_callbacks_fails_the_job(start):
 def test_a_callback_cannot_run_a_job(start):
     job = start("inner = bw.Job(blocks=1); inner.load(lambda: 0); inner.run(processes=1)")
     assert job.wait() != 0 and "a callback cannot run a job" in job.stderr
+
+
+@pytest.mark.known_issue("program-of-a-callback-outlives-a-killed-launcher")
+def test_a_program_that_a_callback_has_started_ends_with_a_launcher_that_is_killed(jobs, start):
+    job = start("subprocess.run(['sh', '-c', f'echo $$ > child{number}; exec sleep 1000'])")
+    notes = [jobs.folder / f"child{number}" for number in range(2)]
+    wait_until(lambda: all(note.exists() and note.read_text() for note in notes), "both children")
+    children = {int(note.read_text()) for note in notes}
+    try:
+        job.process.kill()
+        wait_until(lambda: set(job.processes()) <= children, "all other processes to end")
+        assert job.processes() == []
+    finally:
+        send_signal(job.processes(), signal.SIGKILL)

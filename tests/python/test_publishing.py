@@ -490,3 +490,18 @@ def test_a_writer_whose_disk_hangs_is_replaced(jobs, amending, poor_disk, fault)
     writer, other = sorted(nodes, key=lambda node: node.process.pid != int(os.readlink(first)))
     assert other.wait() == 0 and writer.process.poll() is None
     writer.process.kill()
+
+
+@pytest.mark.known_issue("edit-during-finish-is-replaced-later")
+def test_what_a_user_adds_while_finish_runs_is_not_replaced_by_a_later_job(jobs, amending):
+    run = amending("out.nc", "while not os.path.exists('edited'): time.sleep(0.02)")
+    first = threading.Thread(target=run)
+    first.start()
+    try:
+        wait_until((jobs.folder / "first").is_symlink, "finish")
+        add_a_variable(jobs.folder / "out.nc")
+    finally:
+        (jobs.folder / "edited").touch()
+        first.join()
+    run()
+    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc"))
