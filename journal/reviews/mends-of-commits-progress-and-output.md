@@ -18,6 +18,7 @@ A step that throws or crashes everywhere failed a job on twelve machines within 
 | --- | --- |
 | `test_no_callback_goes_on_whose_child_a_batch_system_has_ended` (8a7c6413) | Its own assertions are as strict: the first children, the signals and the wait for those workers' end are the same, and only a replay behaves otherwise. But the test was not wrong. Its teardown had found a broken promise, and the change hid that. An expected failure now shows it, so the change can stay |
 | `test_two_deaths_during_a_commit` (with this mend) | It waits for a held sync of a pack, where any sync would do. The launcher's new sync could otherwise end that wait outside a commit. It needs a second reader |
+| `test_a_restored_ledger_is_refused_though_a_lagging_machine_has_raised_its_version` | It was wrong, and failed once. Its backup held only the newest record. Whenever that was not the first, the new machine could write a first one, and was then rightly refused. The backup now has every record, and the assertions are unchanged. It needs a second reader |
 
 **Leads,** from reading:
 

@@ -247,6 +247,13 @@ def test_a_restored_ledger_is_refused_after_the_job_has_finished(jobs, probe, st
     assert jobs.resume(node).outcome()["answer"] == probe.answer()
 
 
+def copy_records(ledger, backup):
+    """All of them, since a new machine begins a run if the first is absent. Other files come and go meanwhile."""
+    backup.mkdir(mode=0o700)
+    for record in ledger.glob("record-????????"):
+        shutil.copy(record, backup)
+
+
 def test_a_restored_ledger_is_refused_though_a_lagging_machine_has_raised_its_version(jobs, probe, start_node):
     def newest_record():
         return max((record.name for record in ledger.glob("record-????????")), default="")
@@ -256,8 +263,7 @@ def test_a_restored_ledger_is_refused_though_a_lagging_machine_has_raised_its_ve
     probe.set("hold")
     ash, birch = (start_node(name, command, machines=2) for name in NAMES[:2])
     probe.wait_until_held()
-    backup.mkdir(mode=0o700)
-    shutil.copy(ledger / newest_record(), backup)
+    copy_records(ledger, backup)
     probe.clear("hold")
     wait_until(lambda: ", committed" in ash.stderr, "the launcher to see a commit")
     for node in [ash, birch]:
@@ -283,8 +289,7 @@ def restore_the_ledger_after_a_commit(jobs, probe, start_node, every):
     probe.set("hold")
     nodes = [start_node(name, probe.command("--json --commit", every), machines=2) for name in NAMES[:2]]
     probe.wait_until_held()
-    backup.mkdir(mode=0o700)
-    shutil.copy(max(ledger.glob("record-????????")), backup)
+    copy_records(ledger, backup)
     probe.clear("hold")
     wait_until(lambda: all(", committed" in node.stderr for node in nodes), "the launchers to see a commit")
     for node in nodes:
