@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/deadline.hpp"
+#include "base/interrupt.hpp"
 #include "base/shared_memory.hpp"
 #include "io/confine.hpp"
 #include "io/input_file.hpp"
@@ -102,6 +103,7 @@ Bytes Forked::receive_header_of(const std::string& path) const {
     while (poll(&pipe, 1, static_cast<int>(time.count())) < 0 && errno == EINTR) {
       if (std::chrono::steady_clock::now() > until) break;
     }
+    if (is_interrupted()) throw JobFailed(path + ": reading its header was interrupted");
     return pipe.revents != 0;
   };
   for (std::uint64_t signs = *signs_of_progress_; !wait_for_input(is_readable);) {

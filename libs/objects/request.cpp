@@ -5,6 +5,7 @@
 #include <list>
 #include <utility>
 
+#include "base/interrupt.hpp"
 #include "objects/attempts.hpp"
 #include "objects/signed_urls.hpp"
 #include "objects/text.hpp"
@@ -17,7 +18,8 @@ using namespace std::chrono_literals;
 using Time = Attempts::Time;
 
 constexpr std::size_t max_in_flight = 32;
-constexpr Time longest_poll = 20ms;  // so that a call is soon abandoned
+constexpr Time longest_poll = 20ms;            // so that a call is soon abandoned
+constexpr Time patience_after_interrupt = 1s;  // so that what is being undone can still be
 
 // A gap far longer than a poll means that the process was paused, which is not the store's fault.
 class RunningClock {
@@ -76,6 +78,9 @@ void send_all(std::span<const Request> requests, const Patience& patience,
       throw Unreachable(requests[open.front().index].url + ": the request was abandoned");
     }
     const Time now = clock.now();
+    if (now > patience_after_interrupt && is_interrupted()) {
+      throw Unreachable(requests[open.front().index].url + ": the request was interrupted");
+    }
     Time wait = longest_poll;
     const std::size_t ended = open.remove_if([&](Open& one) {
       Reply reply;

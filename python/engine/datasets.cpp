@@ -111,7 +111,7 @@ void bind_variable(nb::module_& module) {
 }
 
 void bind_dataset(nb::module_& module) {
-  module.def("expand_urls", &bw::expand_urls);
+  module.def("expand_urls", &bw::expand_urls, nb::call_guard<Interruptible>());
   module.def("signed_url", &bw::signed_url);
   module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
@@ -122,7 +122,7 @@ void bind_dataset(nb::module_& module) {
       .def("is_time", &bw::DataFile::is_time)
       .def("variable", &bw::DataFile::variable);
   nb::class_<bw::Dataset>(module, "Dataset")
-      .def(nb::init<const Names&>())
+      .def(nb::init<const Names&>(), nb::call_guard<Interruptible>())
       .def("files", [](const bw::Dataset& self) { return self.files(); })
       .def("variable_names", &bw::Dataset::variable_names)
       .def("variable",

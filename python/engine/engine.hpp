@@ -6,7 +6,9 @@
 #include <nanobind/nanobind.h>
 
 #include <blockwork/blockwork.hpp>
+#include <optional>
 
+#include "base/interrupt.hpp"
 #include "state.hpp"
 
 namespace engine {
@@ -21,6 +23,16 @@ struct Job : bw::Job<State> {
   static State& state(void* held) { return bw::detail::JobAccess::state<bw::Job<State>>(held); }
 
   std::uint32_t slot_count = 0;  // see Slot
+};
+
+// A call guard that lets Ctrl-C end a wait for an object store, if it is to raise
+// KeyboardInterrupt.
+class Interruptible {
+ public:
+  Interruptible();  // needs the GIL
+
+ private:
+  std::optional<bw::InterruptWatch> watch_;
 };
 
 void bind_datasets(nb::module_& module);

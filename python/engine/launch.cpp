@@ -154,7 +154,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
   job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
-          nb::arg().none());
+          nb::arg().none(), nb::call_guard<Interruptible>());
   job.def("name_steps", &Job::name_steps);
   job.def("name_next_step", [](Job& self, const std::string& name) {
     self.plan().step_names.try_emplace(self.plan().steps.size(), name);

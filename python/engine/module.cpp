@@ -14,9 +14,19 @@ void rethrow_for_engine(const nb::python_error& error) {
   throw std::runtime_error(nb::cast<std::string>(errors.attr("describe")(error.value(), frames)));
 }
 
+Interruptible::Interruptible() {
+  const nb::module_ threading = nb::module_::import_("threading");
+  const nb::module_ signal = nb::module_::import_("signal");
+  if (threading.attr("current_thread")().is(threading.attr("main_thread")()) &&
+      signal.attr("getsignal")(signal.attr("SIGINT")).is(signal.attr("default_int_handler"))) {
+    watch_.emplace();
+  }
+}
+
 namespace {
 
 void raise_as(const char* name, const std::exception& error) {
+  if (PyErr_CheckSignals() != 0) return;  // the error may only say that a wait was interrupted
   PyErr_SetString(nb::module_::import_("blockwork._errors").attr(name).ptr(), error.what());
 }
 

@@ -135,6 +135,7 @@ void bind_field(nb::module_& module) {
 nb::object read_excerpt(const std::string& path, std::uint64_t offset, std::uint64_t max_bytes) {
   std::optional<bw::Excerpt> excerpt;
   {
+    const Interruptible interruptible;
     const nb::gil_scoped_release waiting;
     excerpt = bw::read_excerpt(path, offset, max_bytes);
   }
@@ -145,8 +146,12 @@ nb::object read_excerpt(const std::string& path, std::uint64_t offset, std::uint
 
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
-      .def("__init__", [](bw::WholeFile* self, const std::string& path,
-                          Job& job) { new (self) bw::WholeFile(path, job.provenance()); })
+      .def(
+          "__init__",
+          [](bw::WholeFile* self, const std::string& path, Job& job) {
+            new (self) bw::WholeFile(path, job.provenance());
+          },
+          nb::call_guard<Interruptible>())
       .def("attributes",
            [](const bw::WholeFile& file) {
              std::map<std::string, std::string> texts;
