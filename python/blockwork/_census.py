@@ -221,8 +221,8 @@ def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[No
     received = []
 
     def pass_on(number: int, frame: Any) -> None:
-        # A terminal has signalled the census too, and only SIGINT would count as a second request.
-        job.send_signal(number if received else signal.SIGTERM)
+        # Only SIGINT counts as a second request. The first may be a Ctrl-C that has also come as SIGTERM.
+        job.send_signal(number if number in received else signal.SIGTERM)
         received.append(number)
         _engine.note_stop_request()
 
