@@ -11,9 +11,15 @@ namespace bw {
 std::vector<fs::path> stores_of(const PreparedJob& job);  // on this host
 std::vector<std::string> result_holders(const Record& record);
 
-// See Publisher::published_summaries. It waits for the ledger.
-std::vector<Bytes> published_summaries(const LedgerPlace& place, const std::string& group,
-                                       const Outputs& outputs);
+// See Publisher::published_summaries. Nothing if the ledger holds no run. It waits as the next
+// does.
+std::optional<std::vector<Bytes>> published_summaries(const LedgerPlace& place,
+                                                      const std::string& group,
+                                                      const Outputs& outputs,
+                                                      const std::function<void()>& stop);
+
+// Asks until the ledger answers. After a signal it calls `stop`, which throws.
+void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop);
 
 // Checks that the outputs can be written. Call it before the nodes are started. Throws BadInput.
 OutputFiles prepare_outputs(const PreparedJob& job);

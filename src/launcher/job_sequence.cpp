@@ -67,10 +67,7 @@ JobSequence::JobSequence(Handover handover)
 bool JobSequence::is_running() {
   const int job = dir_.latest_job();
   LedgerClient ledger(dir_.ledger_of(job, first_.node->ledger));
-  for (const StopSignals signals; !ledger.refresh();) {
-    stop_if_asked();
-    std::this_thread::sleep_for(Timeouts::ledger_retry);
-  }
+  wait_for_ledger([&] { return ledger.refresh(); }, [this] { stop_if_asked(); });
   if (!ledger.latest().record) return false;
   if (ledger.latest().ended()) return has_live_leader(job) || dir_.has(job, Fate::continued);
   return is_status_changing(ledger, Clock::now() + Timeouts::default_failure).value_or(true);
@@ -404,18 +401,26 @@ void JobSequence::write_again(RoleLease& lease, const detail::RunTurn& run) {
   lease.try_finish(lease_clock(), {});
 }
 
-bool JobSequence::holds_result() const {
+bool JobSequence::holds_result() {
   LedgerClient ledger(dir_.ledger_of(job_, first_.node->ledger));
-  while (!ledger.refresh()) std::this_thread::sleep_for(Timeouts::ledger_retry);
+  wait_for_ledger([&] { return ledger.refresh(); }, [this] { stop_if_asked(); });
   return ledger.latest().ended() &&
          std::ranges::count(result_holders(*ledger.latest().record), first_.node->name) > 0;
 }
 
 // Refuses an output that has been replaced, and returns one that is gone, if any. The summaries are
 // the ledger's, since a holder that has been replaced may still save a result.
-const Output* JobSequence::check_published(const Outputs& outputs) const {
-  const std::vector<Bytes> summaries = published_summaries(
-      dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with, outputs);
+const Output* JobSequence::check_published(const Outputs& outputs) {
+  const std::optional<std::vector<Bytes>> found =
+      published_summaries(dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with,
+                          outputs, [this] { stop_if_asked(); });
+  if (!found) {
+    throw JobFailed(
+        fmt::format("the ledger has gone back: it holds no run of job {}, so {} cannot be checked; "
+                    "put the right ledger in its place, or compute all jobs again with: {}",
+                    job_, outputs.front()->path(), resume_command(/*from_start=*/true)));
+  }
+  const std::vector<Bytes>& summaries = *found;
   const Output* gone = nullptr;
   for (std::size_t i = 0; i < std::min(outputs.size(), summaries.size()); ++i) {
     refuse_if_superseded(*outputs[i], summaries[i]);

@@ -60,8 +60,8 @@ class JobSequence {
   void wait_for_leader(Hash identity, bool has_run);
   void see_to_outputs(const Outputs& outputs, const detail::RunTurn& run);
   void write_again(RoleLease& lease, const detail::RunTurn& run);
-  const Output* check_published(const Outputs& outputs) const;
-  bool holds_result() const;
+  const Output* check_published(const Outputs& outputs);
+  bool holds_result();
   void note_ending_seen() const;
   void save(const SavedResult& saved) const;
   SavedResult read_result(Hash identity) const;

@@ -104,8 +104,12 @@ JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& opti
 void refuse_unless_published(const PreparedJob& job, const Protected& protected_outputs) {
   if (protected_outputs.empty()) return;
   const Outputs& outputs = job.setup.plan.outputs;
-  const std::vector<Bytes> summaries = published_summaries(
-      job.setup.ledger, job.file.node ? job.file.node->share_with : "", outputs);
+  const auto stop = [&] {
+    throw JobFailed("stopped by a signal; continue with: " + job.resume_command());
+  };
+  const std::string group = job.file.node ? job.file.node->share_with : "";
+  const std::vector<Bytes> summaries =
+      published_summaries(job.setup.ledger, group, outputs, stop).value_or(std::vector<Bytes>());
   for (const auto& [i, objection] : protected_outputs) {
     if (i >= summaries.size() || !outputs[i]->is_published(summaries[i])) throw BadInput(objection);
   }

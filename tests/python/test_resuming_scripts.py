@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import pathlib
 import re
 import shlex
 import shutil
@@ -234,6 +235,27 @@ job.run()""")
     assert advice_of(launcher) and "after saving" in launcher.stderr, launcher.stderr
 
 
+def test_nor_does_a_census_count_it_twice(jobs):
+    write(jobs, 'bw.census(synthetic=(4000, 1, 256, 256), output="e.csv")')
+    launcher = start(jobs, "--commit 1000000 --dir job")
+    launcher.wait_for(lambda status: status["state"] == "running" and status["round"] > 0)
+    census, = map(int, pathlib.Path("/proc/{0}/task/{0}/children".format(launcher.process.pid)).read_text().split())
+    os.kill(census, signal.SIGSTOP)  # so that what it is sent can be seen
+    wait_until(lambda: "(stopped)" in pathlib.Path(f"/proc/{census}/status").read_text(), "the census to stop")
+    launcher.process.terminate()
+    wait_until(lambda: is_pending(census, signal.SIGTERM), "the request to be passed on")
+    launcher.process.send_signal(signal.SIGINT)
+    time.sleep(0.5)  # it would have been passed on by now
+    is_told_to_quit = is_pending(census, signal.SIGINT)
+    os.kill(census, signal.SIGCONT)
+    assert not is_told_to_quit and advice_of(launcher)
+
+
+def is_pending(pid, number):
+    mask = re.search(r"ShdPnd:\s*(\w+)", pathlib.Path(f"/proc/{pid}/status").read_text())[1]
+    return int(mask, 16) >> (number - 1) & 1
+
+
 def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
     write(jobs, 'ones("a.nc")\nones("b.nc")')
     assert start(jobs).wait() == 0
@@ -269,19 +291,21 @@ def test_a_machine_that_is_given_from_start_while_the_others_run_joins_them(jobs
     assert nodes[0].stdout + late.stdout == "was held\n"
 
 
-@pytest.mark.known_issue("interrupt-is-ignored-while-an-object-store-is-silent")
-def test_ctrl_c_ends_a_wait_for_an_object_store(jobs, monkeypatch):
+@pytest.mark.parametrize("body, options", [
+    ('held("hold")', "--ledger s3://bucket/ledgers"), ('ones("s3://bucket/ones.nc")', ""),
+    ('bw.open("s3://bucket/ocean.nc", "u")', "")], ids=["ledger", "output", "open"])
+def test_ctrl_c_ends_a_wait_for_an_object_store(jobs, monkeypatch, body, options):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         for name, value in dict(AWS_ENDPOINT_URL=f"http://127.0.0.1:{silent.getsockname()[1]}", AWS_REGION="us-east-1",
                                 AWS_ACCESS_KEY_ID="id", AWS_SECRET_ACCESS_KEY="key", no_proxy="127.0.0.1").items():
             monkeypatch.setenv(name, value)
-        write(jobs, 'import signal\nsignal.signal(signal.SIGINT, signal.default_int_handler)\nheld("hold")')
-        launcher = start(jobs, "--ledger s3://bucket/ledgers")
+        write(jobs, 'import signal\nsignal.signal(signal.SIGINT, signal.default_int_handler)\n' + body)
+        launcher = start(jobs, options)
         silent.settimeout(60)
         with silent.accept()[0], contextlib.suppress(subprocess.TimeoutExpired):
             launcher.process.send_signal(signal.SIGINT)
             launcher.process.wait(5)
-        assert launcher.process.poll() is not None
+        assert launcher.process.poll() is not None and "JobFailed" not in launcher.stderr
 
 
 def stop_nodes(jobs, nodes, name="hold"):
@@ -387,6 +411,16 @@ def test_a_resume_between_jobs_does_not_read_another_runs_output(jobs):
         assert node.wait() == 1 and "ones.nc is no longer what this call wrote" in node.stderr
 
 
+def test_nor_does_it_go_past_an_output_without_the_ledger_that_describes_it(jobs):
+    write_with_gap(jobs, 'ones("ones.nc")\npause()\nprint("the end")')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    (jobs.folder / "gap").unlink()
+    (jobs.folder / "ledger").rename(jobs.folder / "away")
+    for node in resume_nodes(jobs):
+        assert node.wait() == 1 and "the ledger has gone back" in node.stderr
+    assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "the end\n"
+
+
 @pytest.mark.parametrize("body", [
     'bw.census(synthetic=(2, 1, 64, 64), output="out.nc")\npause()',
     'import xarray as xr\nmost = bw.reduce(xr.DataArray(np.ones((4, 8)), dims=("t", "x")), "max", "t", output="out.nc")'
@@ -466,13 +500,30 @@ def test_from_start_leaves_another_programs_job_in_a_named_directory(jobs):
     assert (jobs.folder / "own/job.json").read_text() == theirs
 
 
-@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
-def test_a_second_call_on_etcd_does_not_start_from_the_first_ones_record(jobs):
+def start_etcd(jobs):
     with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as two:
         url, peer = (f"http://127.0.0.1:{server.getsockname()[1]}" for server in (one, two))
     etcd = jobs.spawn(words("env ETCD_UNSUPPORTED_ARCH=arm64 etcd --data-dir etcd --listen-client-urls", url,
                             "--advertise-client-urls", url, "--listen-peer-urls", peer), jobs.folder / "etcd")
     wait_until(lambda: "ready to serve client requests" in etcd.stderr, lambda: etcd.stderr)
+    return etcd, url
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+def test_ctrl_c_ends_a_wait_for_the_ledger_of_a_finished_job(jobs):
+    etcd, url = start_etcd(jobs)
+    write_with_gap(jobs, 'ones("ones.nc")\npause()')
+    stop_in_the_gap(jobs, start_nodes(jobs, f"--ledger {url} --jobs-dir jobs"))
+    etcd.kill()
+    resumed = jobs.spawn([BLOCKWORK, "resume", "a"], jobs.folder / "a")
+    wait_until(lambda: "the ledger does not answer" in resumed.stderr, lambda: resumed.stderr)
+    resumed.process.send_signal(signal.SIGINT)
+    assert advice_of(resumed)[0] == "resume"
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+def test_a_second_call_on_etcd_does_not_start_from_the_first_ones_record(jobs):
+    _, url = start_etcd(jobs)
     assert blockwork("synth 8,2,48,96 -o", jobs.folder / "ocean.nc").returncode == 0
     write(jobs, """
 import xarray as xr
