@@ -10,4 +10,4 @@ Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved`
 
-**Cost.** A script's census leaves a directory, as its other jobs do. The catalog's path counts in the fingerprint, so the resume is refused while that directory is under another name.
+**Cost.** A script's census leaves a directory, as its other jobs do.

@@ -13,4 +13,6 @@ That order was inferred from the log, which rules out the other reasons to stop 
 
 **Test.** `test_resuming_scripts.py::test_one_ctrl_c_saves_also_if_a_parent_passes_it_on_first`
 
+**Review.** A reviewer sent the two signals to a script in `bw.census`, and [it still counted two](census-counts-a-ctrl-c-that-was-passed-on-twice.md). `timeout -s INT` sends SIGINT twice itself, and so may still end a job at once; its default, SIGTERM, does not count twice.
+
 **Cost.** After a SIGTERM from its own parent, such as the shell's `kill`, it takes two Ctrl-Cs to quit at once.

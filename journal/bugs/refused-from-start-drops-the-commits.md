@@ -12,4 +12,6 @@ Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_from_start_that_is_refused_keeps_the_commits`, and `test_several_jobs.py::test_a_from_start_under_slurm_that_is_refused_deletes_nothing`
 
+**Review.** A reviewer stopped a `--from-start` under Slurm before its first job. It named `resume --from-start`, which computed both jobs again; a plain resume kept the first one's result.
+
 **Cost.** The shared directory has other files. A Slurm call that is stopped before a node has reached its first job has dropped nothing, and prints `resume --from-start`.

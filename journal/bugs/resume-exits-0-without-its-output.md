@@ -12,4 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_resume_writes_a_finished_jobs_output_again_if_it_is_gone`
 
+**Review.** A reviewer deleted one of a job's two outputs, while a later job on two nodes read the other. The resume went on from the later job's commit.
+
 **Cost.** A resume without the holders' stores now fails if an output is gone, even one that the script deleted itself. A later job that read the file is refused, as on one computer, since the new file is another input.
