@@ -117,3 +117,18 @@ one **missed** the target by 0.27 s.
 
 ## What was not measured
 We did not measure reading from a cold disk or from a parallel file system, real ocean data, or the long census at the baseline.
+
+## What the fixes cost
+2027-01-06. [The fixes](bugs/README.md) up to ce44c08b, beside c3405da, on an idle virtual machine of 32 AMD EPYC cores. Each figure is the median (and the worst) of three
+alternating runs, in seconds, on 4 local machines of 4 workers. The census read 8 x 16 x 1024 x 2048 cells from the page cache, and all its catalogs were equal.
+
+| | c3405da | ce44c08b |
+| --- | --- | --- |
+| census of deflated NetCDF | 0.49 (0.51) | 0.53 (0.54) |
+| the same, with `--kill m1@2` | 0.66 (0.70) | 0.67 (0.69) |
+| census of a Zarr store | 0.49 (0.49) | 0.54 (0.54) |
+| the same, with `--kill m1@2` | 0.72 (0.72) | 0.71 (0.76) |
+| `drill --blocks 4,16,16 --state-bytes 1048576 --rounds 20 --commit 2` | 14.9 (15.5) | 17.5 (18.3) |
+
+So a job that does little but commit takes 18% longer. We did not measure how much of that is SHA-256, and how much the reading back of replicas.
+These censuses are too short to commit, and show only a fixed cost. Nothing was measured on separate machines, on object stores or in Python.

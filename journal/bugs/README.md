@@ -5,66 +5,238 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 88 bugs, 85 are fixed and 3 are open.
+Of 325 bugs, 300 are fixed and 25 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A piece of output that a file server or an object store has lost is not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | open |
+| [A restored ledger is accepted once others have made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | open |
+| [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
+| [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
+| [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
+| [A folder that one of the job's machines exported held the only copy of its output](exported-disk-holds-the-only-copy.md) | lost data | 1 | fixed |
+| [Later commits counted a replica that had been wiped](later-commits-count-a-replica-that-is-gone.md) | lost data | 1 | fixed |
+| [Later commits counted a wiped replica of the output](later-commits-count-a-wiped-replica-of-the-output.md) | lost data | 1 | fixed |
+| [A job that had lost both replicas of its output hung instead of pausing](lost-output-hangs-the-job-instead-of-pausing-it.md) | hang | 1 | fixed |
+| [Machines exited with 0 and named a machine that had not written the output](machines-name-the-wrong-writer.md) | wrong answer | 1 | fixed |
+| [New machines on an empty ledger made the old ones delete the commit](new-machine-on-an-absent-ledger-makes-others-delete-the-commit.md) | lost data | 1 | fixed |
+| [A restored ledger was accepted once a lagging machine had written to it](old-ledger-is-accepted-after-a-lagging-machine-writes.md) | lost data | 1 | fixed |
+| [The disk of a machine that began alone was taken for a shared folder](own-disk-is-taken-for-a-shared-folder.md) | lost data | 1 | fixed |
+| [Machines that were up before their ledger, after a loss of power, deleted the commit](power-loss-and-a-late-ledger-delete-the-commit.md) | lost data | 1 | fixed |
+| [A job on a reused ledger exited with 0, and left the earlier job's catalog](reused-ledger-keeps-the-earlier-output.md) | wrong answer | 1 | fixed |
+| [A killed launcher's marker made a machine's own disk look shared](stale-marker-makes-a-disk-look-shared.md) | lost data | 1 | fixed |
+| [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
+| [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
+| [A failed read during a compaction dropped a live blob](failed-read-during-compaction-drops-a-blob.md) | lost data | 2 | fixed |
+| [An etcd member whose disk had been rolled back voted, and commits were lost](old-etcd-disk-votes-and-loses-commits.md) | lost data | 2 | fixed |
+| [One damaged etcd member blocked every resume](one-damaged-etcd-member-blocks-the-resume.md) | lost data | 2 | fixed |
+| [A passing read error paused the job for good](passing-read-error-pauses-the-job-for-good.md) | hang | 2 | fixed |
+| [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
+| [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [One damaged file made three sound etcd disks useless](damaged-list-of-etcd-members-loses-the-ledger.md) | lost data | 3 | fixed |
+| [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
+| [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |
+| [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
 
 ## Missing or changed input is never taken for data
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
+| [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | open |
+| [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
+| [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | open |
+| [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | open |
+| [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
+| [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
+| [Files whose variables and axes had been renamed were left out](files-with-renamed-variables-are-left-out.md) | wrong answer | 1 | fixed |
+| [An incomplete copy beside a shared store became land](incomplete-copy-beside-a-shared-store-becomes-land.md) | wrong answer | 1 | fixed |
+| [A job missed a shard that had been absent when the script looked](job-misses-a-shard-that-was-absent-at-a-glance.md) | wrong answer | 1 | fixed |
+| [A machine that lost its mount reported its snapshots as land](machine-that-loses-its-mount-reports-land.md) | wrong answer | 1 | fixed |
+| [One incomplete copy outvoted two whole ones](one-incomplete-copy-outvotes-the-whole-ones.md) | wrong answer | 1 | fixed |
+| [A remote store that was packed anew was unpacked by its old scale](remote-store-rewritten-after-open-uses-old-scale.md) | wrong answer | 1 | fixed |
+| [Chunks that were removed and copied back during a job became land](restaged-store-is-read-with-holes.md) | wrong answer | 1 | fixed |
+| [A resume mixed old and new depths and dates](resume-mixes-old-and-new-depths-and-dates.md) | wrong answer | 1 | fixed |
+| [A resume published what had been computed while chunks were missing](resume-publishes-what-was-read-from-damaged-input.md) | wrong answer | 1 | fixed |
+| [With `--ssh`, the first snapshot of a changing mask was used for all](ssh-takes-times-of-a-mask-for-levels.md) | wrong answer | 1 | fixed |
+| [Snapshots that were appended without consolidating were left out](stale-consolidated-metadata-hides-snapshots.md) | wrong answer | 1 | fixed |
+| [`.values` mixed old and new chunks](values-mix-old-and-new-chunks.md) | wrong answer | 1 | fixed |
+| [A web server that answers HEAD with 404 gave an empty catalog](web-server-without-head-gives-empty-catalog.md) | wrong answer | 1 | fixed |
+| [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
+| [A large array on a web server was not watched](brief-404s-become-land-in-a-large-web-store.md) | wrong answer | 2 | fixed |
+| [A seam was missed if the sampled rows lacked coordinates](census-misses-a-seam-outside-its-sample.md) | wrong answer | 2 | fixed |
+| [The census of a Dataset guessed what xarray had lost](census-of-a-dataset-guesses-what-it-has-lost.md) | wrong answer | 2 | fixed |
+| [The census of a changed Dataset took unmasked land for water](census-of-a-dataset-takes-land-for-water.md) | wrong answer | 2 | fixed |
+| [The census passed a reversed grid whose longitudes had been wrapped or rounded](census-of-a-reversed-grid-with-wrapped-longitudes.md) | wrong answer | 2 | fixed |
+| [A chunk that was out of sight was still land, if Zarr read it or the array was not declared](chunk-out-of-sight-is-land-by-another-route.md) | wrong answer | 2 | fixed |
+| [A remote chunk that Zarr itself read was land, or another version, if it was back before the last check](chunk-that-zarr-reads-is-back-before-the-last-check.md) | wrong answer | 2 | fixed |
+| [Local chunks that only Zarr read were land while their folder was away](chunks-that-only-zarr-reads-are-land-while-away.md) | wrong answer | 2 | fixed |
+| [A field after `coarsen`, `reindex` or a lag was refused as replaced](coarsen-or-reindex-is-refused-as-replaced.md) | broken promise | 2 | fixed |
+| [What a proxy had compressed was taken for cells](compressed-reply-is-taken-for-cells.md) | wrong answer | 2 | fixed |
+| [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
+| [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |
+| [A part of a forecast that had moved on got the new cells under the old dates](part-of-a-forecast-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [A file that was copied over itself was read as zeros](recopied-file-is-read-as-zeros.md) | wrong answer | 2 | fixed |
+| [A page of links that was cut short dropped snapshots](short-listing-drops-snapshots.md) | wrong answer | 2 | fixed |
+| [A short coordinate in a Zarr store cut the field](short-zarr-coordinate-cuts-the-field.md) | wrong answer | 2 | fixed |
+| [A file server that stopped during a listing held the job for ever](stalled-listing-of-a-store-hangs-the-job.md) | hang | 2 | fixed |
+| [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
+| [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |
+| [A callback's own read of declared remote input took another version](values-of-declared-remote-input-are-of-another-version.md) | wrong answer | 2 | fixed |
+| [A variable behind two links was read from the wrong file](variable-behind-a-soft-link-is-read-from-the-wrong-file.md) | wrong answer | 2 | fixed |
+| [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
+| [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
+| [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
+| [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
+| [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
+| [One 503 failed a call on what xarray had opened](one-503-fails-a-call-on-xarray-input.md) | broken promise | 3 | fixed |
+| [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
+| [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
+| [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [What a user adds to an output while `finish` runs is replaced by a later job](edit-during-finish-is-replaced-later.md) | lost data | 2 | open |
+| [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | open |
+| [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | open |
+| [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
+| [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | open |
+| [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
+| [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
+| [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
+| [A job that failed left neither the old store nor the new in a bucket](failed-job-destroys-the-earlier-store-in-a-bucket.md) | lost data | 1 | fixed |
+| [A job that failed left new labels beside the old catalog](failed-job-replaces-one-of-its-outputs.md) | lost data | 1 | fixed |
+| [A job destroyed a file that the user had derived from an output](files-that-no-job-wrote-are-destroyed.md) | lost data | 1 | fixed |
+| [A job replaced an input that was not opened by its plain path](job-replaces-an-input-opened-through-fsspec.md) | lost data | 1 | fixed |
+| [A job replaced an input that was opened with `storage_options`](job-replaces-its-input-behind-a-bucket-alias.md) | lost data | 1 | fixed |
+| [A lazy result showed a later job's cells](lazy-netcdf-result-shows-a-later-jobs-cells.md) | wrong answer | 1 | fixed |
+| [What a slow `finish` had added to an output was lost](slow-finish-has-its-output-published-again.md) | lost data | 1 | fixed |
+| [`synth` and `report` replaced any file](synth-and-report-destroy-any-file.md) | lost data | 1 | fixed |
+| [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
+| [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
 | [Half of an upload could land on top of its repeat](broken-upload-overwrites-its-repeat.md) | broken promise | 2 | fixed |
+| [An empty word shifted a column's meanings, and dropped rows](empty-word-shifts-meanings-and-drops-rows.md) | wrong answer | 2 | fixed |
+| [A job whose `finish` added to its output could neither run twice nor survive a death](finish-that-adds-to-the-output-fails-the-job.md) | broken promise | 2 | fixed |
+| [A full disk crashed the writer of NetCDF](full-disk-crashes-the-netcdf-writer.md) | crash | 2 | fixed |
+| [A writer whose disk hung during `finish` was never replaced](hung-disk-of-the-writer-stops-delivery.md) | hang | 2 | fixed |
+| [A late copy made a new store in a bucket unreadable](late-copy-spoils-a-published-store.md) | wrong answer | 2 | fixed |
+| [A resume vouched for a store with a damaged chunk](resume-keeps-a-damaged-store.md) | wrong answer | 2 | fixed |
 | [A store that was slow to join an upload's parts cost the writer its role](slow-joining-of-parts-costs-the-writer-its-role.md) | hang | 2 | fixed |
+| [Late requests damaged a later job's store in a bucket](stalled-writer-damages-a-later-jobs-store.md) | lost data | 2 | fixed |
+| [A stalled writer put a small result over a later job's](stalled-writer-of-a-small-result-is-not-fenced.md) | lost data | 2 | fixed |
+| [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
+| [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
+| [A field was cut into chunks of one cell](field-is-cut-into-chunks-of-one-cell.md) | hang | 3 | fixed |
+| [A file that was saved between the last check and the rename was replaced](file-saved-just-before-the-rename-is-replaced.md) | lost data | 3 | fixed |
+| [A file that is uploaded to an output's key in the last moment was replaced](file-uploaded-just-before-the-output-is-replaced.md) | lost data | 3 | fixed |
+| [A folder that took a store's name at the last moment was deleted](folder-that-takes-a-stores-name-is-deleted.md) | lost data | 3 | fixed |
+| [Keys that may not list uploads failed a job only at its end](keys-that-cannot-list-uploads-fail-late.md) | broken promise | 3 | fixed |
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |
+| [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | open |
+| [A resume misses a setting that the script has put into an installed package](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
+| [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
+| [A resume misses a change to a file that a callback reads through another program, or through compiled code](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
+| [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | open |
+| [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
+| [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
+| [A resume gave the answer for the earlier quantile, bins or units](resume-ignores-the-arguments-of-statistics.md) | wrong answer | 1 | fixed |
+| [A resume gave the answer for the array that was loaded before](resume-ignores-the-loaded-array.md) | wrong answer | 1 | fixed |
+| [A resume mixed old and new files of a large folder](resume-misses-a-changed-file-in-a-folder.md) | wrong answer | 1 | fixed |
+| [A resume missed a file that had appeared, or that a callback had opened for reading and writing](resume-misses-a-file-that-appears-or-is-mapped.md) | wrong answer | 1 | fixed |
+| [A resume mixed two versions of a module that only a callback imports](resume-misses-a-module-that-a-callback-imports.md) | wrong answer | 1 | fixed |
+| [A resume mixed two builds of the program's own shared library](resume-misses-a-rebuilt-shared-library.md) | wrong answer | 1 | fixed |
+| [A resume mixed two values of a setting in a submodule](resume-misses-a-setting-in-a-submodule.md) | wrong answer | 1 | fixed |
+| [A resume mixed two versions of an installed package](resume-misses-an-upgraded-package.md) | wrong answer | 1 | fixed |
+| [A resume mixed the numbers of two seeds](resume-mixes-two-seeds.md) | wrong answer | 1 | fixed |
+| [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
+| [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
+| [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
+| [A script that skipped a finished call could not be resumed](resume-fails-if-a-finished-call-is-skipped.md) | broken promise | 2 | fixed |
+| [A resume missed a change to a database that a callback opened by a URI](resume-misses-a-database-that-is-opened-by-a-uri.md) | wrong answer | 2 | fixed |
+| [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |
+| [On separate machines, a resumed script kept the result of a job whose callbacks had read a file that was changed since](resumed-script-keeps-a-result-whose-dependencies-changed.md) | wrong answer | 2 | fixed |
+| [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
+| [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
+| [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
+| [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
+| [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
+| [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |
+| [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [Python ignores Ctrl-C for up to 45 s while an object store does not answer](interrupt-is-ignored-while-an-object-store-is-silent.md) | broken promise | 3 | open |
+| [A job whose input has been restored from a backup cannot be resumed](restored-backup-cannot-be-resumed.md) | lost data | 2 | open |
+| [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
 | [Ctrl-C on `job 2>&1 | tee log` killed the launcher before it had saved](ctrl-c-through-a-pipe-saves-nothing.md) | crash | 1 | fixed |
 | [One death just after `bw.census` left all other machines waiting for ever](death-after-a-census-hangs-the-script.md) | hang | 1 | fixed |
 | [`--dir job-1` ended every program with a message about an empty path](dir-named-job-1-crashes-the-launch.md) | crash | 1 | fixed |
+| [A refused `--from-start` deleted another job's replicas](from-start-deletes-another-jobs-replicas.md) | lost data | 1 | fixed |
 | [`blockwork node` overwrote a `job.json` of the user's own](node-overwrites-a-users-job-json.md) | lost data | 1 | fixed |
+| [A `--from-start` that was refused had dropped the commits of all jobs](refused-from-start-drops-the-commits.md) | lost data | 1 | fixed |
 | [A requeued `resume --from-start` dropped all that it had committed since](requeue-repeats-from-start-and-drops-the-commit.md) | lost data | 1 | fixed |
+| [A script that was resumed between two jobs read another run's output](resume-between-jobs-reads-another-runs-output.md) | wrong answer | 1 | fixed |
+| [A resume exited 0 although a finished job's output was gone](resume-exits-0-without-its-output.md) | wrong answer | 1 | fixed |
 | [With the ledger in etcd, the resume of a failed or finished job never ended](resume-on-etcd-hangs-after-an-outcome.md) | hang | 1 | fixed |
 | [Without `--dir`, a script that was stopped in its second job could not be resumed](resume-rewrites-the-input-of-the-stopped-job.md) | broken promise | 1 | fixed |
+| [In a resume, the code after the last job ran on two machines](resume-runs-the-scripts-end-twice.md) | wrong answer | 1 | fixed |
 | [On one host, a script with `bw.census` could not be resumed](script-with-a-census-cannot-be-resumed.md) | broken promise | 1 | fixed |
+| [On etcd, a script's second call of the library was always refused](second-call-on-etcd-is-refused.md) | broken promise | 1 | fixed |
 | [A second `blockwork slurm` in one allocation printed the first one's answer](second-run-in-an-allocation-gives-the-first-answer.md) | wrong answer | 1 | fixed |
 | [Under Slurm, a full disk cut the printed answer short](slurm-cuts-the-printed-answer-short.md) | wrong answer | 1 | fixed |
 | [`blockwork slurm --dir` deleted the user's `leader/`, `ended` and `result`](slurm-deletes-files-in-its-dir.md) | lost data | 1 | fixed |
 | [Under Slurm, the printed answer ended at its first zero byte](slurm-ends-the-output-at-a-zero-byte.md) | wrong answer | 1 | fixed |
+| [Under Slurm, a resume lost what `finish` had printed](slurm-resume-exits-0-without-the-printed-answer.md) | wrong answer | 1 | fixed |
+| [A program that had removed its job's directory aborted as it ended](a-script-that-removes-its-job-directory-aborts-at-exit.md) | crash | 2 | fixed |
 | [Ctrl-C in a script's `bw.census` saved nothing](ctrl-c-in-a-python-census-saves-nothing.md) | broken promise | 2 | fixed |
 | [With `--jobs-dir`, no command resumed a later job that had failed](failed-job-with-jobs-dir-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [The resume of a finished job on wiped nodes never ended](finished-slurm-job-on-wiped-stores-hangs.md) | hang | 2 | fixed |
+| [`--from-start` dropped a census that had just finished](from-start-acts-twice-on-a-finished-census.md) | lost data | 2 | fixed |
+| [`--from-start` on one machine began a second run while the script was between jobs](from-start-begins-under-a-program-between-jobs.md) | broken promise | 2 | fixed |
+| [After a loss of power, every machine ignored `--from-start`](from-start-is-ignored-after-a-loss-of-power.md) | broken promise | 2 | fixed |
+| [`--from-start` removed another program's job from a directory that the code names](from-start-removes-another-programs-job.md) | lost data | 2 | fixed |
 | [A script's later job was refused when it was resumed with other resources](later-job-is-refused-on-other-cores.md) | broken promise | 2 | fixed |
 | [After its directory had been moved, a script's later job began again](moved-directory-loses-the-commit-of-a-later-job.md) | lost data | 2 | fixed |
+| [A plain resume dropped the commit, long after a `--from-start` on a full disk](plain-resume-drops-the-commit-after-a-full-disk.md) | lost data | 2 | fixed |
+| [A machine that was refused between two jobs ended the program for all](refused-machine-ends-the-program-for-all.md) | broken promise | 2 | fixed |
+| [A resume that was refused after an upgrade left a Slurm job that no version could resume](refused-upgrade-makes-a-slurm-job-unresumable.md) | lost data | 2 | fixed |
+| [A requeued batch script that skipped its finished calls was refused](requeue-gives-a-call-another-calls-directory.md) | broken promise | 2 | fixed |
 | [A sweep that skipped its finished cases gave the commit to a later case](resume-gives-a-commit-to-another-job-of-the-program.md) | wrong answer | 2 | fixed |
 | [A resumed script took a later job's output for an earlier one's, or wrote over it](resume-of-a-script-confuses-two-jobs-outputs.md) | wrong answer | 2 | fixed |
+| [A resume was refused for a finished job's output that had lost its seal](resume-refuses-an-output-that-lost-its-seal.md) | lost data | 2 | fixed |
 | [A script that had called `os.chdir` could not be resumed](script-that-changes-directory-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [A signal to stop was forgotten if the job ended before it had saved](sigterm-is-forgotten-by-the-next-job.md) | broken promise | 2 | fixed |
 | [Under Slurm, the advice was to resume one machine's store](slurm-advises-resuming-one-machines-store.md) | hang | 2 | fixed |
 | [Under Slurm, `--from-start` was ignored on nodes whose disks had been wiped](slurm-ignores-from-start-on-wiped-stores.md) | hang | 2 | fixed |
 | [After a signal, `blockwork slurm` waited for a dead node](stop-after-a-nodes-death-waits-for-the-dead-node.md) | hang | 2 | fixed |
+| [A store in a Slurm directory that had been moved resumed another job](store-of-a-moved-slurm-directory-resumes-another-job.md) | wrong answer | 2 | fixed |
+| [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
+| [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
+| [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
+| [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
 | [`--from-start` was refused at a job that reads an earlier one's output](from-start-is-refused-by-a-script-that-reads-its-own-output.md) | broken promise | 3 | fixed |
+| [Python ignored Ctrl-C for up to 45 s while an object store did not answer](interrupt-is-ignored-while-an-object-store-is-silent.md) | broken promise | 3 | fixed |
+| [The directory of a script with a census in memory could not be moved](moved-directory-with-a-census-is-refused.md) | broken promise | 3 | fixed |
+| [One Ctrl-C sometimes counted as two, so a census in Python saved nothing](one-ctrl-c-counts-twice.md) | broken promise | 3 | fixed |
 | [The printed command failed below a folder with a space in its name](printed-resume-command-breaks-on-a-space.md) | broken promise | 3 | fixed |
 | [A `blockwork` command that a resumed script ran was refused](resume-is-inherited-by-a-child-process.md) | broken promise | 3 | fixed |
+| [A resume whose ledger was absent went on with another run's output](resume-without-its-ledger-reads-another-runs-output.md) | wrong answer | 3 | fixed |
 | [The resume ran a mistyped command that had first been given with that `--dir`](slurm-resume-runs-an-earlier-mistaken-command.md) | broken promise | 3 | fixed |
+| [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |
+| [The third stop between the same two jobs failed the program](third-resume-between-jobs-fails-the-program.md) | broken promise | 3 | fixed |
 | [A time limit between two jobs named no resume](time-limit-between-two-jobs-names-no-resume.md) | broken promise | 3 | fixed |
 | [After two calls on two threads, no signal stopped the script](two-calls-at-once-leave-the-script-deaf.md) | hang | 3 | fixed |
 
@@ -72,6 +244,10 @@ Of 88 bugs, 85 are fixed and 3 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [`bw.census` returns a catalog that has taken the name of its output](census-returns-a-catalog-that-took-its-outputs-name.md) | security | 2 | open |
+| [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | open |
+| [A colleague had a job delete a private folder, by giving it the name of a seal](a-folder-named-as-a-seal-is-deleted.md) | security | 1 | fixed |
+| [`bw.census` returned a colleague's catalog](census-reads-its-catalog-from-a-colleagues-directory.md) | security | 1 | fixed |
 | [A colleague had a job delete files in its owner's home](colleague-deletes-private-files-through-the-staging-area.md) | security | 1 | fixed |
 | [A colleague had `write_by_rename` overwrite a private file](colleague-overwrites-a-private-file-through-write-by-rename.md) | security | 1 | fixed |
 | [A colleague swapped a running job's directory, and had his code run as its owner](colleague-runs-code-through-the-default-job-directory.md) | security | 1 | fixed |
@@ -82,26 +258,66 @@ Of 88 bugs, 85 are fixed and 3 are open.
 | [`census --map` ran code from a file in the working directory](map-runs-code-from-a-matplotlibrc-in-the-working-directory.md) | security | 1 | fixed |
 | [The reader of a remote array imported a module from the working directory](reader-imports-from-the-working-directory.md) | security | 1 | fixed |
 | [Status of a colleague's job wrote a file into the viewer's private folder](status-of-a-colleagues-job-writes-into-a-private-folder.md) | security | 1 | fixed |
+| [A private folder that was given the staging area's name lost files](a-folder-named-as-the-staging-area-loses-files.md) | security | 2 | fixed |
 | [The signature of a presigned URL reached other accounts](signed-url-reaches-other-accounts.md) | security | 2 | fixed |
+| [Two URLs that differed only in their signature were read as one file](urls-that-differ-in-their-signature-are-one-file.md) | wrong answer | 2 | fixed |
+| [A private folder that was given the staging area's name lost subfolders such as `attempt-0`](a-folder-named-as-the-staging-area-loses-its-attempts.md) | lost data | 3 | fixed |
 | [A tiny store that claimed a huge axis made the census exhaust the memory](a-huge-axis-exhausts-the-memory.md) | crash | 3 | fixed |
 | [A key that a server listed outside the prefix ended the job with `basic_string::substr`](a-listed-key-is-shorter-than-its-prefix.md) | crash | 3 | fixed |
+| [A sparse file in a colleague's job filled the memory of whoever looked at it](a-sparse-file-in-a-job-fills-the-viewers-memory.md) | crash | 3 | fixed |
 | [A server that never ended its reply filled the machine's memory](endless-reply-fills-the-memory.md) | crash | 3 | fixed |
+| [There was no warning of a ledger in an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) | broken promise | 3 | fixed |
 | [There was no warning of an etcd without TLS on loopback](no-warning-of-an-open-etcd-on-loopback.md) | broken promise | 3 | fixed |
 
 ## After any fault a job goes on, pauses and says why, or fails
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | open |
+| [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
+| [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
+| [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
+| [A nearly full disk kept every commit from landing](nearly-full-disk-keeps-every-commit-from-landing.md) | hang | 1 | fixed |
+| [One disk that hung stopped every commit](one-hung-disk-stops-every-commit.md) | hang | 1 | fixed |
+| [A first machine that could not be dialled kept all others out](unreachable-first-machine-keeps-all-others-out.md) | broken promise | 1 | fixed |
+| [A step that crashed everywhere was tried on every machine in turn](a-step-that-crashes-is-tried-on-every-machine.md) | hang | 2 | fixed |
+| [A step that threw everywhere was computed again for each machine](a-step-that-throws-is-run-again-for-each-machine.md) | hang | 2 | fixed |
+| [Processes that a callback started outlived the job, and a pool could hang it](children-of-callbacks-outlive-the-job.md) | hang | 2 | fixed |
+| [A coordinator that was heard, but heard nobody, kept the job paused](coordinator-that-hears-nobody-keeps-the-job-paused.md) | hang | 2 | fixed |
+| [Exceptions on one machine after another failed a sound job](exceptions-one-after-another-fail-a-sound-job.md) | broken promise | 2 | fixed |
+| [The half that had every replica stayed paused](half-with-every-replica-stays-paused.md) | hang | 2 | fixed |
 | [The last holder was evicted again and again for a machine that could not reach it](holder-is-evicted-for-a-stranded-machine.md) | hang | 2 | fixed |
+| [A larger `ulimit -v` could kill every node](larger-ulimit-v-kills-the-nodes.md) | crash | 2 | fixed |
+| [More than 32 slow blocks were killed again and again](many-slow-blocks-are-killed-again-and-again.md) | hang | 2 | fixed |
+| [One flipped bit, or one lost reset, hung the job](one-flipped-bit-hangs-the-job.md) | hang | 2 | fixed |
+| [A pause for the output never ended, though all but the coordinator reached it](pause-for-output-is-never-ended-by-a-takeover.md) | hang | 2 | fixed |
+| [SIGTERM set a job back to its last commit, and the job said that it had saved](sigterm-sets-a-job-back-and-says-that-it-saved.md) | broken promise | 2 | fixed |
+| [With a slow ledger, a machine that was cut off took over again and again](slow-ledger-lets-a-cut-off-machine-take-over-for-ever.md) | hang | 2 | fixed |
+| [A slow object store stopped the job for good](slow-object-store-stops-the-job-for-good.md) | hang | 2 | fixed |
+| [From another host, status called a running job paused if the ledger was slow](status-takes-a-slow-ledger-for-a-stopped-job.md) | broken promise | 2 | fixed |
+| [A resumed job stayed paused under a coordinator that nobody could reach](unreachable-coordinator-pauses-a-resumed-job-for-ever.md) | hang | 2 | fixed |
+| [A store that could not be read rolled the job back for ever](unreadable-store-rolls-the-job-back-for-ever.md) | hang | 2 | fixed |
+| [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
+| [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
+| [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
+| [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
+| [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
+| [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
+| [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
+| [A repair chose the same broken link for ever](repair-keeps-choosing-a-broken-link.md) | hang | 3 | fixed |
+| [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
+| [A program with a static OpenMP hung in round 0](static-openmp-hangs-the-job.md) | hang | 3 | fixed |
+| [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
+| [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
 
 ## The answer is the analyst's own: states, masks, axes and random numbers
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [`map_overlap` passes an interpolation across gaps that reach far beyond a block](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
-| [With windows, the last digits of `job.reduce` depend on the workers although `blocks` is given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | open |
+| [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
+| [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
@@ -118,21 +334,42 @@ Of 88 bugs, 85 are fixed and 3 are open.
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
+| [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |
 | [Some workers transpose the grid](blocks-learn-different-axes.md) | wrong answer | 2 | fixed |
+| [Blocks shared a record, or a strided view, of the script's array](blocks-share-a-record-of-the-script.md) | wrong answer | 2 | fixed |
+| [A DataArray in a state was written and reduced by position](dataarray-in-a-state-is-written-transposed.md) | wrong answer | 2 | fixed |
+| [`map_overlap` took seams in float64 density for rounding](depth-check-is-blind-on-density.md) | wrong answer | 2 | fixed |
+| [`map_overlap` took the rounding of a function's own weights for too little depth](depth-check-refuses-the-rounding-of-weights.md) | broken promise | 2 | fixed |
 | [One C++ job's result answers for another job's gather](gather-of-another-job-is-answered.md) | wrong answer | 2 | fixed |
+| [Any call refused a lazy float32 field after `interp`](interp-of-float32-is-refused.md) | broken promise | 2 | fixed |
 | [`job.label` selects other cells than NumPy does](label-step-rounds-its-bound.md) | wrong answer | 2 | fixed |
 | [Labelling rounds integers beyond 2^53](large-integers-are-rounded.md) | wrong answer | 2 | fixed |
+| [A lazy field's cells were cast to the type that it only declared](lazy-cells-are-cast-to-the-declared-type.md) | wrong answer | 2 | fixed |
+| [`map_overlap` passed an interpolation across a gap that was longer than a block](map-overlap-leaves-a-long-gap-unfilled.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passes a function that looks too far only in some blocks](map-overlap-misses-too-little-depth.md) | wrong answer | 2 | fixed |
 | [Numbers whose units are "days since" come back as dates](numbers-come-back-from-an-output-as-dates.md) | wrong answer | 2 | fixed |
+| [A packed variable of netCDF4 was rounded to float32 in a step](packed-netcdf4-variable-is-rounded.md) | wrong answer | 2 | fixed |
 | [The quantiles 0 and 1 are NaN where the extreme is infinite](quantile-0-and-1-are-nan-beside-infinity.md) | wrong answer | 2 | fixed |
 | [`bw.reduce` keeps cells that xarray drops](reduce-keeps-cells-that-are-in-no-group.md) | wrong answer | 2 | fixed |
+| [`reduce` matched groups to a variable of `bw.open` by position](reduce-of-an-opened-variable-takes-by-upside-down.md) | wrong answer | 2 | fixed |
+| [A reversed `measure` or `by` passed if a callback read the field](reversed-measure-or-groups-pass-in-own-plan.md) | wrong answer | 2 | fixed |
+| [`run` raised if a callback could reach a dead proxy or a closed file](search-of-callbacks-crashes-run.md) | crash | 2 | fixed |
+| [Generators that were spawned in a callback repeated on every worker](spawned-generators-repeat.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
+| [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
+| [With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | fixed |
+| [Blocks shared a view of the script's `array.array`](blocks-share-a-view-of-a-standard-array.md) | wrong answer | 3 | fixed |
+| [Blocks shared the script's array if they took it by `np.from_dlpack`](blocks-share-an-array-from-dlpack.md) | wrong answer | 3 | fixed |
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
+| [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
+| [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
+| [A coordinate of text from Zarr 3 could not be written again](text-coordinate-of-zarr-fails-any-output.md) | crash | 3 | fixed |
+| [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
 
 ## Others
 
