@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 325 bugs, 300 are fixed and 25 are open.
+Of 325 bugs, 301 are fixed and 24 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -100,7 +100,6 @@ Of 325 bugs, 300 are fixed and 25 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [What a user adds to an output while `finish` runs is replaced by a later job](edit-during-finish-is-replaced-later.md) | lost data | 2 | open |
 | [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | open |
 | [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | open |
 | [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
@@ -119,6 +118,7 @@ Of 325 bugs, 300 are fixed and 25 are open.
 | [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
 | [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
 | [Half of an upload could land on top of its repeat](broken-upload-overwrites-its-repeat.md) | broken promise | 2 | fixed |
+| [What a user adds to an output while `finish` runs is replaced by a later job](edit-during-finish-is-replaced-later.md) | lost data | 2 | fixed |
 | [An empty word shifted a column's meanings, and dropped rows](empty-word-shifts-meanings-and-drops-rows.md) | wrong answer | 2 | fixed |
 | [A job whose `finish` added to its output could neither run twice nor survive a death](finish-that-adds-to-the-output-fails-the-job.md) | broken promise | 2 | fixed |
 | [A full disk crashed the writer of NetCDF](full-disk-crashes-the-netcdf-writer.md) | crash | 2 | fixed |

@@ -8,10 +8,10 @@ Group: output. Kind: broken promise. Rank: 2. State: fixed.
 
 **Cause.** The change broke the seal, and was taken for a user's.
 
-**Fix.** In a file system, an output is [lent to `finish`](../seals.md#finish), and sealed again when that returns or throws. After a death in between, the next writer keeps the changed output as `displaced-*`, says so, and goes on. [In a bucket it is still open](finish-that-adds-to-a-store-in-a-bucket.md).
+**Fix.** In a file system, an output is [lent to `finish`](../seals.md#finish). The next writer keeps an output that changed meanwhile as `displaced-*`, says so, and goes on. [In a bucket it is still open](finish-that-adds-to-a-store-in-a-bucket.md).
 
 **Test.** `test_publishing.py::test_a_job_whose_finish_adds_to_its_output_can_run_again`, `test_so_can_one_whose_finish_has_raised`, `test_the_second_holder_takes_over_from_a_finish_that_has_added_to_the_output`, `test_a_resume_does_so_too_and_keeps_what_the_user_may_have_added`
 
-**Review.** A tester let `finish` move, remove or replace the output or its folder, change directory, exit and run a job, and no first run failed. But [what a user adds meanwhile is lost](edit-during-finish-is-replaced-later.md).
+**Review.** A tester let `finish` move, remove or replace the output or its folder, change directory, exit and run a job, and no first run failed. But with the first form of the fix, [what a user added meanwhile was lost](edit-during-finish-is-replaced-later.md).
 
-**Cost.** An edit by somebody else while a program's own `finish` runs is taken for the job's, so a later job replaces it. That does not hold for the census or the library's calls. A job with a `finish` syncs each output's folder once more, and reads an output that has changed twice.
+**Cost.** A job with a `finish` syncs each output's folder once more.

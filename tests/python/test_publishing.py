@@ -439,7 +439,8 @@ def test_a_job_whose_finish_adds_to_its_output_can_run_again(jobs, amending, req
         request.getfixturevalue("poor_disk")
     run, path = amending(name), jobs.folder / name
     assert run() == run("--dir", "job") == blockwork("resume job", cwd=jobs.folder).returncode == 0
-    assert finishes_in(path) == 1 and not [*jobs.folder.glob(".blockwork-*"), *jobs.folder.glob("displaced-*")]
+    assert finishes_in(path) == 1 and len(list(jobs.folder.glob(".blockwork-*"))) == 1  # the marker of the loan
+    assert [finishes_in(kept) for kept in jobs.folder.glob("displaced-*")] == [1, 1]
     add_a_variable(path)
     assert run() == 2
 
@@ -452,14 +453,15 @@ def test_so_can_one_that_writes_to_a_bucket(s3, amending):
 
 def test_so_can_one_whose_finish_has_raised(jobs, amending):
     run = amending("out.nc", "raise ValueError")
-    assert run() == 1 and run() == 0 and not list(jobs.folder.glob("displaced-*"))
+    assert run() == 1 and run() == 0 and len(list(jobs.folder.glob("displaced-*"))) == 1
 
 
 @AMENDED
 def test_the_second_holder_takes_over_from_a_finish_that_has_added_to_the_output(jobs, amending, name):
     amending(name, "os.kill(os.getpid(), 9)")
     assert sorted(node.wait() for node in start_nodes(jobs, "ab")) == [-9, 0]
-    assert finishes_in(jobs.folder / name) == 1 and not list(jobs.folder.glob(".blockwork-*"))
+    assert finishes_in(jobs.folder / name) == 1
+    assert [path.name[-5:] for path in jobs.folder.glob(".blockwork-*")] == ["-lent"]
 
 
 @AMENDED
@@ -492,7 +494,6 @@ def test_a_writer_whose_disk_hangs_is_replaced(jobs, amending, poor_disk, fault)
     writer.process.kill()
 
 
-@pytest.mark.known_issue("edit-during-finish-is-replaced-later")
 def test_what_a_user_adds_while_finish_runs_is_not_replaced_by_a_later_job(jobs, amending):
     run = amending("out.nc", "while not os.path.exists('edited'): time.sleep(0.02)")
     first = threading.Thread(target=run)

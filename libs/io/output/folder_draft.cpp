@@ -220,7 +220,7 @@ class FolderDraft final : public Draft {
     if (::rename(displaced.c_str(), kept.c_str()) != 0) return;  // this writer has been fenced
     if (replacement_.is_lent()) {
       return fmt::print(stderr,
-                        "blockwork: {} was changed during or after a `finish` that did not end; "
+                        "blockwork: {} was changed during or after a `finish`; "
                         "that version is kept as {}\n",
                         destination_.path(), kept.native());
     }
@@ -278,7 +278,7 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
                   .is_intact = std::bind_front(&OutputListing::is_intact, listing),
                   .stamp = listing->stamp(),
                   .version = listing->version(),
-                  .is_lent = is_lent(target, owner)};
+                  .is_lent = is_lent(target, owner, listing->stamp())};
 }
 
 }  // namespace bw::io

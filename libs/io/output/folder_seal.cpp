@@ -143,20 +143,18 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
          std::ranges::any_of(labels, [&](auto& label) { return label.starts_with(in_hex(*seal)); });
 }
 
-void OutputListing::seal(const std::function<void()>& before_writing) const {
+void OutputListing::seal() const {
   const std::optional<Hash> seal = seal_of_contents();
   if (!seal) destination_.fail("it cannot be read back; to write it again: blockwork resume");
   if (is_store()) {
     const OpenFile root(destination_, path_of(root_metadata), O_WRONLY | O_NOFOLLOW);
     std::string text = text_of_root();
     take_seal(text);
-    before_writing();
     root.write(text.size(), line_for(*seal));
     return root.sync();
   }
   const std::string label = in_hex(*seal) + tail_of_label();
   const OpenFile file(destination_, output_, O_RDONLY | O_NOFOLLOW);
-  before_writing();
   if (::fsetxattr(file.fd(), label_attribute, label.data(), label.size(), 0) != 0) {
     const fs::path beside = output_.parent_path() / (prefix_of_label_files(destination_) + label);
     OpenFile(destination_, beside, O_WRONLY | O_CREAT).sync();

@@ -24,8 +24,7 @@ class OutputListing {
   bool is_intact(Scrutiny scrutiny) const;
 
   // Seals a draft, and syncs the seal. A label that needs a file is left beside the draft.
-  // `before_writing` is called once the seal and the file that it goes to are settled.
-  void seal(const std::function<void()>& before_writing = [] {}) const;
+  void seal() const;
 
  private:
   bool is_store() const { return !files_.contains(""); }

@@ -36,7 +36,7 @@ struct Occupant {
   // It differs from that of any other output that has had the name, or that has been changed.
   std::string stamp{};
   std::string version{};  // is_intact() gives the same answer for as long as this is the same
-  // A `finish` was given it and has not returned, so a change may be its work or the user's.
+  // A `finish` was given it, so a change may be its work or the user's.
   bool is_lent = false;
 };
 
@@ -84,7 +84,7 @@ class StagingArea {
   virtual std::string fence(const std::string& attempt) = 0;
   virtual void erase(const std::string& fenced) noexcept = 0;
 
-  // As those of Output. The second returns the new stamp, if it has sealed the output again.
+  // As those of Output. The second returns the new stamp, if the output has changed.
   virtual void lend() {}
   virtual std::optional<std::string> take_back(const std::function<void()>& /*confirm*/) {
     return std::nullopt;
