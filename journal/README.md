@@ -176,4 +176,5 @@ These pages record what reviewers found. They are not decisions.
 | [findings-of-commits](reviews/findings-of-commits.md) | What became of the findings about commits that had no reproducer, and which tests were replaced. |
 | [findings-of-output](reviews/findings-of-output.md) | What became of the findings about output that had no reproducer. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
+| [last-changed-tests](reviews/last-changed-tests.md) | The last changes to tests, read by someone else. Those of a slow `finish` reach less, and an edited output can still be lost. |
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |

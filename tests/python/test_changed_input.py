@@ -297,6 +297,18 @@ def test_a_part_of_a_forecast_that_has_moved_by_less_than_its_first_step_is_refu
         bw.reduce(part, "mean", "x", processes=1)
 
 
+@pytest.mark.known_issue("old-dates-within-a-new-stores-range-pass")
+def test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast():
+    forecast(1).assign_coords(time=pd.date_range("2001-02-01", periods=3)).to_zarr("latest.zarr")
+    part = (opened_forecast() - 273.15)[1:]
+    forecast(2).assign_coords(time=pd.date_range("2001-02-01T12", periods=3)).to_zarr("latest.zarr", mode="w")
+    try:
+        found = bw.reduce(part, "mean", "x", processes=1)
+    except bw.BadInput as error:
+        found = error
+    assert "was replaced" in str(found)
+
+
 def test_a_mean_that_dask_computes_does_not_get_the_old_dates():
     forecast(1).to_zarr("latest.zarr")
     sst = opened_forecast()

@@ -506,3 +506,29 @@ def test_what_a_user_adds_while_finish_runs_is_not_replaced_by_a_later_job(jobs,
         first.join()
     run()
     assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc"))
+
+
+# The kernel kills the launcher as soon as a name leaves its folder, which first happens when two are exchanged.
+DIE_AT_THE_EXCHANGE = """
+if os.path.exists("die"):
+    import fcntl
+    os.remove("die")
+    folder = os.open(".", os.O_RDONLY)
+    fcntl.fcntl(folder, fcntl.F_SETSIG, 9)
+    fcntl.fcntl(folder, fcntl.F_NOTIFY, fcntl.DN_DELETE)
+job.run(finish)
+"""
+
+
+@pytest.mark.known_issue("death-before-a-lent-output-is-kept")
+def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(jobs, script):
+    text = AMENDING.format(path="out.nc", fault="os.kill(os.getpid(), 9)")
+    program = script(text.replace("job.run(finish)", DIE_AT_THE_EXCHANGE))
+    first = jobs.spawn([sys.executable, program, "--processes=1", "--dir=job"], jobs.folder / "job")
+    assert first.wait() == -9
+    add_a_variable(jobs.folder / "out.nc")
+    (jobs.folder / "die").touch()
+    assert jobs.resume(first).wait() == -9
+    assert "mine" not in xr.load_dataset(jobs.folder / "out.nc"), "it died too early"
+    assert jobs.resume(first).wait() == 0
+    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc"))

@@ -554,3 +554,23 @@ def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
     advice = stop(jobs, start(jobs))
     subprocess.run("cp -a ones.nc copy && mv copy ones.nc", shell=True, cwd=jobs.folder, check=True)
     assert printed(jobs, advice) == "was held\n"
+
+
+@pytest.mark.known_issue("resume-takes-an-output-on-another-disk-for-gone")
+def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs):
+    write(jobs, 'HOME = os.path.dirname(HOME)\nones("ones.nc")\nheld("never")')
+    blockwork("secret", jobs.folder / "secret").check_returncode()
+    options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret ../secret --ledger ../ledger --jobs-dir ../jobs"
+    nodes = {}
+    for name in "abc":  # one of them will not hold the first job's result
+        disk = jobs.folder / name
+        disk.mkdir()
+        command = [BLOCKWORK, *words("node --store store --name", name, options), "--", sys.executable, "../script.py"]
+        nodes[name] = jobs.spawn(command, disk / "store", cwd=disk)
+    assert {node.wait() for node in nodes.values()} == {0}
+    onlooker = next(node for name, node in nodes.items() if not (jobs.folder / name / "ones.nc").exists())
+    holders = re.search(r"the same command on (\w) or (\w) writes", onlooker.stderr)
+    assert holders, onlooker.stderr
+    other, = set(nodes) - set(holders.groups())
+    resumed = jobs.spawn([BLOCKWORK, "resume", nodes[other].dir], nodes[other].dir)
+    assert resumed.wait() == 0, resumed.stderr

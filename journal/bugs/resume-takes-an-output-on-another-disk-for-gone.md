@@ -1,0 +1,16 @@
+# A resumed script takes an output on another machine's disk for gone
+
+Group: scripts. Kind: hang. Rank: 3. State: open.
+
+**Found by.** The reviewer who checked the promises, by stopping and resuming scripts whose machines each write to a disk of their own. [The check of a finished job's outputs](resume-between-jobs-reads-another-runs-output.md) brought it.
+
+**How it showed.** The first job's output lay on the disk of its only live holder. All machines were stopped before the second job was published, and resumed. That holder went on to the second job, and waited for the others without end.
+They had exited with status 1 after 30 s: "is gone, and no machine that holds the result of job 1 has written it again". A machine that is resumed alone after the script has ended says the same, and advises `--from-start`.
+
+**Cause.** By reading: in `JobSequence::see_to_outputs`, a machine that sees the output goes on without telling anyone. One that does not see it takes it for gone, unless the latest job is running or has a leader.
+
+**Attempts.** None yet. A machine that sees the output could finish the writer's lease, as one that writes it again does. Or only the machine that published it could count it as gone.
+
+**To avoid it.** Write a script's outputs to a file system or bucket that all its machines see.
+
+**Test.** `test_resuming_scripts.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`, which is expected to fail. It shows the machine that is resumed alone; the hang took 90 s to make, and has no test.
