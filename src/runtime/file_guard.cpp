@@ -118,10 +118,9 @@ void end_before_changing_files() {
   // The child of system() or popen() has no handler. It is started with all signals blocked, so
   // here the trap ends the process at once.
   rules.if_any(SYS_clone, 0, CLONE_VFORK, SECCOMP_RET_TRAP);
-#ifdef SYS_clone3
-  rules.always(SYS_clone3, SECCOMP_RET_ERRNO | ENOSYS);  // a filter cannot see its flags
-#endif
-  prctl(PR_SET_DUMPABLE, 0);  // that is no crash
+  constexpr long clone3_call = 435;  // on every processor; older headers lack the name
+  rules.always(clone3_call, SECCOMP_RET_ERRNO | ENOSYS);  // a filter cannot see its flags
+  prctl(PR_SET_DUMPABLE, 0);                              // that is no crash
   rules.install();
 }
 
