@@ -175,6 +175,11 @@ These pages record what reviewers found. They are not decisions.
 | [output-search](reviews/output-search.md) | A second search of the output side. Publishing held under faults, but 18 defects lay around it, most of them in paths that are used twice. |
 | [findings-of-commits](reviews/findings-of-commits.md) | What became of the findings about commits that had no reproducer, and which tests were replaced. |
 | [findings-of-output](reviews/findings-of-output.md) | What became of the findings about output that had no reproducer. |
+| findings of [identity](reviews/findings-of-identity.md), [input](reviews/findings-of-input.md), [progress](reviews/findings-of-progress.md) | Likewise, for those groups of bugs. |
+| fixes of [base](reviews/fixes-of-base.md), [commits](reviews/fixes-of-commits.md), [identity](reviews/fixes-of-identity.md), [input](reviews/fixes-of-input.md), [library](reviews/fixes-of-library.md), [output](reviews/fixes-of-output.md), [progress](reviews/fixes-of-progress.md), [scripts](reviews/fixes-of-scripts.md), [security](reviews/fixes-of-security.md) | What a tester tried against each group of fixes, and found. |
+| mends of [commits-progress-and-output](reviews/mends-of-commits-progress-and-output.md), [input-identity-and-security](reviews/mends-of-input-identity-and-security.md) | The same, for the fixes of what those testers had found. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
 | [last-changed-tests](reviews/last-changed-tests.md) | The last changes to tests, read by someone else. Those of a slow `finish` reach less, and an edited output can still be lost. |
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |
+| [promises-after-the-first-fixes](reviews/promises-after-the-first-fixes.md) | The same, with faults of disks, ledgers and input. |
+| [promises-on-the-merged-fixes](reviews/promises-on-the-merged-fixes.md) | The same, with all groups of fixes together. No answer was wrong, but the audit did not pass. |

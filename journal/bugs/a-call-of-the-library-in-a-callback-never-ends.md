@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Its workers aborted and were restarted ten times a second.
 
 **Cause.** A worker cannot be a launcher, and nothing said so.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A draft that was cut short by name, or written through an open descriptor, took the output's name.
 
 **Cause.** The writer only watched for a process that closed the draft.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Means over time differed by up to 3e-4 K in the blocks that had been restored or spilled.
 
 **Cause.** An array that was in neither C nor Fortran order came back in C order, so NumPy added its cells in another order.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The four members of an ensemble had one value.
 
 **Cause.** Only the generators that a callback named directly were seeded.

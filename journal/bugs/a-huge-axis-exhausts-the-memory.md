@@ -2,6 +2,8 @@
 
 Group: security. Kind: crash. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da, without a reproducer.
+
 **How it showed.** A reviewer's Zarr store claimed 2^31 cells along an axis, and had almost no chunks.
 
 **Cause.** A model's grid keeps a number for each index of each axis, and took the lengths on trust.

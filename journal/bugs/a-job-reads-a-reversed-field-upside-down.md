@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It was not refused if one file held the reversed coordinate as float32, or if the variables came from `bw.open`.
 
 **Cause.** A job compared only xarray's indexes, and exactly. The calls of the library had code of their own.

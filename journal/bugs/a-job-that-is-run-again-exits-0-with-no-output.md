@@ -2,6 +2,8 @@
 
 Group: commits. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The same command on new machines, or with empty stores, found the old outcome. Each machine named another as the writer.
 
 **Cause.** Nothing asked whether a machine had been part of the run that had ended.

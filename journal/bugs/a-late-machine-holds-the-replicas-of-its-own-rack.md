@@ -2,6 +2,8 @@
 
 Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Of twelve machines, m5 started late and got the replicas of m6. The loss of those two neighbors lost committed blocks.
 
 **Cause.** The ring of replicas went by ids, which follow the names only for machines that join together. Nothing looked at hosts, so two nodes on one

@@ -2,6 +2,8 @@
 
 Group: security. Kind: crash. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da, without a reproducer.
+
 **How it showed.** A reviewer's server answered a listing with a key shorter than the prefix.
 
 **Cause.** Callers cut the prefix off each key without looking.

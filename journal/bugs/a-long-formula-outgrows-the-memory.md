@@ -2,6 +2,8 @@
 
 Group: library. Kind: crash. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `bw.label` of a polynomial of 40 terms took 1.5 GB under `--memory 600M`.
 
 **Cause.** Every intermediate array was kept until the last was done.

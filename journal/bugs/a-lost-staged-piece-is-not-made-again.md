@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: open.
 
+**Found by.** A developer of the fixes for commits.
+
 **How it showed.** A committed piece was deleted from a staging area on a network file system. The job ended with status 1, and asked for
 `--from-start`. No output was wrong.
 

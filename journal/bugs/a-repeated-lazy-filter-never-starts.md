@@ -2,6 +2,8 @@
 
 Group: library. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A filter of three slices, applied n times, became 3^n reads. A graph of 1,000 operations beneath `rolling` raised RecursionError.
 
 **Cause.** The translation copies a formula for each slice of it, and the graph was sized up by recursion.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The holder woke long after another had delivered the result, and renamed its old file.
 
 **Cause.** Its temporary file was not fenced.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** On 64 machines the job failed after 55 to 69 recoveries.
 
 **Cause.** Each crash began a recovery at once, and every last machine had to be in quarantine.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** On 256 machines it was still being tried after 62 rollbacks.
 
 **Cause.** Every exception after the first was put down to the replay.

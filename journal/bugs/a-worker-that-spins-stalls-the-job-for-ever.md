@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Status showed every machine alive, and nothing waiting.
 
 **Cause.** Using the processor counted as progress.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** An upload that had stopped before `v` gave no eddies. So did a URL with `//`, whose keys the server serves but does not list.
 
 **Cause.** An empty listing was believed.

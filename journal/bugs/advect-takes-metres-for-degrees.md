@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Its metres were taken for degrees.
 
 **Cause.** Any name that began with "lon" meant the sphere.

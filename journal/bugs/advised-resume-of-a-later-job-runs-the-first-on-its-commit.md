@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Nodes with `--jobs-dir` printed `resume STORE/job-2`. In a sweep in C++, whose jobs share a fingerprint, that gave a wrong answer with status 0.
 
 **Cause.** `job.json` had neither `--jobs-dir` nor the options of the first job.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: crash. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With a core dimension, a field of 1 GB was computed before the job.
 
 **Cause.** Dask leaves the core dimensions out of that layer's shape, so it looked like a small result.

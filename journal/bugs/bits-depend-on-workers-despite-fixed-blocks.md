@@ -2,6 +2,8 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Means over time differed in their last digits between one worker and three.
 
 **Cause.** `Job.like` chooses the length of the windows from the workers and their memory, and a reduction outside `each_window` added up each block's cells across the windows.

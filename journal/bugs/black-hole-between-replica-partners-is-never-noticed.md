@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With mismatched jumbo frames, a job was "running" in round 0 for good.
 
 **Cause.** Two machines broke their connections in turn, each every 15.4 s, and an outage was forgotten after 15 s.

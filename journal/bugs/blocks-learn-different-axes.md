@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job that was not told its axes summed to 2,464 for 2,016, when its blocks began with variables that were stored in different orders.
 
 **Cause.** Each worker learned the axes from the first variable that it read, and nothing compared them.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It happened if the state had once held an enum, if the object could be called, if it lay behind 256 references or in an array of objects, or if `send` had put it there.
 
 **Cause.** Only the start of a state was searched, only after some callbacks, and only the number of shared objects was compared.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** In an array of over 20,000 chunks, a passing 404 was land, and chunks that changed were mixed.
 
 **Cause.** Such arrays were not listed, by the engine or for fsspec.

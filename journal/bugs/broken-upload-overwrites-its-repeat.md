@@ -2,6 +2,8 @@
 
 Group: output. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A developer of the work that is not in the product.
+
 **How it showed.** With 63 workers sending ranges of 8 MB to one server, the job failed with a damaged piece. It was found in [the work that is not in the product](../not-in-the-product.md).
 
 **Cause.** A worker took its own upload for a straggler, and began it again. The server keeps as much of a broken upload as it has got unless it is given a hash, and only bodies of up to 1 MB had one.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It named a resume of a directory that was gone. With `--dir`, the resume failed.
 
 **Cause.** The job and its catalog lay in a temporary folder.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A grid in which nine rows of ten close was not periodic.
 
 **Cause.** A row without positions counted as open.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Without its encoding, a merged C-grid was taken for a B-grid, and packed land for water. Files in m/s and cm/s that xarray had joined were taken as they were.
 
 **Cause.** Nothing looked for a trace once the sources were gone.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With MOM6's 1-D axes, eddies of the Gulf Stream were put off South Africa.
 
 **Cause.** A grid file was compared only with 2-D coordinates.

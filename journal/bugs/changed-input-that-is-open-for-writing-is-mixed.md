@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A memory map in NumPy's default mode, or a Zarr array that callbacks also assign to, changed unnoticed.
 
 **Cause.** Whatever could be written was taken for output.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A developer of the work that is not in the product.
+
 **How it showed.** `--check` ended a sound job with an error. It was found in [the work that is not in the product](../not-in-the-product.md).
 
 **Cause.** It told the runs of a merge apart by each block's count of callbacks, which differs once only some blocks have received a result.

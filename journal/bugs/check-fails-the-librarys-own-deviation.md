@@ -2,6 +2,8 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `bw.reduce(..., "std")` was called not associative.
 
 **Cause.** Its accumulator keeps a rounding error, which the check compared.

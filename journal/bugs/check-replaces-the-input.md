@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A run that is refused without `--check` overwrote its input with it, and its outputs recorded no provenance.
 
 **Cause.** The outputs were checked only on the other branch of `launch`.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `job | tee log` never ended, programs went on after Ctrl-C, and `with multiprocessing.Pool()` never returned.
 
 **Cause.** Only the workers were killed, and their children inherited an ignored SIGTERM.

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** In a project's folder he kept exchanging the output's staging area with a folder of links. The job deleted what lay behind them, in
 16 of 60 runs, and ended with status 0.
 

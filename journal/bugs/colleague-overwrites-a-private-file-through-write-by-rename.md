@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** In a project's folder he replaced the temporary file of `blockwork synth` with a link, and a file in the victim's home was
 overwritten.
 

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** In a project's folder that a group can write to, he renamed the job's directory and put a finished job of his own there. The
 launcher unpickled that result, and printed 666 for 4 with status 0. A script's `--jobs-dir` could be swapped in the same way.
 

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A library that was planted there ran at `blockwork --version`, both in the build tree and as pip installs it.
 
 **Cause.** CMake pads the RUNPATH of a target that will be installed with empty entries, and an empty entry means the working directory. pip copied

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** One flipped bit in a staged piece lost the commit, and a finished job could not write a deleted table again.
 
 **Cause.** Any folder that all machines saw was trusted with the only copy of a piece.

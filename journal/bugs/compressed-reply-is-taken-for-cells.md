@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Behind a proxy that gzips replies, the census gave a wrong catalog.
 
 **Cause.** A body shorter than its range was taken for one that had broken off.

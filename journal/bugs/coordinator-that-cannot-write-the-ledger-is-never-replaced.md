@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The ledger went read-only on one machine. Nothing was committed again, and status said "running".
 
 **Cause.** Only failed reads made a coordinator say that it could not decide.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After a death, a struct with `begin`, `data` and `resize` had lost its other fields. So had a derived struct whose field fitted in the padding of its base. A set lost its comparator, and shared pointers were parted.
 
 **Cause.** Anything that could be looped over was taken for a container, and added fields were detected only by `sizeof`.

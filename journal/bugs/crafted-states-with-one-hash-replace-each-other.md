@@ -2,6 +2,8 @@
 
 Group: commits. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** States that differed in two bytes were saved as one, and after a death their blocks got each other's state. It took eight chosen
 bytes of input.
 

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** There was a traceback, no commit and no command.
 
 **Cause.** KeyboardInterrupt ended Python, and the census with it.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: crash. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The status was 141, and often nothing was committed.
 
 **Cause.** Ctrl-C ends `tee` too, and the launcher's next line raised SIGPIPE.

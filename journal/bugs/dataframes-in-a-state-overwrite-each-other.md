@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** In pandas 3, `raw` and `raw.rename(...)` became aliases, so that cleaning one changed the other: at once if `load` made them, and otherwise after a death.
 
 **Cause.** Saving a state keeps shared memory shared, but pandas' pickles leave out the references by which it knows to copy before it writes.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The machine that had published the catalog died while Python read it.
 
 **Cause.** The census runs in a process of its own, so its result is saved only after the publication, when the other holder has stood down.

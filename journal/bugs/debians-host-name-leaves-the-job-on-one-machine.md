@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The others never joined, and nothing was committed.
 
 **Cause.** The machine's own name means 127.0.1.1 there.

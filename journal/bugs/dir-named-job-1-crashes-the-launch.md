@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: crash. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** So did any bare name that begins with `job-`.
 
 **Cause.** A later job was recognised by the name of its directory, whose parent was then empty.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Corrected cells, deleted rows, notes and appended days were gone after the next run, with status 0.
 
 **Cause.** An output was known by a mark, its size and the names of its variables.

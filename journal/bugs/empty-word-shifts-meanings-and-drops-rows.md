@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `flag_meanings` paired later words with the wrong numbers, and pandas skipped the blank lines of a CSV.
 
 **Cause.** The word was written as nothing.

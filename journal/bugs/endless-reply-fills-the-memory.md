@@ -2,6 +2,8 @@
 
 Group: security. Kind: crash. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job with `--memory 256M` kept 1.5 GB of one reply of status 206.
 
 **Cause.** Only errors, and whole files in answer to a range, had a limit.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** That machine died with its disk, and committed output was gone.
 
 **Cause.** Every machine saw the folder, and nothing asked where it lay.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The bucket refused writes midway. Neither store could be opened, and a new run was refused.
 
 **Cause.** The writer destroyed the earlier store first, and its claim outlived it.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The disk was full for the catalog, but the labels had been replaced.
 
 **Cause.** Each output was finished and renamed before the next.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The same commands repeated the failure, and `resume` did not reach the job.
 
 **Cause.** Only `resume` clears a failure, and it forgot `--jobs-dir`.

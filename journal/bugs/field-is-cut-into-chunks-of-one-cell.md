@@ -2,6 +2,8 @@
 
 Group: output. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Blocks of 600,011 cells, a prime, had not been written after 75 s. Nor had a long series in uneven windows.
 
 **Cause.** A chunk was shortened until it divided the blocks.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: crash. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** SIGFPE.
 
 **Cause.** Only rows and columns were tested for being empty.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A derived file of the same name was replaced, and so was any CSV with the job's header.
 
 **Cause.** xarray copies the mark, and a header was taken for one.

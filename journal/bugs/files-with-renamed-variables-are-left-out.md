@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Six daily files gave a catalog of three days.
 
 **Cause.** A file without the variable was refused only if it had a field on axes of the same names.

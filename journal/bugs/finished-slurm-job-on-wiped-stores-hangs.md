@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Both holders of the result left it to the other.
 
 **Cause.** A node without a `job.json` did not count as resumed, and so not as late.

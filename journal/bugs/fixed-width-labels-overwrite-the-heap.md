@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A sound file with 100 names of stations was refused as damaged. A hostile one could write as far as it liked.
 
 **Cause.** `nc_get_var_string` of NetCDF 4.9.0 makes room for one such string, and reads them all.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Every resume after it was refused too.
 
 **Cause.** That output had a new time, and so the later job another fingerprint.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: crash. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Without `fallocate`, or after any failed write, the program ended with SIGSEGV.
 
 **Cause.** HDF5 crashes at exit over a file that it could not close.

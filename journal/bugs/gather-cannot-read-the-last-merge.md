@@ -2,6 +2,8 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The job failed with "read before its merge had run". An empty step after the merge cured it.
 
 **Cause.** The result of the last step was never broadcast.

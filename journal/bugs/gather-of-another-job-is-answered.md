@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A developer of the fixes for the library.
+
 **How it showed.** Seen by reading: `Result::get` took any `Gathered`, and gave the list with that number.
 
 **Cause.** Unlike `Merged`, it did not name its job.

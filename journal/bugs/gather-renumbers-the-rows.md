@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After `groupby`, looking up station 2 gave the mean of another station.
 
 **Cause.** The rows were always numbered afresh.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Of two lasting halves, the coordinator's lacked the output. The other never took over.
 
 **Cause.** Only the sizes of the sides counted.

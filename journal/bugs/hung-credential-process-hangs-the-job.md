@@ -2,6 +2,8 @@
 
 Group: input. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The census waited without a word.
 
 **Cause.** Its output was read without a deadline.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With one store on NFS and another staged to local disks, one machine's missing chunks were land.
 
 **Cause.** Whether stores are copies was decided by the first directory alone.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It happened in a resume, and between machines' copies.
 
 **Cause.** A stamp was only a size and a time of modification.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With a wrong endpoint, Ctrl-C and a notebook's stop button had no effect, for a ledger, an output and `bw.open`. Nothing was lost.
 
 **Cause.** The client repeated its requests, and Python acts on a signal only once the engine has returned.

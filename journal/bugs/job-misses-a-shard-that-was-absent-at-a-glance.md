@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job counted 1,800 cells for 2,400.
 
 **Cause.** Workers inherited the script's cache of shard indexes, which remembered absence.

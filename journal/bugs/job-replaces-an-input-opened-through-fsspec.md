@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** An input that came through a `file://` URL, fsspec, obstore, h5py or an open file was replaced by its own mean.
 
 **Cause.** Only plain paths were compared with the output.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The job ended well, and its input in the bucket was gone.
 
 **Cause.** URLs were compared as text, although such an input has an alias for its bucket, or no URL at all.

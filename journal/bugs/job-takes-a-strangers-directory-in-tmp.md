@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A stranger kept exchanging his directory with a dangling link. In 9 of 336 launches the job kept its secret, ledger and stores
 there.
 

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Inside `each_window`, a `when` around `job.label` let tracks jump over the skipped window, and a `repeat` gave duplicate rows.
 
 **Cause.** Tracking links each run of the step to the one before.

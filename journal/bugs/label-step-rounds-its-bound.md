@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** For float32 cells in the state, a bound of float64 selected one cell where NumPy and `bw.label` select three.
 
 **Cause.** The type of the cells is not known when the step is declared, so the engine rounded the bound to it.

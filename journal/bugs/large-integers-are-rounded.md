@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `bw.label` gave minima and maxima that no cell held. In C++, an `Array<long long>` was read as doubles, and a cell's kind was cut to 32 bits.
 
 **Cause.** Each was converted without a check.

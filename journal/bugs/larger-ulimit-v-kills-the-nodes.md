@@ -2,6 +2,8 @@
 
 Group: progress. Kind: crash. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job that ran under 1,000 MB lost every machine under 2,376 MB.
 
 **Cause.** The node mapped up to 1 GB for each worker for as long as the system granted it.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A request that had timed out put the closing note over the new root.
 
 **Cause.** The note's source stayed until the very end.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A running machine's packs were deleted or overwritten. Five more commits named it as a holder, and then one death lost committed
 blocks.
 

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A store was wiped under its node, which went on claiming the output's log. After the other holder died, the job was done and had no
 table.
 

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It chose other blocks than before, on a host with fewer cores, or if the calls differed in `processes`.
 
 **Cause.** It took the resources that the first job had recorded.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A NetCDF result did so once xarray had closed it, and one in a bucket after `write_field`, another program, or when a call read it.
 
 **Cause.** Both were read by name, and only this program's library calls were counted.

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** An attribute's name of 2,000 letters replaced the return addresses with the file's bytes. The NetCDF library also overruns buffers
 of its own, as for an array in `_Netcdf4Dimid`.
 

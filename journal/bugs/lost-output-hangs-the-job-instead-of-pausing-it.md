@@ -2,6 +2,8 @@
 
 Group: commits. Kind: hang. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Both holders died, the second while a third machine was fetching from it. The job stayed "recovering", named no blocks, and refused
 `blockwork restart`.
 

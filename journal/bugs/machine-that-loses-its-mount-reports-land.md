@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** One of three machines lost its mount in mid-run, and the catalog had 7,878 eddies for 10,406. On one host, a store that was out of sight for 30 ms did the same.
 
 **Cause.** Any chunk that could not be opened was the fill value, once the process had seen the array's directory a single time.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The first holder could not write the file. The others named it all the same, and exited with 0 even if the second holder failed
 too.
 

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job that needs 130 s took 390 s, and a larger one had not ended after an hour.
 
 **Cause.** The longer allowance was counted from the last 32 incidents.

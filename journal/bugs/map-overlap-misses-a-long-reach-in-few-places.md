@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: open.
 
+**Found by.** A developer of the fixes for the library.
+
 **How it showed.** A function that flags the day a year after a rare extreme flagged nothing, in blocks of 100 days. A plain lag that is longer than a block passes too if the dimensions that stay whole are so large that a line of two million cells does not span it.
 
 **Cause.** The function gives the block and the larger block the same wrong values, and made-up values do not set it off.

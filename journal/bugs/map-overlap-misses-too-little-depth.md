@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A filter that filled one cloud was wrong along a block's edge. A lag that was longer than a block gave NaN everywhere.
 
 **Cause.** Only a few blocks were tested, and only against a part of themselves.

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Debian 12's matplotlib evaluated a line of `./matplotlibrc`.
 
 **Cause.** The child that draws the map kept the working directory.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Eight times in nanoseconds, as netCDF4 had returned them, became one, in tables, fields and `block.read`.
 
 **Cause.** Every masked array was converted to floats, without a check.

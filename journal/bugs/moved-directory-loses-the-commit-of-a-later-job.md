@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It did so without a word, under the old name.
 
 **Cause.** Later jobs were looked for in the `--dir` of the command line.

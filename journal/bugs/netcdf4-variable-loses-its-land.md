@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A mean of 10.5 came out as -368. The other calls took the same route.
 
 **Cause.** The variable was wrapped in a DataArray, which drops the mask.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Today's forecast got yesterday's dates.
 
 **Cause.** Only the shape and the packing were compared.

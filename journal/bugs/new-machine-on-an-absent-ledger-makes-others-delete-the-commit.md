@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** While the ledger's folder was away, new machines began the job there. The old ones joined them, and deleted their replicas.
 
 **Cause.** Only versions were compared, and the new ledger soon had a higher one.

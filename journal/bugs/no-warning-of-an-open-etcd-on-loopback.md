@@ -2,6 +2,8 @@
 
 Group: security. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job with `--ledger http://127.0.0.1:PORT` said nothing, though every account on the machine could delete its keys.
 
 **Cause.** The warning left loopback out.

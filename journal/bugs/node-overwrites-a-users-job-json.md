@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A `--store` that held such a file had it replaced without a word.
 
 **Cause.** Any file that did not parse was taken for a damaged one of ours.

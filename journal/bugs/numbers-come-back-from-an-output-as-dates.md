@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A developer of the fixes for the library.
+
 **How it showed.** `bw.reduce` with an `output`, and `bw.map_overlap`, returned dates for a field of numbers.
 
 **Cause.** xarray decoded the result as it opened the file.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With `--ledger etcd`, one member's disk was put back in place while the job was stopped. In half of the resumes it elected a leader
 with a member that had lagged, and the ledger went back.
 

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** One flipped bit in e0's database made every resume fail, although two members were sound.
 
 **Cause.** A wrong checksum did not turn the client to the next member, and nothing compared the databases.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The receiver waited for the rest of a TLS record, or had dropped the connection, and the sender had nothing more to send.
 
 **Cause.** Nothing watched a connection once the peer's kernel had acknowledged all.

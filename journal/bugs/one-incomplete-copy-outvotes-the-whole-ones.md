@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The first machine lacked half of `u`. The other two were refused as another job's, and it wrote half a catalog alone.
 
 **Cause.** A machine that was refused told nobody.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job began with `--machines 1`, two machines joined, and the first died with the only copy of committed output.
 
 **Cause.** The number of markers was compared with `--machines`, which is only how many to wait for.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Reads of the stores failed for one second during a recovery. The job stayed paused over replicas that were intact.
 
 **Cause.** A store forgot a blob that it had once failed to read, and a node never looked at a dropped replica again.

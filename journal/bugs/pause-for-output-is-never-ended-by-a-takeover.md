@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** 23 machines had everything, and the job stayed paused.
 
 **Cause.** They asked only the holders of the first shards.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It ended with "etcd did not start".
 
 **Cause.** The deadline counted time for which the launcher did not run.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `bw.Job(sst.sizes, periodic="lon")` joined the poles, and the last day with the first. A dict of flags wrapped all of its keys, in every call.
 
 **Cause.** Each letter was taken for a true flag, and a dict for the list of its keys.

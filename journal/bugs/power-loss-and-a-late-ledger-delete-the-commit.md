@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After a loss of power on XFS, two machines started before the ledger was mounted. They began the job anew, and deleted every
 replica of the commit as garbage.
 

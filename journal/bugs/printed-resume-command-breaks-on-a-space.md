@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It could not be pasted into a shell.
 
 **Cause.** Each message made its own command, without quotes.

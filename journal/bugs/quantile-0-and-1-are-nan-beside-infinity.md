@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** NumPy gives the infinite extreme.
 
 **Cause.** They were interpolated, which NumPy does not do if `q` holds integers.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The function that gives the step its cells saw the search's pass as `block.iteration`. Its `block.seed` also changed from pass to pass, as it did between the two merges of a histogram.
 
 **Cause.** The library's own loop and steps showed through the block.

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** From Python 3.13 on, it ran `./linecache.py`.
 
 **Cause.** It was started with `-c` and without `-P`.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `cp -p` staged the same file again while it was mapped, and the catalog was wrong.
 
 **Cause.** The mapping showed zeros and trusted the last check, by which time the size and the time were back.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A developer of the fixes for the library.
+
 **How it showed.** If `dim` did not name the dimension of `by`, the cells that are in no group stayed in the result.
 
 **Cause.** Such groups were ignored.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A job gave 210 for 21, and `.values` 238 for 119.
 
 **Cause.** No version of a remote store's metadata was kept.

@@ -2,6 +2,8 @@
 
 Group: base. Kind: broken promise. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A machine was frozen less than a second before the job's end, and the report gave its time as work or waiting. The test of the time of the steps then failed now and then, with "not running" at 0.00.
 
 **Cause.** The sampler took a worker for dead only after four missed beats, but a job now ends sooner than that after a hang. Its first look also charged the whole start-up to whatever the worker was doing by then.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Slurm runs the same command again, as after the death of the first node.
 
 **Cause.** The option was obeyed each time.

@@ -2,6 +2,8 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The job ran under `--commit 1000`, and failed under the default.
 
 **Cause.** The pickle by which a state had been measured still held its arrays, and a restored array did not own its memory.

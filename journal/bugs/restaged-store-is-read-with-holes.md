@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Twenty snapshots were deleted and restored with their times while the census ran. It ended with status 0 and without their eddies.
 
 **Cause.** The last check saw the old names, sizes and times again, and nothing had noted the gap.

@@ -2,6 +2,8 @@
 
 Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Two of 360,000 seeds of the simulator ended with one holder. A third, 5400053912, was a fault of the checker, which counted the
 disk of a machine that had lost power.
 

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The next job's sound commit could not be decoded. After a call that wrote Zarr, its fingerprint differed too.
 
 **Cause.** The C++ values in a Python state were numbered by their first use in the process, and only Blockwork's loaded modules were hashed.

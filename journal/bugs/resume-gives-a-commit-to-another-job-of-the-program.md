@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The resume of a program in C++ wrote a wrong answer with status 0.
 
 **Cause.** The stopped job was found by counting launches.

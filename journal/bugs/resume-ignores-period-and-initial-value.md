@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After either had changed, the resume gave the old answer.
 
 **Cause.** A step's description named only some of its fields.

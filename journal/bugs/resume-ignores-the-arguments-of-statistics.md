@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After `q`, the bins, `k` or the units of a velocity had changed in a settings file, the resume gave the old answer.
 
 **Cause.** Each step had to remember to add its arguments to the fingerprint, and these did not. In C++ none did.

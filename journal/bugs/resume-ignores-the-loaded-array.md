@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With `load(array, rereadable=...)`, a resume with other cells gave the old answer.
 
 **Cause.** Only what was declared re-readable was hashed.

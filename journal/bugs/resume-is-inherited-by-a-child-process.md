@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** So such a script could never be resumed.
 
 **Cause.** The child found the script's directory in its environment, and took it for its own.

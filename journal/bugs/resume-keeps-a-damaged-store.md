@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A chunk was emptied or overwritten in place, and the resume ended with status 0.
 
 **Cause.** Only the times of the store's folders were compared.

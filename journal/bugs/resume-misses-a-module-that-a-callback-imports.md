@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Such a module was edited, and the resume ran both versions.
 
 **Cause.** Only modules that were loaded at the launch counted.

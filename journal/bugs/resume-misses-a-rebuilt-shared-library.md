@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A library of a C++ job was rebuilt, and the resume ran both versions.
 
 **Cause.** Only the executable's and Blockwork's build ids counted.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `model.settings.GAIN` changed, and the resume used both values.
 
 **Cause.** The walk followed a module's attributes for one level, and only in the function that named the module.

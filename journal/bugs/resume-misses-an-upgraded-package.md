@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** pip upgraded a package that a callback calls, and the resume ran both versions.
 
 **Cause.** An installed module counted by its name alone.

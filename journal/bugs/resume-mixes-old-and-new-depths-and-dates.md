@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A store's `depth` and `time` were corrected before a resume, whose catalog then had both versions.
 
 **Cause.** Only the arrays of the fields, `x`, `y` and the mask were part of the input.

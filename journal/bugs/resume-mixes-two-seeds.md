@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The seed of Python's `random`, a seed of NumPy that has 128 bits or is a list, a spawned generator and the global one behind SciPy did not count.
 
 **Cause.** Unseeded generators differ between machines, so all that might be one was left out.

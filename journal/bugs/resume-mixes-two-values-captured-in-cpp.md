@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `main` read a gain from a file, and a callback captured it. The gain was changed, and the resume used both values, with status 0.
 
 **Cause.** A closure holds pointers and padding, so its bytes cannot be hashed, and C++ cannot list its members.

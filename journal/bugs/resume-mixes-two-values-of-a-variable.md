@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A polygon of matplotlib, an attribute of text, or the order of a Dataset changed, and the resume used both.
 
 **Cause.** Only the objects of listed packages counted by their contents.

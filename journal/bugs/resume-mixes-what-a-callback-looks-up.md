@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A file that a Python callback opened, or a variable of the environment that it read, was changed. The resume used both values, with status 0.
 
 **Cause.** The fingerprint is made before any callback runs.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With one path in two spellings, or two censuses, a resume gave [2, 2] for [1, 2]. On one host it replaced the later file.
 
 **Cause.** Each later job left a note of what it had published, by the path as it was spelled, after the rename, and only if it ran in the script's process.

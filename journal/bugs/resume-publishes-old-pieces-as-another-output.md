@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After the columns or the format of an output had changed, the resume wrote the saved pieces under the new header, with status 0.
 
 **Cause.** The fingerprint had only the number of outputs.

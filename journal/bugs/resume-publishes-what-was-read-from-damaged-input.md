@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Chunks were purged in mid-run, and the job rightly gave status 2. After they had been restored, a resume wrote the catalog with the holes.
 
 **Cause.** The outcome was recorded before the last check, and restoring the files put their stamps back.

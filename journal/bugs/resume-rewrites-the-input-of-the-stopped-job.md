@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The resume ran the first job afresh and replaced its output. The second job, which read that, was then refused for good.
 
 **Cause.** Nothing linked the directories of a program's jobs.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** On separate machines, the script was given the saved catalog of the old object, and went on with the new one.
 
 **Cause.** The saved result was identified by local files alone.

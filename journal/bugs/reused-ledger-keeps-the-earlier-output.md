@@ -2,6 +2,8 @@
 
 Group: commits. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After `rm ledger/*`, which leaves the folder `registers`, a job with other input wrote nothing and exited with 0.
 
 **Cause.** A publication was matched by its epoch alone, and epochs begin again with each first record.

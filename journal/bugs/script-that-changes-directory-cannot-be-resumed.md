@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The resume did not find the script.
 
 **Cause.** `job.json` had the working directory at the launch of the job.

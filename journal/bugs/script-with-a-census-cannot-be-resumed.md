@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The resume was refused at the census, or ran the census alone and exited with 0.
 
 **Cause.** The census's process was not told of the resume, and recorded its own command.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A batch script looped over years, and a callback opened that year's file. The status was 0.
 
 **Cause.** Every call got `blockwork-JOBID`, and a job in it was taken for one to resume.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Two of four levels were left out.
 
 **Cause.** Zarr does not make the arrays of a dimension agree, and nothing compared them.

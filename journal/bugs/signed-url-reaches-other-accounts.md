@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `bw.census` put it on a command line, which every account can read. It was also in `job.json`, which `--share-with` lets a group
 read, and in the report.
 

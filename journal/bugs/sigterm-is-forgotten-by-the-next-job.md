@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The script went on to its next job, which neither saved nor stopped.
 
 **Cause.** Each job began its own count of signals.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With no fault, a `finish` of 15 s made the holders publish three times, the last time without `finish`.
 
 **Cause.** The lease lapsed for want of progress, and a holder never ran `finish` twice.

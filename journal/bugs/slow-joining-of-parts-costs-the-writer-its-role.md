@@ -2,6 +2,8 @@
 
 Group: output. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A developer of the work that is not in the product.
+
 **How it showed.** The writer lost its role after 10 s of waiting, and so would each successor. It was found in [the work that is not in the product](../not-in-the-product.md).
 
 **Cause.** The wait for the store counted as a stall.

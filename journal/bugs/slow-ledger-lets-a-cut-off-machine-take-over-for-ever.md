@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** If a status took over 0.4 s to write, the job never began.
 
 **Cause.** That time was fixed, and no node remembered earlier takeovers.

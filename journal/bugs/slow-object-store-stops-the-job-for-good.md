@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With 0.75 s for each request, no reader ever got a new record.
 
 **Cause.** Three requests shared one deadline of 2 s.

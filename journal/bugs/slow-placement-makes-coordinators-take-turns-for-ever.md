@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** With 131,072 blocks and `--failure-timeout 0.5`, each was replaced before it could propose.
 
 **Cause.** The wait for a stalled status never grew.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** That ran the machine alone, which paused for ever.
 
 **Cause.** A node named its own directory.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Slurm's output had a third of the rows, and the status was 0.
 
 **Cause.** srun wrote the output to a log, and does not tell when that fails.

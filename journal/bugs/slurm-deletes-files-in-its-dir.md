@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It did so without a word.
 
 **Cause.** The job used those names without having reserved them.

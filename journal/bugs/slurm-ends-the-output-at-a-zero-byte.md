@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The rest was dropped, with status 0.
 
 **Cause.** It was relayed as a C string.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The job paused for the lost replicas, and held its allocation.
 
 **Cause.** It was left to the nodes, and one without a `job.json` did not count as resumed.

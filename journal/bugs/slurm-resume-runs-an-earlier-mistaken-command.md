@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The job that the corrected command had begun could not be resumed.
 
 **Cause.** `job.json` was written only once.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: crash. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** One had 2^32 time steps, and another a cycle of HDF5 groups.
 
 **Cause.** Lists had an entry for each step, and the NetCDF library follows a cycle for ever.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A mask of sea ice gave a wrong catalog.
 
 **Cause.** The first level was taken before the test for time.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The census covered two snapshots of four.
 
 **Cause.** The consolidated copy of the metadata was never compared with the array's own.

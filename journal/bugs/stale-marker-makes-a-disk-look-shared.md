@@ -2,6 +2,8 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Two hosts came back under each other's names. Each then found two markers on its own disk, and one death lost committed output.
 
 **Cause.** A marker was named after the machine alone, and any file counted.

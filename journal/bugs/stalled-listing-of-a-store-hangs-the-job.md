@@ -2,6 +2,8 @@
 
 Group: input. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The census waited without a word, whatever `BLOCKWORK_INPUT_TIMEOUT` said.
 
 **Cause.** Directories were read without a deadline. So were the pages of a mapped file.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Deletes and copies of a stalled writer, or requests that a server carried out late, removed or replaced a later store's chunks.
 
 **Cause.** Deletes had no condition, and chunks were copied from pieces, which no fence removes.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It woke and replaced the file. If it died instead, its claim in a bucket kept every resume from writing.
 
 **Cause.** Each writer of a `WholeFile` had a staging area with a random name.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Every worker waited for threads that only its parent had.
 
 **Cause.** The launcher found OpenMP by the name of its file.

@@ -2,6 +2,8 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The user removed the store while it was being copied, and half of its cells read as NaN.
 
 **Cause.** The writer never looked at its copies or its claim again.

@@ -2,6 +2,8 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The owner held the command up with a named pipe for `job.json`, and turned the directory into a link. Status made `shown-record`,
 with lines of his choice, behind it.
 

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The others had saved and left, but it named no resume until Slurm had marked the node down.
 
 **Cause.** Without an outcome every step was awaited, and a stop had no deadline.

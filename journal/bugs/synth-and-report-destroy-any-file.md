@@ -2,6 +2,8 @@
 
 Group: output. Kind: lost data. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** They replaced real data, a protected file, a catalog and `job.json`.
 
 **Cause.** They did not ask the rule for replacing.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `blockwork slurm` said only that srun had been terminated.
 
 **Cause.** It looked at the latest job, which was done.

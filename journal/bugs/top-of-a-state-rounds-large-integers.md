@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A developer of the fixes for the library.
+
 **How it showed.** It gave values that no cell held.
 
 **Cause.** The type of such cells is not known when the step is declared, so what a double lacks of them was dropped.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A block went from one machine with a bad copy of its file to the other, beside four good ones.
 
 **Cause.** Failing on two machines blamed the block.

@@ -2,6 +2,8 @@
 
 Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** SIGINT and SIGTERM were ignored from then on.
 
 **Cause.** The second call took the first one's handler for the program's own, and put that back.

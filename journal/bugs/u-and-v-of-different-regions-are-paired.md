@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** `u` of the Pacific went with `v` of the Atlantic, if their shapes differed by one.
 
 **Cause.** Regions were compared only on the way to the stagger, which those shapes settle.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Three sound machines with every replica never took over.
 
 **Cause.** They asked each other at the ports of the last run.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** It ran the whole job alone, and saved nothing.
 
 **Cause.** Only members could vote, and the others never became members.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A census rolled back 2,000 times in a minute, and named nobody. By reading, such a store also fetched the same replica for ever.
 
 **Cause.** A lost piece of output counted against nobody, and the disk's probe never read.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Eddies lay at 39 degrees east for 334.
 
 **Cause.** `_Unsigned` was dropped with the fill values.

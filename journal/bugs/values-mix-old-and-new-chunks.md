@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After a store's cells had been assigned again, some came back with their old values.
 
 **Cause.** The process kept chunks and shard indexes between reads, and nothing tells when they change.

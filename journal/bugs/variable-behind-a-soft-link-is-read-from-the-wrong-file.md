@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A soft link to an external link gave another variable's cells.
 
 **Cause.** Only the first link was looked at.

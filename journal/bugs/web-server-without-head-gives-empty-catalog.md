@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** The census found no eddies, with status 0.
 
 **Cause.** The listing of a web store believed a HEAD.

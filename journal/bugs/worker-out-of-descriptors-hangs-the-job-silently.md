@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** A merge of one round needed more sockets than `ulimit -n` allowed.
 
 **Cause.** Accepting was tried again for ever.

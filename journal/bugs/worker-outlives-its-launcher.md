@@ -2,6 +2,8 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
+**Found by.** A developer of the work that is not in the product.
+
 **How it showed.** A fault test found a process alive after its launcher had ended. It was found in [the work that is not in the product](../not-in-the-product.md).
 
 **Cause.** A node noted a worker's id only after the fork. If it was killed in between, the launcher did not wait for that worker.

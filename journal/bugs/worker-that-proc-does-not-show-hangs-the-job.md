@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** After a pause of 3 s, it got no message from its node again.
 
 **Cause.** A failed read of /proc counted as its death.

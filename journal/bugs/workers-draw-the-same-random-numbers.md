@@ -2,6 +2,8 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Eight blocks drew four different numbers on two workers. The functions of the library's steps, and conditions, were not seeded either.
 
 **Cause.** They were not called through the wrapper that seeds the shared generators.

@@ -2,6 +2,8 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
+**Found by.** A reviewer, in the search of c3405da.
+
 **How it showed.** Under `ulimit -v`, or after a forgotten alarm, the job recovered hundreds of times and never failed.
 
 **Cause.** Only a death inside a callback was reported as a crash.
