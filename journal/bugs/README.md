@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 325 bugs, 301 are fixed and 24 are open.
+Of 328 bugs, 301 are fixed and 27 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -49,6 +49,7 @@ Of 325 bugs, 301 are fixed and 24 are open.
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | open |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | open |
+| [A part of a replaced forecast gets its old dates if they all lie within the new range](old-dates-within-a-new-stores-range-pass.md) | wrong answer | 3 | open |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
 | [Files whose variables and axes had been renamed were left out](files-with-renamed-variables-are-left-out.md) | wrong answer | 1 | fixed |
@@ -100,6 +101,7 @@ Of 325 bugs, 301 are fixed and 24 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | open |
 | [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | open |
 | [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | open |
 | [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
@@ -178,6 +180,7 @@ Of 325 bugs, 301 are fixed and 24 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A job whose input has been restored from a backup cannot be resumed](restored-backup-cannot-be-resumed.md) | lost data | 2 | open |
+| [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | open |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
