@@ -132,3 +132,6 @@ alternating runs, in seconds, on 4 local machines of 4 workers. The census read 
 
 So a job that does little but commit takes 18% longer. We did not measure how much of that is SHA-256, and how much the reading back of replicas.
 These censuses are too short to commit, and show only a fixed cost. Nothing was measured on separate machines, on object stores or in Python.
+
+A census of a small Zarr store in a bucket makes 112 requests where it made 107, and 128 for 120 without consolidated metadata. The budgets of
+`test_each_byte_is_fetched_about_once_and_in_few_requests` have risen by those 5 and 8. On a starved host both builds now and then fetch four chunks again, for a reason that we have not found.

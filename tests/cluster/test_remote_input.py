@@ -78,8 +78,9 @@ def refusal(jobs, *arguments, status=2):
     return done.stderr
 
 
+# The last terms are what it costs to check a store's metadata and coordinates for changes.
 @pytest.mark.parametrize("kind, most", [("classic", 40), ("plain", 20), ("deflated", CHUNKS + 20),
-                                        ("zarr", CHUNKS + 20), ("unconsolidated", CHUNKS + 35)])
+                                        ("zarr", CHUNKS + 20 + 5), ("unconsolidated", CHUNKS + 35 + 8)])
 def test_each_byte_is_fetched_about_once_and_in_few_requests(jobs, s3, local, kind, most):
     path, expected = local(kind)
     assert census(jobs, s3.upload(path)).read_bytes() == expected
