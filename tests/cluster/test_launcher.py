@@ -1,5 +1,6 @@
 """Status, progress, signals and resuming, on local machines."""
 
+import contextlib
 import json
 import os
 import pty
@@ -13,7 +14,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, blockwork, children, drill_answer, send_signal, wait_until
+from harness import BLOCKWORK, blockwork, children, drill_answer, send_signal, wait_until, words
 from probe import BLOCKS, Probe
 from shim import Shim
 
@@ -209,6 +210,44 @@ def test_strangers_cannot_fill_the_queue_of_a_worker_that_is_inside_a_callback(j
     probe.clear("hold")
     outcome = job.outcome()
     assert (outcome["answer"], outcome["recoveries"]) == (probe.answer(), 0)
+
+
+@pytest.fixture
+def freezable_disk(jobs):
+    """The folder, the prefix of a command that sees it mounted, and the function that freezes it.
+    Its keeper thaws it once its pipe is closed, however the test ends, and the mount goes with the namespace."""
+    (folder := jobs.folder / "disk").mkdir()
+    script = """mkfs.ext4 -q "$0.img" 16M >&2 && mount -o loop "$0.img" "$0" && chmod 700 "$0" &&
+                fsfreeze -f "$0" && fsfreeze -u "$0" && echo mounted &&
+                read order && fsfreeze -f "$0" && { trap "" PIPE; echo frozen; read order; fsfreeze -u "$0"; }"""
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, folder], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0, start_new_session=True) as keeper:
+        if not keeper.stdout.readline():
+            pytest.skip("needs root, a loop device, mkfs.ext4 and fsfreeze")
+
+        def freeze():
+            keeper.stdin.write(b"\n")
+            assert keeper.stdout.readline()
+
+        yield folder, ["nsenter", f"--mount=/proc/{keeper.pid}/ns/mnt"], freeze
+
+
+@pytest.mark.known_issue("status-waits-for-a-hung-ledger-disk")
+def test_status_ends_while_the_ledgers_disk_hangs(jobs, freezable_disk):
+    disk, inside, freeze = freezable_disk
+    dir = jobs.folder / "job"
+    blockwork("secret", jobs.folder / "secret").check_returncode()
+    node = words("node --name ash --listen 127.0.0.2 --machines 1 --processes 1 --store", dir,
+                 "--secret", jobs.folder / "secret", "--ledger", disk / "ledger")
+    jobs.spawn([*inside, BLOCKWORK, *node, "--", BLOCKWORK, "drill", "--rounds", "1", "--json"], dir).outcome()
+    status = [*inside, BLOCKWORK, "status", dir, "--json"]
+    assert json.loads(subprocess.check_output(status))["ledger_answers"]
+    freeze()
+    for _ in range(10):  # on a busy host, one call may give up before it has touched the disk
+        call = jobs.spawn(status, dir)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            call.process.wait(8)
+        assert call.process.returncode == 0, f"status has not ended well, and has printed {call.stdout!r}"
 
 
 def test_status_answers_while_the_ledger_has_no_quorum(probe):
