@@ -1,9 +1,12 @@
 """A C++ job is resumed only if its libraries, and what its callbacks do, are as they were."""
 
+import json
+
 import pytest
 from harness import BLOCKWORK
 
 SETTING_JOB = BLOCKWORK.parent / "setting_job"
+AUDIT_JOB = BLOCKWORK.parent / "audit_job"
 
 
 @pytest.fixture
@@ -46,6 +49,31 @@ def test_trying_the_callbacks_changes_no_file_that_the_program_has_open(jobs):
 def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
     (jobs.folder / "settings").write_text("1 1 1 2")
     assert jobs.resume(stopped).wait() == 2
+
+
+@pytest.mark.known_issue("a-sample-refuses-a-job-that-is-not-deterministic")
+def test_an_unchanged_job_that_is_not_deterministic_is_not_refused(jobs):
+    # Its callback counts its calls. So every trial gives the same, and not what the worker gave.
+    job = jobs.start("static --machines 1 --processes 1", program=BLOCKWORK.parent / "flawed_job")
+    assert job.wait() == 0, job.stderr
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
+@pytest.mark.known_issue("a-resume-runs-callbacks-of-committed-rounds-again")
+def test_a_resume_runs_no_callback_of_a_committed_round(jobs):
+    record = jobs.folder / "record"
+    record.mkdir()
+    (record / "hold").touch()
+    job = jobs.start(record, "2 steady --machines 2 --processes 1 --commit every", program=AUDIT_JOB)
+    job.wait_for_commit(2)
+    job.kill()
+    for file in record.iterdir():
+        file.unlink()
+    committed = job.status()["committed_round"]
+    jobs.resume(job).wait_for_commit(committed + 1)
+    jobs.latest.kill()
+    calls = [json.loads(line) for history in record.glob("*.history") for line in history.read_text().splitlines()]
+    assert not [(call["step"], call["block"]) for call in calls if call.get("round") == 1]
 
 
 def test_another_build_of_a_library_is_refused(jobs, stopped, monkeypatch):
