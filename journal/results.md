@@ -134,4 +134,4 @@ So a job that does little but commit takes 18% longer. We did not measure how mu
 These censuses are too short to commit, and show only a fixed cost. Nothing was measured on separate machines, on object stores or in Python.
 
 A census of a small Zarr store in a bucket makes 112 requests where it made 107, and 128 for 120 without consolidated metadata. The budgets of
-`test_each_byte_is_fetched_about_once_and_in_few_requests` have risen by those 5 and 8. On a starved host both builds now and then fetch four chunks again, for a reason that we have not found.
+`test_each_byte_is_fetched_about_once_and_in_few_requests` have risen by those 5 and 8, which a second reader confirmed from the code. The cost is one request for each chunk of a coordinate, and none for those of a field. On a starved host both builds now and then fetch four chunks again, for a reason that we have not found.
