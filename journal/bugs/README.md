@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 328 bugs, 301 are fixed and 27 are open.
+Of 332 bugs, 301 are fixed and 31 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -13,6 +13,7 @@ Of 328 bugs, 301 are fixed and 27 are open.
 | --- | --- | --- | --- |
 | [A piece of output that a file server or an object store has lost is not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | open |
 | [A restored ledger is accepted once others have made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | open |
+| [A job that starts with one of its machines does not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -149,6 +150,8 @@ Of 328 bugs, 301 are fixed and 27 are open.
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume misses a change to a file that a callback reads through another program, or through compiled code](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | open |
+| [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | open |
+| [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the earlier quantile, bins or units](resume-ignores-the-arguments-of-statistics.md) | wrong answer | 1 | fixed |
@@ -277,6 +280,7 @@ Of 328 bugs, 301 are fixed and 27 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | open |
+| [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
