@@ -33,6 +33,10 @@ std::vector<Bytes> bodies_that_must_arrive(std::string_view stream) {
   for (FrameLength length = 0; stream.size() >= sizeof length; stream.remove_prefix(length)) {
     std::memcpy(&length, stream.data(), sizeof length);
     stream.remove_prefix(sizeof length);
+    if (length == ~FrameLength{0}) {  // a word of padding
+      length = 0;
+      continue;
+    }
     if (length > stream.size()) break;
     bodies.push_back(Bytes::copy_of(stream.substr(0, length)));
   }
