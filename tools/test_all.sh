@@ -4,8 +4,8 @@
 #
 # Tests on real processes spend much of their time waiting, but they have real timeouts, and a
 # fuzzer's 10 s are worth only the processor time that it gets. So those stages run one at a time.
-# Compiling, linting and simulating care nothing for the clock. They run beside the others, in a
-# scheduling class that gets only the cores that would be idle.
+# Compiling, linting and simulating care nothing for the clock. They run beside the others, at a
+# low priority. The idle class is too low: on a crowded host, it starves a seed until its alarm.
 set -uo pipefail
 cd "$(dirname "$0")/.."
 : "${JOBS:=$(nproc)}"
@@ -41,7 +41,7 @@ beside() {
   fi
 }
 needed_soon="nice -n 5"
-when_idle="chrt --idle 0"
+when_idle="nice -n 15"
 
 has_passed() { grep -q "^$1  *passed" $logs/times; }
 
