@@ -1,6 +1,6 @@
 # A lag of a recent file's field is refused if the script no longer holds the field
 
-Group: input. Kind: broken promise. Rank: 3. State: open.
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the clients and connectors.
 
@@ -8,10 +8,8 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** Its cells, dates and encoding are just those of `sst[1:]` after a rolling forecast has moved on by a day, which would give a wrong answer.
 
-**Attempts.** [The fix for other expressions](coarsen-or-reindex-is-refused-as-replaced.md) looks for the unchanged field among the script's objects. Without that, nothing tells when xarray opened the store, or what its dates were then.
-
-**To avoid it.** Call `.drop_encoding()`, as the message says, or keep the opened field in a variable.
+**Fix.** The store's dates are compared with [those that xarray loaded from it](moved-dates-escape-a-graph-that-dask-computes.md), and not with the script's.
 
 **Test.** `test_changed_input.py::test_nor_is_a_lag_of_one_that_it_has_let_go`
 
-**Cost.** None.
+**Cost.** That of the other fix.

@@ -9,7 +9,7 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 **Cause.** A coordinate that had an encoding was taken to come from the file unchanged, but xarray keeps the encoding through all of these.
 
 **Fix.** A coordinate that differs is excused if the script still holds an array from the same opening that has the file's whole coordinate, which shows that the file's has not changed.
-It is also excused if cells were picked or computed, and its new values are finer than the file's or lie within a cell of their range. [One form is still refused](a-lag-of-a-forgotten-field-is-refused-as-replaced.md).
+It is also excused if cells were picked or computed, and its new values are finer than the file's or lie within a cell of their range. [One form was still refused](a-lag-of-a-forgotten-field-is-refused-as-replaced.md).
 
 **Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, `test_nor_is_a_lag_of_a_field_that_it_still_holds`
 

@@ -1,6 +1,6 @@
 # A rolling forecast is read under its old dates if Dask picks some of them
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The developer of the fix for [new cells that got the old dates](new-cells-get-the-old-dates.md), by trying other selections.
 
@@ -9,8 +9,10 @@ The job gave the cells of the 4th and the 3rd under the dates of the 3rd and the
 
 **Cause.** Every date that the script has kept is still in the store, so only their positions could show the change. Those are known for slices and formulas, but not for a graph that is left to Dask.
 
-**Attempts.** Comparing positions caught every form but this one. Nothing tells when xarray opened the store, so refusing whenever the positions are unknown would refuse every script that writes a store and then picks from it, and every remote one. Not tried: running the graph on an array of positions, which would cost a pass over chunks of full size before each job.
+**Fix.** Blockwork watches the step in which xarray loads the coordinates of a file's dimensions, and keeps a digest of each beside the array that was opened. A job compares those with the file's.
+So it no longer matters what the script has done to the cells or to its own coordinates. [An opening that Blockwork did not see](a-store-opened-before-the-import-is-judged-by-its-dates.md) is still judged by values.
 
-**To avoid it.** Open the store again after it has been replaced, or select with slices, or open it with `chunks=None`.
+**Test.** `test_changed_input.py::test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`, `test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own`,
+`test_a_store_is_watched_whatever_the_order_of_the_imports`, and for what must pass, `test_a_store_that_has_only_grown_is_not_taken_for_another`
 
-**Test.** `test_changed_input.py::test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`, whose last case is an expected failure.
+**Cost.** Importing Blockwork wraps one private function of xarray. A script that rewrites a store's coordinates must open the store again, even if it has given its own array the same ones.

@@ -8,7 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** Only the shape and the packing were compared.
 
-**Fix.** If a file is newer than the process, the coordinates that came from it are compared with those that it has now: by value, and for slices and formulas by position too. [One form escapes](moved-dates-escape-a-graph-that-dask-computes.md).
+**Fix.** If a file is newer than the process, the coordinates that came from it are compared with those that it has now: by value, and for slices and formulas by position too. [One form escaped](moved-dates-escape-a-graph-that-dask-computes.md).
 
 **Test.** `test_changed_input.py::test_new_cells_do_not_get_the_dates_that_xarray_has_loaded`, `test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`
 

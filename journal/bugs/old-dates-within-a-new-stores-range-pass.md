@@ -1,6 +1,6 @@
 # A part of a replaced forecast gets its old dates if they all lie within the new range
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The developer of the fix for [a part of a forecast](part-of-a-forecast-gets-the-old-dates.md), as a limit of that fix. A reviewer reproduced it.
 
@@ -8,8 +8,8 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** Fewer dates than the store's, which lie between its own, are [taken for the script's work](coarsen-or-reindex-is-refused-as-replaced.md), since `coarsen` gives just such dates.
 
-**Attempts.** That fix caught dates that begin before the store's. These cannot be told from a regridded field's by their values, and to refuse both would bring back the refusal of `coarsen`. Not tried: searching the graph for a step that regrids.
+**Fix.** The store's dates are compared with [those that xarray loaded from it](moved-dates-escape-a-graph-that-dask-computes.md), and not with the script's.
 
-**To avoid it.** Open the store again after it has been replaced.
+**Test.** `test_changed_input.py::test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast`
 
-**Test.** `test_changed_input.py::test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast`, which is expected to fail.
+**Cost.** That of the other fix.

@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_part_of_a_forecast_that_has_moved_by_less_than_its_first_step_is_refused`
 
-**Cost.** A `reindex` to such dates is refused if the store is newer than the process and the script no longer holds the opened field; `.drop_encoding()` avoids that. Old dates that all lie within the new store's range [still pass](old-dates-within-a-new-stores-range-pass.md).
+**Cost.** A `reindex` to such dates is refused if the store is newer than the process and the script no longer holds the opened field; `.drop_encoding()` avoids that. Old dates that all lie within the new store's range [still passed](old-dates-within-a-new-stores-range-pass.md).

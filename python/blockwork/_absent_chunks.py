@@ -4,16 +4,15 @@ A callback may read a local store through Zarr itself, as `.values` does. So a w
 """
 
 import contextlib
-import importlib.machinery
 import json
 import os
 import pathlib
-import sys
 from collections.abc import Container, Iterable
 from typing import Any
 
 from . import _engine
 from ._errors import BadInput
+from ._imports import when_imported
 
 _DOCUMENTS = {"zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"}
 
@@ -59,6 +58,8 @@ def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], c
 def start_worker(listed: Container[str], chunks: dict[str, set[str]]) -> None:
     """`listed` has the arrays that the engine has listed for this job, and `chunks` has the files of the others."""
     def guard(storage: Any) -> None:
+        if not hasattr(storage, "LocalStore"):  # Zarr 2 has none
+            return
         plain_get = storage.LocalStore.get
 
         async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
@@ -70,24 +71,4 @@ def start_worker(listed: Container[str], chunks: dict[str, set[str]]) -> None:
 
         storage.LocalStore.get = get
 
-    class Finder:
-        """A callback may be the first to import Zarr, as by `xr.open_zarr`."""
-
-        @staticmethod
-        def find_spec(name: str, path: Any, target: Any = None) -> Any:
-            spec: Any = importlib.machinery.PathFinder.find_spec(name, path) if name == "zarr.storage" else None
-            if spec is not None:
-                execute = spec.loader.exec_module
-
-                def execute_and_guard(module: Any) -> None:
-                    execute(module)
-                    if hasattr(module, "LocalStore"):  # Zarr 2 has none
-                        guard(module)
-
-                spec.loader.exec_module = execute_and_guard
-            return spec
-
-    if "zarr" not in sys.modules:
-        sys.meta_path.insert(0, Finder)
-    elif hasattr(storage := sys.modules.get("zarr.storage"), "LocalStore"):
-        guard(storage)
+    when_imported("zarr.storage", guard)  # a callback may be the first to import it, as by `xr.open_zarr`

@@ -10,7 +10,7 @@ import gc
 import os
 import pathlib
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,8 @@ import numpy as np
 from ._errors import BadInput
 from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Expression, Indexed, Picked, View
+from ._openings import Axis, axes_as_opened
+from ._packing import PACKING
 from ._stamps import has_other_shape, header_of, is_other_header
 
 
@@ -116,10 +118,38 @@ def _decoded_like(ours: Any, stored: Any) -> np.ndarray:
 
     cells = View(stored, ((),)).read([0], stored.shape())
     attributes = {name: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
-                  for name, (kind, value) in stored.attributes().items()}
-    times = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O")
+                  for name, (kind, value) in stored.attributes().items() if kind != "other"}
+    times = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
     return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", cells, attributes), decode_times=times,
-                                                 decode_timedelta=ours.dtype.kind == "m").values
+                                                 decode_timedelta=ours.dtype.kind == "m",
+                                                 mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
+
+
+def _has_other_units(ours: Any, stored: Iterable[Any]) -> bool:
+    """Of dates that xarray has left as numbers."""
+    units = {one.attributes().get("units", (None, None))[1] for one in stored}
+    return " since " in str(ours.attrs.get("units")) and ours.attrs["units"] not in units
+
+
+def _is_other_axis(opened: Axis, stored: Any) -> bool:
+    now = _decoded_like(opened, stored)
+    return _has_other_units(opened, [stored]) or (now.dtype.kind == opened.dtype.kind and not opened.is_start_of(now))
+
+
+def changed_axis(leaf: Any, path: str, file: Callable[[], Any]) -> str | None:
+    """A dimension of xarray's array in `path` whose coordinate is no longer the one that xarray loaded.
+
+    `file` gives the engine's file, or store.
+    """
+    is_recent = _is_recent(path)
+    for name, opened in (axes_as_opened(leaf) or {}).items():
+        # Chunks that are written in place change only the folders that they lie in.
+        folders = os.walk(os.path.join(os.path.dirname(path), name)) if os.path.isdir(path) else ()
+        with contextlib.suppress(*NOT_RECOGNISED):
+            if is_recent or any(os.stat(folder).st_ctime >= _start_of_process() for folder, _, _ in folders):
+                if _is_other_axis(opened, file().variable(name)):
+                    return name
+    return None
 
 
 def _places_in_files(array: Any, view: View | Picked, name: str) -> Iterator[tuple[str, Any, Any]]:
@@ -189,8 +219,7 @@ def _is_as_opened(array: Any, name: str, whole: np.ndarray) -> bool:
 
 def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any]) -> bool:
     ours = array.coords[name]
-    units = {one.attributes().get("units", (None, None))[1] for one in stored.values()}
-    if " since " in ours.attrs.get("units", "") and ours.attrs["units"] not in units:
+    if _has_other_units(ours, stored.values()):
         return True
     theirs = {path: _decoded_like(ours, one) for path, one in stored.items()}
     if any(values.dtype.kind != ours.dtype.kind for values in theirs.values()) or ours.isnull().any():
@@ -218,11 +247,15 @@ def _differs(array: Any, view: Any, name: str, theirs: Mapping[str, np.ndarray])
 def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Callable[[], Any]]) -> str | None:
     """One of the files beneath a DataArray, if they are recent and no longer have its coordinates.
 
-    `files` gives the engine's file, or store, for each path. A coordinate that the script has computed has no encoding.
+    This judges by their values those of which `changed_axis` knows nothing. `files` gives the engine's file, or store,
+    for each path. A coordinate that the script has computed has no encoding.
     """
     if not (recent := list(filter(_is_recent, files))):
         return None
+    openings = [axes_as_opened(stack[-1]) for stack in stacks_under(array.variable._data)]
     for name, ours in array.coords.items():
+        if None not in openings and any(name in axes for axes in openings):
+            continue
         if ours.ndim > 1 or "dtype" not in ours.encoding or ours.encoding.get("source", recent[0]) not in files:
             continue
         with contextlib.suppress(*NOT_RECOGNISED):

@@ -23,7 +23,7 @@ from ._dask import Translator
 from ._errors import BadInput
 from ._identity import is_url, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
-from ._replaced import ReplacementCheck, path_with_other_coordinates
+from ._replaced import ReplacementCheck, changed_axis, path_with_other_coordinates
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
@@ -122,14 +122,16 @@ class Files:
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):
             self._files.update(zip(paths, _engine.Dataset(paths).files()) if paths else ())
-        check = functools.cache(ReplacementCheck)
+        check, file_of = functools.cache(ReplacementCheck), functools.cache(self._file_with_coordinates)
         for variable in (variable for source in sources for variable in _variables_of(source)):
             for stack in stacks_under(getattr(variable, "_data", None)):
-                if id(stack[-1]) not in self._checked and (path := self._path_if_replaced(variable, stack, check)):
+                if id(stack[-1]) in self._checked:
+                    continue
+                if path := self._path_if_replaced(variable, stack, check):
                     raise BadInput(f"{path} was replaced after xarray had opened it: open it again. (If you have "
                                    "only changed its scale or fill value in the script, call .drop_encoding())")
+                self._refuse_other_axes(stack[-1], file_of)
                 self._checked[id(stack[-1])] = stack[-1]
-        file_of = functools.cache(self._file_with_coordinates)
         for source in filter(_variables_of, sources):
             for array in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
                 if not getattr(array, "coords", None) or not (view := self.view_of(array)):
@@ -138,6 +140,16 @@ class Files:
                 if path := path_with_other_coordinates(array, view, files):
                     raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinates show: open it "
                                    "again. (If you have only changed those in the script, call .drop_encoding())")
+
+    @staticmethod
+    def _refuse_other_axes(leaf: Any, file_of: Callable[[str, str | None], Any]) -> None:
+        axis = None
+        with contextlib.suppress(*NOT_RECOGNISED):
+            path, name = _array_in_file(leaf)
+            axis = changed_axis(leaf, path, functools.partial(file_of, path, name))
+        if axis:
+            raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinate {axis!r} shows: open it "
+                           "again")
 
     def _file_with_coordinates(self, path: str, name: str | None) -> Any:
         """Those of a Zarr array are in the store around it."""

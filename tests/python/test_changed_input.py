@@ -94,7 +94,7 @@ def test_new_cells_do_not_get_the_dates_that_xarray_has_loaded(name, decode_time
 
 @pytest.mark.parametrize("key, chunks, factor", [
     (-1, None, None), (slice(1, None), None, None), ([2, 1], None, None), (-1, {}, None), (slice(1, None), {}, 1.0),
-    pytest.param([2, 1], {}, None, marks=pytest.mark.known_issue("moved-dates-escape-a-graph-that-dask-computes"))])
+    ([2, 1], {}, None)])
 def test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast(key, chunks, factor):
     def opened():
         sst = xr.open_zarr("latest.zarr", chunks=chunks).sst.isel(time=key)
@@ -275,7 +275,6 @@ def test_nor_is_a_lag_of_a_field_that_it_still_holds(days):
     xr.testing.assert_equal(bw.reduce(lagged(sst, days), "mean", "x", processes=1), lagged(sst, days).mean("x"))
 
 
-@pytest.mark.known_issue("a-lag-of-a-forgotten-field-is-refused-as-replaced")
 def test_nor_is_a_lag_of_one_that_it_has_let_go():
     forecast(1).to_zarr("latest.zarr")
     field = lagged(opened_forecast(), -1)
@@ -297,7 +296,6 @@ def test_a_part_of_a_forecast_that_has_moved_by_less_than_its_first_step_is_refu
         bw.reduce(part, "mean", "x", processes=1)
 
 
-@pytest.mark.known_issue("old-dates-within-a-new-stores-range-pass")
 def test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast():
     forecast(1).assign_coords(time=pd.date_range("2001-02-01", periods=3)).to_zarr("latest.zarr")
     part = (opened_forecast() - 273.15)[1:]
@@ -307,6 +305,51 @@ def test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast():
     except bw.BadInput as error:
         found = error
     assert "was replaced" in str(found)
+
+
+@pytest.mark.parametrize("imports", ["xarray as xr, blockwork", "blockwork, xarray as xr", pytest.param(
+    "xarray as xr", marks=pytest.mark.known_issue("a-store-opened-before-the-import-is-judged-by-its-dates"))],
+    ids=["xarray first", "xarray second", "opened first"])
+def test_a_store_is_watched_whatever_the_order_of_the_imports(imports):
+    forecast(1).to_zarr("latest.zarr")
+    forecast(2).to_zarr("next.zarr")
+    done = subprocess.run([sys.executable, "-c", f"""
+import os, {imports}
+sst = xr.open_zarr("latest.zarr").sst.isel(time=[2, 1])
+os.rename("latest.zarr", "last.zarr")
+os.rename("next.zarr", "latest.zarr")
+import blockwork
+blockwork.reduce(sst, "mean", "x", processes=1)
+"""], capture_output=True, text=True)
+    assert "was replaced" in done.stderr
+
+
+@pytest.mark.parametrize("change", [
+    lambda sst: sst.drop_encoding(), lambda sst: sst.rename(time="day"), lambda sst: sst[1].drop_vars("time"),
+    lambda sst: sst.assign_coords(time=sst.time + np.timedelta64(1, "D")), lambda sst: sst.to_dataset().copy().sst,
+    lambda sst: sst - sst.mean("time")])
+def test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own(change):
+    forecast(1).to_zarr("latest.zarr")
+    changed = change(opened_forecast())
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        bw.reduce(changed, "mean", "x", processes=1)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("options", [{}, {"decode_times": False}, {"decode_cf": False}, {"mask_and_scale": False},
+                                     {"decode_times": xr.coders.CFDatetimeCoder(use_cftime=True)},
+                                     {"decode_times": xr.coders.CFDatetimeCoder(time_unit="s")}])
+def test_a_store_that_has_only_grown_is_not_taken_for_another(version, options):
+    def with_axes(day):
+        return forecast(day).expand_dims(member=["a"], step=pd.to_timedelta([6], "h"), level=[0, 2**60 + 1], axis=(
+            1, 2, 3)).assign_coords(x=np.array([-0.1, 0, 0.1, np.nan], "f4"))
+
+    with_axes(1).to_zarr("latest.zarr", zarr_format=version, encoding={"x": {"scale_factor": np.float32(0.3)}})
+    sst = xr.open_zarr("latest.zarr", **options).sst
+    sst.time.attrs["units"] = "days since 1900-01-01"
+    with_axes(4).drop_vars("x").to_zarr("latest.zarr", append_dim="time")
+    assert bw.reduce(sst.isel(member=0), "max", processes=1) == 3
 
 
 def test_a_mean_that_dask_computes_does_not_get_the_old_dates():
