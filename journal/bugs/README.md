@@ -5,14 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 333 bugs, 304 are fixed and 29 are open.
+Of 333 bugs, 305 are fixed and 28 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A piece of output that a file server or an object store has lost is not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | open |
-| [A restored ledger is accepted once others have made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | open |
 | [A job that starts with one of its machines does not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
@@ -35,6 +34,7 @@ Of 333 bugs, 304 are fixed and 29 are open.
 | [One damaged etcd member blocked every resume](one-damaged-etcd-member-blocks-the-resume.md) | lost data | 2 | fixed |
 | [A passing read error paused the job for good](passing-read-error-pauses-the-job-for-good.md) | hang | 2 | fixed |
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
+| [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
 | [One damaged file made three sound etcd disks useless](damaged-list-of-etcd-members-loses-the-ledger.md) | lost data | 3 | fixed |
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |

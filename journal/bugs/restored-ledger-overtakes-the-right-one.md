@@ -1,18 +1,16 @@
-# A restored ledger is accepted once others have made more commits on it
+# A restored ledger was accepted once others had made more commits on it
 
-Group: commits. Kind: lost data. Rank: 2. State: open.
+Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
 **Found by.** A tester of the mends for commits, by restoring the ledger from a backup and starting two new machines on it, which committed more often than the first two.
 
-**How it showed.** A machine that had shown round 40 as committed joined them without a word, and showed "committed 6". The later commit is dropped, and its work is done again.
+**How it showed.** A machine that had shown round 40 as committed joined them without a word, and showed "committed 6". The later commit was dropped, and its work was done again.
 
-**Cause.** `can_follow` takes a higher count of commits as proof that a record descends from the one that the machine saw. The record says nothing else of its past.
+**Cause.** `can_follow` took a higher count of commits as proof that a record descends from the one that the machine saw. The record said nothing else of its past.
 
-**Attempts.** None was built. The launcher could refuse a commit of an earlier round. But `blockwork restart` and `--from-start` lower the round too, within one run, so that would refuse a machine that was down during one of them.
-The fix left to try is in the record: keep the coordinator and the count of commits of each recent epoch, and ask that the machine's copy be among them.
+**Fix.** The record has a [lineage](../../src/protocol/lineage.hpp): which coordinator made each commit and each result. A record follows another only if they agree on who made the last of those that the other knew.
+That also covers a job that finished without a commit. A running launcher makes the same check before it replaces its copy of the record.
 
-**To avoid it.** Never restore a ledger from a backup. If one was restored, first start the machines that ran last.
+**Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it`, and `lineage_test.cpp`.
 
-**Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it`
-
-**Cost.** None.
+**Cost.** The record's format has changed, and it grows by 16 bytes for each coordinator that saves something, up to 1,024 of them. For a machine that was away for longer than that, only the count is compared.

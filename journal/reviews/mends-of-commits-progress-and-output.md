@@ -7,7 +7,7 @@
 | find | kind | state |
 | --- | --- | --- |
 | [A restored ledger after a loss of power](../bugs/restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | mended; nobody has attacked the mend |
-| [A restored ledger that overtakes the right one](../bugs/restored-ledger-overtakes-the-right-one.md) | lost data | open |
+| [A restored ledger that overtakes the right one](../bugs/restored-ledger-overtakes-the-right-one.md) | lost data | fixed since |
 | [An edit while `finish` runs](../bugs/edit-during-finish-is-replaced-later.md) | lost data | open |
 | [A callback's program after SIGKILL to the launcher](../bugs/program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | open |
 
@@ -23,6 +23,7 @@ A step that throws or crashes everywhere failed a job on twelve machines within 
 **Leads,** from reading:
 
 - `can_follow` accepts any record without a commit if the counts are equal. So a job that finished without one may accept a restored ledger whose version a lagging machine has raised, and lose an undelivered result.
+  Confirmed, and [fixed](../bugs/restored-ledger-overtakes-the-right-one.md).
 - A job on local machines with a ledger elsewhere syncs no copy of the record.
 - An edited output that is still lent is kept only after the exchange of names. It is lost if the writer dies there, or if the link or the rename that keeps it fails.
 - On one machine no commit counts as replicated, so after a signal and a recovery the launcher may say that work is lost which it has saved.

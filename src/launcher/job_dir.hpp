@@ -11,7 +11,7 @@
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
-//   epoch-record  likewise, the first of the last epoch or commit; only it outlasts a power cut
+//   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores, each marked with the run that it serves
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)

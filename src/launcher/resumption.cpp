@@ -16,10 +16,6 @@
 namespace bw {
 namespace {
 
-bool is_done(const Record& record) {
-  return record.outcome && record.outcome->kind == OutcomeKind::done;
-}
-
 // After a loss of power, a machine may well be up before the ledger is. A ledger that does not
 // answer says nothing about the job, so that must never be taken for an empty ledger or a stopped
 // coordinator.
@@ -61,10 +57,10 @@ std::optional<Record> newest_copy(const JobDir& dir) {
 void check_not_gone_back(const PreparedJob& job, const std::optional<Record>& seen,
                          const std::optional<Record>& record) {
   if (!seen || seen->fingerprint != job.file.fingerprint) return;
-  if (!seen->commit && !is_done(*seen)) return;
+  if (!seen->commit && !seen->is_done()) return;
   if (record && (record->run != seen->run || can_follow(*record, *seen))) return;
   // The same command on an empty ledger may ask for a new run, but a resume does not.
-  if (!record && is_done(*seen) && !(job.resumed && job.file.node)) return;
+  if (!record && seen->is_done() && !(job.resumed && job.file.node)) return;
   throw JobFailed(fmt::format(
       "the ledger has gone back: it lacks what version {} had saved; put the right one in its "
       "place, or drop that with: {}",
@@ -90,7 +86,7 @@ void hand_over_stores(const PreparedJob& job, const std::optional<Record>& recor
     const std::optional<RunId> run = storage::run_of_store(store);
     if (!run || (record && record->run == run)) continue;
     const bool is_over = seen && seen->run == run && seen->outcome &&
-                         (is_done(*seen) ? was_delivered(job, *seen) : !seen->commit);
+                         (seen->is_done() ? was_delivered(job, *seen) : !seen->commit);
     if (!is_over && !job.from_start) {
       throw JobFailed(fmt::format(
           "the ledger has gone back: it {}, and this machine has replicas of an earlier one; put "
@@ -120,7 +116,7 @@ void clear_outcome(Record& record, bool drops_commit) {
 
 void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
   ledger.amend([&](Record& record) {
-    if (record.fingerprint != job.file.fingerprint || !record.outcome || is_done(record)) {
+    if (record.fingerprint != job.file.fingerprint || !record.outcome || record.is_done()) {
       return false;
     }
     clear_outcome(record, /*drops_commit=*/false);
@@ -182,7 +178,7 @@ EarlierWork find_earlier_work(const PreparedJob& job) {
     const std::optional<RunId> run = storage::run_of_store(store);
     if (run && (!record || record->run != run)) return EarlierWork::saved;
   }
-  const bool is_saved = record && (is_done(*record) || (record->commit && !record->start_over));
+  const bool is_saved = record && (record->is_done() || (record->commit && !record->start_over));
   return is_saved ? EarlierWork::saved : EarlierWork::none;
 }
 
@@ -197,7 +193,7 @@ bool took_part_in(const PreparedJob& job, const Record& record) {
 }
 
 void note_part_taken(const PreparedJob& job, const Record& record) {
-  if (!job.file.node || !is_done(record) || !took_part_in(job, record)) return;
+  if (!job.file.node || !record.is_done() || !took_part_in(job, record)) return;
   const storage::File mark(storage::run_mark(stores_of(job).front(), record.run),
                            O_WRONLY | O_CREAT);
 }

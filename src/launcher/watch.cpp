@@ -92,14 +92,21 @@ class Watch {
           "the ledger holds a job with another program, plan, arguments, secret or input (the "
           "sizes and times of input files count); use another ledger or --job");
     }
-    if (record && std::exchange(seen_version_, record->version) != record->version) {
+    if (record && (!seen_ || seen_->version != record->version)) {
+      // The node refuses such a record too, but the copies must still prove it at the next launch.
+      if (seen_ && seen_->run == record->run && !can_follow(*record, *seen_)) {
+        throw JobFailed(
+            "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
+            "trusted");
+      }
+      seen_ = record;
       outputs_.on_record(*record);
       note_part_taken(job_, *record);
       try {
         write_record_copy(job_.dir.last_record(), *record);
         // What is shown as committed must be known after a loss of power too, or an older state of
         // the ledger would be accepted.
-        const Milestone milestone{record->view->epoch, record->counters.commits};
+        const Milestone milestone{record->view->epoch, record->lineage.saves};
         if (job_.file.node && synced_ != milestone) {
           write_record_copy(job_.dir.epoch_record(), *record, Durable::yes);
           synced_ = milestone;
@@ -151,7 +158,7 @@ class Watch {
 
   struct Milestone {
     Epoch epoch;
-    std::uint64_t commits = 0;
+    std::uint64_t saves = 0;
 
     bool operator==(const Milestone&) const = default;
   };
@@ -170,7 +177,7 @@ class Watch {
   ProgressDisplay display_;
   DependencyFile dependencies_;
   std::optional<Milestone> synced_;
-  std::uint64_t seen_version_ = 0;
+  std::optional<Record> seen_;
   Reached before_signal_;
   std::optional<Stopping> stopping_;
 };

@@ -115,6 +115,8 @@ void LedgerView::propose(Record next) {
   require_valid_successor(record_, next, context_.block_count());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
+  if (next.counters.commits != record_.counters.commits || next.is_done())
+    next.lineage.add_save(context_.self.instance.value);
   context_.host.ledger().compare_and_swap(
       record_.version, to_bytes(next), [this, next](Ledger::CasResult result) {
         write_ = Write::idle;

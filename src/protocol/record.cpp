@@ -5,15 +5,9 @@
 namespace bw {
 
 bool can_follow(const Record& record, const Record& seen) {
-  if (record.version < seen.version || record.counters.commits < seen.counters.commits)
-    return false;
-  if (record.counters.commits > seen.counters.commits || !record.commit) return true;
-  if (!seen.commit || record.commit->generation != seen.commit->generation) return false;
-  // Only the operator takes a result back, and then the commit goes with it.
-  const auto is_done = [](const Record& of) {
-    return of.outcome && of.outcome->kind == OutcomeKind::done;
-  };
-  return !is_done(seen) || is_done(record) || record.start_over;
+  if (record.version < seen.version || !record.lineage.extends(seen.lineage)) return false;
+  // The operator may have dropped the last save since, but cannot have brought it back.
+  return record.lineage.saves > seen.lineage.saves || !record.commit || seen.commit != nullptr;
 }
 
 std::optional<MachineId> View::find(std::string_view name) const {

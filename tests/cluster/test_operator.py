@@ -311,7 +311,6 @@ def test_a_restored_ledger_is_refused_without_the_files_that_were_never_synced(j
     assert probe.answer() in [resumed.outcome().get("answer") for resumed in [jobs.resume(node) for node in nodes]]
 
 
-@pytest.mark.known_issue("restored-ledger-overtakes-the-right-one")
 def test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it(jobs, probe, start_node):
     (ash, _), right = restore_the_ledger_after_a_commit(jobs, probe, start_node, 40)
     commits = int(max(right.glob("record-????????")).name[-8:])  # there were fewer than versions

@@ -26,7 +26,8 @@ inline Record sample_record() {
           .commit = std::make_shared<Commit>(Commit{Generation{1}, {}, true, {shard}}),
           .schedules = {{0, MergeChoice{}}},
           .health = health,
-          .outcome = Outcome{.kind = OutcomeKind::done, .log = shard}};
+          .outcome = Outcome{.kind = OutcomeKind::done, .log = shard},
+          .lineage = {2, {{1, 1}, {2, 2}}}};
 }
 
 }  // namespace bw::fuzz

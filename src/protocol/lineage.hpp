@@ -1,0 +1,30 @@
+#pragma once
+
+// Which coordinator made each of a run's saves, that is, its commits and its results.
+//
+// A ledger that is restored from a backup begins a second history of the same run, in which every
+// count can overtake the first's. But a coordinator follows only one history. So, as with the terms
+// of Raft's log, two records that agree on who made the n-th save agree on all saves up to it.
+
+#include <cstdint>
+#include <vector>
+
+namespace bw {
+
+struct Lineage {
+  // The saves from `first` until the next term's were made by one process.
+  struct Term {
+    std::uint64_t first = 0;
+    std::uint64_t coordinator = 0;  // its NodeInstanceId
+  };
+  static constexpr std::size_t max_terms = 1024;
+
+  std::uint64_t saves = 0;
+  std::vector<Term> terms{};  // the latest, in order
+
+  void add_save(std::uint64_t coordinator);
+  // Whether this includes all of `earlier`. Of saves before its terms, it knows only the count.
+  bool extends(const Lineage& earlier) const;
+};
+
+}  // namespace bw
