@@ -67,6 +67,11 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
   } else if (!coordinator_status.no_room.empty()) {
     status.no_room = coordinator_status.no_room +
                      "; the job goes on when that disk has room, or a machine joins";
+  } else if (coordinator_status.awaits_second_store) {
+    status.no_room =
+        "the input is not re-readable, and there are not two machines with working stores to save "
+        "it on; the job begins when there are. To run without a second copy, start a new job with "
+        "--machines 1";
   }
   status.missing = coordinator_status.missing;
   status.missing_holders = holders_of_missing(coordinator_status, record);

@@ -68,14 +68,17 @@ def test_a_node_can_start_late_and_again(jobs, start_node):
     assert set(answers(nodes).values()) == {None, probe.answer()}
 
 
-@pytest.mark.known_issue("job-that-starts-alone-does-not-save-its-input")
 def test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input(jobs, start_node):
-    """The second machine never comes, so input that is not re-readable cannot be saved on two."""
+    """Until the second machine comes, input that is not re-readable cannot be saved on two."""
     (record := jobs.folder / "record").mkdir()
     (record / "hold").touch()
-    node = start_node("ash", words(BLOCKWORK.parent / "audit_job", record, "1000 one-off"), machines=2)
+    command = words(BLOCKWORK.parent / "audit_job", record, "1000 one-off")
+    node = start_node("ash", command, machines=2)
     status = node.wait_for(lambda status: status["round"] > 0 or "reason" in status)
     assert status["round"] == 0, "rounds ran on input that only one machine has"
+    assert status["state"] == "paused" and "not re-readable" in status["reason"]
+    start_node("birch", command, machines=2)
+    node.wait_for(lambda status: status["committed_round"] is not None)
 
 
 def test_a_rehearsed_death_strikes_a_machine_that_has_no_blocks(jobs, start_node):

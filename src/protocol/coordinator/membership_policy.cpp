@@ -3,6 +3,11 @@
 namespace bw {
 namespace {
 
+bool have_arrivals_ceased(const ClusterSnapshot& cluster) {
+  return cluster.now - cluster.detector.last_arrival() >
+         cluster.settings.timeouts.wait_for_members();
+}
+
 bool may_start(const ClusterSnapshot& cluster) {
   const FailureDetector& detector = cluster.detector;
   if (detector.is_any_connecting()) return false;
@@ -10,7 +15,17 @@ bool may_start(const ClusterSnapshot& cluster) {
       cluster.record.health.machines,
       [&](const auto& entry) { return !detector.peers().contains(entry.first); });
   return detector.peers().size() + will_not_come >= cluster.settings.machines ||
-         cluster.now - detector.last_arrival() > cluster.settings.timeouts.wait_for_members();
+         have_arrivals_ceased(cluster);
+}
+
+// Input that is not re-readable is safe in its source, and at risk from its loading until its
+// commit. So it is not loaded while that commit cannot be made. Once it has been loaded, nothing is
+// gained by waiting.
+bool could_not_save_input(const ClusterSnapshot& cluster, const View& first) {
+  if (cluster.plan.rereadable || cluster.settings.machines == 1) return false;
+  return std::ranges::count_if(first.members, [&](const Member& member) {
+           return cluster.detector.peers().at(member.node.name).heartbeat->takes_replicas;
+         }) < 2;
 }
 
 void evict_dead(const ClusterSnapshot& cluster, EpochChange& change) {
@@ -104,6 +119,7 @@ void MembershipPolicy::on_record(const Record& before, const Record& after, Time
 std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& cluster,
                                                     const Situation& situation) {
   if (cluster.total && !cluster.total->recovering) losses_in_replay_ = 0;
+  awaits_second_store_ = false;
   if (!cluster.view.started() && !may_start(cluster)) return std::nullopt;
   if (!cluster.absences.settled) return std::nullopt;
 
@@ -114,6 +130,10 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
   HealthMonitor::evict_failing_machines(cluster, change);
   evict_out_of_room(cluster, change);
   admit_newcomers(cluster, situation, change);
+  if (!cluster.view.started() && could_not_save_input(cluster, change.view)) {
+    awaits_second_store_ = have_arrivals_ceased(cluster);
+    return std::nullopt;
+  }
 
   if (cluster.record.start_over) {
     change.roll_back("the operator asked to start again");

@@ -29,6 +29,9 @@ class MembershipPolicy {
   std::optional<EpochChange> assess(const ClusterSnapshot& cluster, const Situation& situation);
 
   const FullStores& full_stores() const { return full_stores_; }
+  // Whether the job has not started, for longer than machines take to arrive, because it could not
+  // save its input.
+  bool awaits_second_store() const { return awaits_second_store_; }
 
  private:
   void evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change);
@@ -40,6 +43,7 @@ class MembershipPolicy {
   Standings& standings_;
   FullStores full_stores_;
   std::set<MachineId> refusing_replicas_;  // so that each refusal is counted once
+  bool awaits_second_store_ = false;
   Time generation_began_at_;
   // The losses since the job last ran with no replay under way, and the time of the first.
   int losses_in_replay_ = 0;

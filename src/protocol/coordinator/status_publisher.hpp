@@ -17,6 +17,7 @@ class StatusPublisher {
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;
+    bool awaits_second_store = false;
     Standstill::Demands demands{};
   };
 

@@ -179,6 +179,7 @@ bool LeaderElection::is_side_larger() {
   const CoordinatorStatus& status = ledger_.coordinator_status();
   std::vector<const NodeInfo*> voters;
   for (const Member* member : record.view->sample()) voters.push_back(&latest(*member));
+  if (record.view->members.empty()) voters.push_back(&record.view->coordinator);
   const auto outnumber = [&](std::size_t others) {
     return 2 * others < voters.size() && count_who_miss_coordinator(voters) > others;
   };

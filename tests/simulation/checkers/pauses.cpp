@@ -1,5 +1,5 @@
 // Promise 4: a job that stays paused names the blocks that have no live replica, and no others.
-// It may also pause while there is no room for its blocks or its result.
+// It may also pause while there is no room for its input, its blocks or its result.
 // Promise 2: one failed machine is never enough for that.
 
 #include "checkers/checker.hpp"
@@ -14,6 +14,11 @@ class Pauses : public Checker {
  private:
   void on_status(const CoordinatorStatus& coordinator_status) override {
     if (coordinator_status.state != JobState::paused) return;
+    expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
+    if (coordinator_status.awaits_second_store) {
+      expect(!truth_.job.plan.rereadable, "the job waits to save input that it can read again");
+      return;
+    }
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
                !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
@@ -23,11 +28,18 @@ class Pauses : public Checker {
       expect(disk_of(machine).last_refusal().has_value(),
              "the job is paused for a store that has refused nothing");
     }
-    expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
   }
 
   void on_stuck(const CoordinatorStatus& coordinator_status) override {
     const Record& record = *world_.ledger.record();
+    if (coordinator_status.awaits_second_store) {
+      const auto has_store = [](Machine& machine) {
+        return machine.up() && machine.disk.full == 0;
+      };
+      expect(may_be_out_of_reach() || std::ranges::count_if(world_.machines, has_store) < 2,
+             "the job waits for a second store that it has");
+      return;
+    }
     if (coordinator_status.missing.empty() && !coordinator_status.no_room.empty()) {
       const auto is_full = [&](const Member& member) {
         return member.alive && world_.machine_named(member.node.name).disk.full > 0;
