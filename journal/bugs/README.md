@@ -5,13 +5,12 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 333 bugs, 306 are fixed and 27 are open.
+Of 333 bugs, 307 are fixed and 26 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A piece of output that a file server or an object store has lost is not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -27,6 +26,7 @@ Of 333 bugs, 306 are fixed and 27 are open.
 | [A job on a reused ledger exited with 0, and left the earlier job's catalog](reused-ledger-keeps-the-earlier-output.md) | wrong answer | 1 | fixed |
 | [A killed launcher's marker made a machine's own disk look shared](stale-marker-makes-a-disk-look-shared.md) | lost data | 1 | fixed |
 | [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
+| [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
 | [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
 | [A failed read during a compaction dropped a live blob](failed-read-during-compaction-drops-a-blob.md) | lost data | 2 | fixed |
 | [An etcd member whose disk had been rolled back voted, and commits were lost](old-etcd-disk-votes-and-loses-commits.md) | lost data | 2 | fixed |

@@ -35,9 +35,21 @@ struct Arrival {
   bool took_part = false;  // in this launch or an earlier one, it saw the run before that ended
 };
 
+// The holders have found a staged piece of this record's result lost, so the job must run again.
+struct VoidResult : JobFailed {
+  explicit VoidResult(const Record& record)
+      : JobFailed("a staged piece of the output is missing or damaged"),
+        run(record.run),
+        epoch(record.view->epoch) {}
+
+  RunId run;
+  Epoch epoch;
+};
+
 // Reads the result from this host's stores, publishes the plan's outputs, and calls `write_output`;
 // or waits until another machine has done so. Throws JobFailed if this machine's replica is gone,
 // it cannot write, or no holder is left to; and BadInput if it has only found an old outcome.
+// Throws VoidResult.
 Delivery deliver(const PreparedJob& job, const Record& record, OutputFiles& outputs,
                  Arrival arrival, const std::function<void(Result&)>& write_output);
 

@@ -26,12 +26,11 @@ void point_elsewhere(const Record& record, const std::string& machine, const Run
 
 // Runs the job's machines on this host: local machines for all of them, or the one real one.
 // Returns nothing if another machine writes the output.
-std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Finish& finish) {
-  for (const std::string& line : options.announcements) say(line);
-  if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
+std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, const Finish& finish) {
   EventLog log(job.dir.log("launcher"), "launcher");
-  log.write(job.resumed ? Event::resumed : Event::launched, "");
-  check_dependencies(job);
+  const bool goes_on = job.resumed || job.runs_again;
+  log.write(goes_on ? Event::resumed : Event::launched, "");
+  if (!job.runs_again) check_dependencies(job);
   const LedgerReading before = read_earlier_launches(job);
   // The node must not start from an older record than this, which may have the outcome that a
   // resume has just removed.
@@ -43,7 +42,7 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
   if (!before.ended()) {
-    machines.start(job.setup, job.resumed ? std::vector<Fault>() : options.faults);
+    machines.start(job.setup, goes_on ? std::vector<Fault>() : options.faults);
   }
   LedgerClient ledger(job.setup.ledger, before);
 
@@ -88,6 +87,19 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
   note_delivery(job, record);
   if (!has_printed) point_elsewhere(record, delivery.machine, options);
   return std::move(delivery.result);
+}
+
+std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Finish& finish) {
+  for (const std::string& line : options.announcements) say(line);
+  if (job.dir_is_new) say("the job's directory is " + job.dir.path().string());
+  while (true) {  // A launcher that has been round once declares no other result void.
+    try {
+      return run_once(job, options, finish);
+    } catch (const VoidResult& lost) {
+      say(fmt::format("{}; running the job again from its input", lost.what()));
+      prepare_to_run_again(job, lost.run, lost.epoch);
+    }
+  }
 }
 
 JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& options,

@@ -16,6 +16,7 @@ struct PreparedJob {
   bool from_start = false;
   bool may_be_followed = false;  // see JobPlace
   bool was_here_before = false;  // the directory already held the job
+  bool runs_again = false;       // in this launcher, since its last result was void
 
   std::string resume_command(bool drops_commit = false) const {
     return bw::resume_command(dir, file, drops_commit);

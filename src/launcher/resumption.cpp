@@ -166,6 +166,20 @@ bool ask_to_start_over(Record& record) {
   return true;
 }
 
+void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch) {
+  LedgerClient ledger(job.setup.ledger);
+  if (job.file.node) wait_for_an_answer(job, ledger);
+  ledger.amend([&](Record& record) {
+    return record.run == run && record.view->epoch == epoch && record.is_done() &&
+           ask_to_start_over(record);
+  });
+  job.runs_again = job.was_here_before = true;
+  job.from_start = false;
+  job.setup.instance = NodeInstanceId(random_number());
+  job.setup.joining.peer.reset();
+  job.setup.joining.record.reset();
+}
+
 EarlierWork find_earlier_work(const PreparedJob& job) {
   LedgerClient ledger(job.setup.ledger);
   if (job.file.node) wait_for_an_answer(job, ledger);
@@ -242,7 +256,7 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
     check_not_gone_back(job, known, ledger.latest().record);
     hand_over_stores(job, ledger.latest().record);
   }
-  if (job.resumed) clear_failure(job, ledger);
+  if (job.resumed && !job.runs_again) clear_failure(job, ledger);
   return ledger.latest();
 }
 

@@ -15,6 +15,10 @@ LedgerReading read_earlier_launches(const PreparedJob& job);
 // there is nothing to change. It is for LedgerClient::amend.
 bool ask_to_start_over(Record& record);
 
+// Takes the void result of that run and epoch out of the record, unless another machine has, and
+// readies the job for one more launch by this process.
+void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch);
+
 enum class EarlierWork : std::uint8_t {
   none,     // a launch begins with the input
   saved,    // there is a commit or a result, or the ledger does not say

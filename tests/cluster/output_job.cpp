@@ -1,11 +1,12 @@
 // Goes through a grid by windows, and in each writes rows to a table and cells to a field. The
 // tests know what both must hold (outputs.py).
 //
-//   output_job TABLE FIELD T,Y,X BLOCKS_Y,BLOCKS_X ROWS [dice | twice | never]
+//   output_job TABLE FIELD T,Y,X BLOCKS_Y,BLOCKS_X ROWS [dice | twice | never] [one-off]
 //
 // A FIELD of "-" leaves it out. One block in three gives ROWS rows in each window. With `dice`,
 // what a block writes differs each time that it runs, and the outcome has the sum of all that it
-// kept. `twice` and `never` are mistakes in writing the field.
+// kept. `twice` and `never` are mistakes in writing the field. With `one-off`, the input is not
+// re-readable.
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/field.hpp>
@@ -86,7 +87,9 @@ int main(int argc, char** argv) try {
                               .ghost = {0, 1, 1},
                               .windows = bw::Windows{}});
   const bw::TableOutput<Row> table = declare_table(words[0]);
-  job.load([](const bw::Block&) { return Tile(); }, bw::Rereadable());
+  const bool is_one_off = words.back() == "one-off";
+  job.load([](const bw::Block&) { return Tile(); },
+           is_one_off ? std::nullopt : std::optional(bw::Rereadable()));
   job.each_window([&] {
     // It carries nothing. A test holds the job up by holding back its envelopes.
     job.exchange<int>(

@@ -374,7 +374,7 @@ def commit_some_output(cluster, folder):
 
 
 def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_missing(cluster, jobs):
-    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="one-off")
     commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
     for machine in cluster:
         machine.kill()
@@ -388,7 +388,7 @@ def test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_miss
 
 
 def test_an_earlier_output_does_not_stand_in_for_a_missing_piece(cluster, jobs):
-    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice")
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice one-off")
     run(jobs, load, LAYOUT)  # with other rolls: a chunk that has the very same bytes may stand in
     commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
     for machine in cluster:
@@ -400,7 +400,6 @@ def test_an_earlier_output_does_not_stand_in_for_a_missing_piece(cluster, jobs):
     assert all(machine.node.wait() == 1 and "is missing" in machine.node.stderr for machine in cluster)
 
 
-@pytest.mark.known_issue("a-lost-staged-piece-is-not-made-again")
 def test_a_staged_piece_that_is_lost_is_made_again(cluster, jobs):
     load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
     commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)
@@ -409,6 +408,17 @@ def test_a_staged_piece_that_is_lost_is_made_again(cluster, jobs):
     min(staged_files(jobs.folder), key=lambda file: file.stat().st_mtime_ns).unlink()
     cluster.start().release()
     assert [machine.node.wait() for machine in cluster] == [0, 0]
+    assert cluster.answers(cluster) and leftovers(jobs.folder) == []
+
+
+def test_every_machine_takes_part_in_making_a_damaged_piece_again(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice")
+    commit_some_output(cluster.build(load, 3).on_nfs().start(), jobs.folder)
+    for machine in cluster:
+        machine.kill()
+    min(staged_files(jobs.folder), key=lambda file: file.stat().st_mtime_ns).write_bytes(b"rot")
+    assert givers_of(cluster.start()) and leftovers(jobs.folder) == []
+    assert all("running the job again" in machine.node.stderr for machine in cluster)
 
 
 def test_a_folder_that_a_machine_of_the_job_exports_holds_no_only_copy(cluster, jobs):

@@ -97,7 +97,7 @@ def held_with_committed_pieces(jobs, load):
 @pytest.mark.parametrize("harm", [None, "damaged", "missing"])
 @pytest.mark.long
 def test_a_resume_checks_the_pieces_and_removes_what_was_abandoned(jobs, s3, table, field, rows, harm):
-    load = Uploading(s3, table, field, cells=(6 if rows > 5 else 30, 12, 12), rows=rows)
+    load = Uploading(s3, table, field, cells=(6 if rows > 5 else 30, 12, 12), rows=rows, flaw="one-off" if harm else "")
     job, pieces = held_with_committed_pieces(jobs, load)
     if harm is None:
         assert load.check(jobs.resume(job).outcome(), jobs.folder) and load.leftovers() == []
@@ -109,6 +109,15 @@ def test_a_resume_checks_the_pieces_and_removes_what_was_abandoned(jobs, s3, tab
     if harm == "missing":
         again = jobs.resume(job, "--from-start")
         assert load.check(again.outcome(), jobs.folder) and load.leftovers() == []
+
+
+def test_a_piece_that_the_store_has_lost_is_made_again(jobs, s3):
+    load = Uploading(s3, "table.nc", "field.zarr", cells=(30, 12, 12), rows=5)
+    job, pieces = held_with_committed_pieces(jobs, load)
+    s3.request("DELETE", pieces[0])
+    resumed = jobs.resume(job)
+    assert load.check(resumed.outcome(), jobs.folder) and load.leftovers() == []
+    assert "running the job again" in resumed.stderr
 
 
 def test_a_store_that_stays_unreachable_leaves_the_job_resumable(jobs, s3, monkeypatch):

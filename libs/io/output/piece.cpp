@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/piece_lost.hpp>
 #include <blockwork/errors.hpp>
 #include <cinttypes>
 
@@ -84,10 +85,10 @@ Bytes read_part(const Destination& destination, const Part& part) {
 }
 
 void fail_for_bad_part(const Destination& destination, const Part& part, std::size_t bytes_found) {
-  destination.fail(fmt::format(
-      "the piece {} in the staging area beside it is {}; to compute it again: blockwork resume "
-      "--from-start",
-      part.file, bytes_found == 0 ? "missing" : "damaged"));
+  throw detail::PieceLost(fmt::format(
+      "cannot write {}: the piece {} in the staging area beside it is {}; to compute it again: "
+      "blockwork resume --from-start",
+      destination.path(), part.file, bytes_found == 0 ? "missing" : "damaged"));
 }
 
 Bytes PieceStager::stage(const Destination& destination, Bytes piece, Epoch epoch, BlockId block) {

@@ -22,6 +22,7 @@ Onlooker::Status Onlooker::look(Time now) {
     if (entry.is_done && Publisher::note_of(entry).epoch >= epoch_) publication_ = entry;
   }
   if (publication_) return Status::published;
+  if (Publisher::is_void(lease_, epoch_)) return Status::void_result;
 
   // A long gap means that this machine was stopped, and perhaps the holders with it.
   silent_for_ += std::min(now - looked_at_.value_or(now), Timeouts::role_stall_timeout / 2);

@@ -12,7 +12,8 @@ class Onlooker {
   enum class Status : std::uint8_t {
     waiting,
     published,
-    abandoned,  // no holder has shown a sign of life for Timeouts::holders_timeout
+    void_result,  // see Publisher
+    abandoned,    // no holder has shown a sign of life for Timeouts::holders_timeout
   };
 
   Onlooker(RunId run, Epoch epoch, Registers& registers);

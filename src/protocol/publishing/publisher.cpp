@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/piece_lost.hpp>
 #include <blockwork/errors.hpp>
 #include <ranges>
 
@@ -19,6 +20,13 @@ void refuse_if_superseded(const Output& output, const Bytes& summary) {
 
 RoleLease::Role Publisher::role_in(RunId run) {
   return {fmt::format("publisher-{:016x}", run.value)};
+}
+
+bool Publisher::is_void(const RoleLease& lease, Epoch epoch) {
+  return std::ranges::any_of(lease.entries(), [&](const RoleLease::Entry& entry) {
+    const Note note = note_of(entry);
+    return note.epoch == epoch && note.finding == Finding::void_result;
+  });
 }
 
 Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
@@ -41,6 +49,8 @@ Publisher::Status Publisher::step() {
       return record();
     case Stage::failing:
       return fail();
+    case Stage::reporting:
+      return report();
     case Stage::delivering:
       return deliver();
     default:
@@ -52,6 +62,10 @@ Publisher::Status Publisher::look() {
   if (!refresh()) return Status::unanswered;
   const Epoch latest = lease_.entries().empty() ? Epoch() : note_of(lease_.entries().back()).epoch;
   if (latest > job_.epoch) return Status::started_again;
+  if (is_void(lease_, job_.epoch)) return Status::void_result;
+  if (loss_reported_at_ && lease_.is_held() &&
+      host_.now() - *loss_reported_at_ < Timeouts::holders_timeout)
+    return Status::waiting;
 
   const bool is_published = publication() != nullptr;
   if (!repeats_) repeats_ = job_.is_late && is_published;
@@ -112,6 +126,10 @@ Publisher::Status Publisher::work() {
     }
     host_.publish();
     return go_to(Stage::delivering);
+  } catch (const detail::PieceLost&) {
+    failure_ = std::current_exception();
+    finding_ = assess_loss();
+    return go_to(Stage::failing);
   } catch (const JobFailed&) {
     failure_ = std::current_exception();
     return go_to(Stage::failing);
@@ -182,11 +200,36 @@ Publisher::Status Publisher::record() {
 // A launcher that has been replaced, or whose attempt a stalled one has fenced, is not to blame.
 Publisher::Status Publisher::fail() {
   if (!refresh()) return Status::unanswered;
-  if (lease_.is_held() && !attempts_.is_own_fenced()) std::rethrow_exception(failure_);
+  if (lease_.is_held() && !attempts_.is_own_fenced()) {
+    if (finding_ == Finding::none) std::rethrow_exception(failure_);
+    return go_to(Stage::reporting);
+  }
+  return give_way();
+}
+
+// The piece may only be out of this machine's sight, so the other holder gets its turn first. After
+// a publication all pieces are gone, and the program may have moved on.
+Publisher::Finding Publisher::assess_loss() const {
+  if (!job_.may_run_again || publication() != nullptr) return Finding::none;
+  const bool is_confirmed =
+      std::ranges::any_of(lease_.entries(), [&](const RoleLease::Entry& entry) {
+        const Note note = note_of(entry);
+        return note.epoch == job_.epoch && note.finding == Finding::piece_lost &&
+               (entry.machine != job_.machine || loss_reported_at_);
+      });
+  return is_confirmed || !job_.has_other_holder ? Finding::void_result : Finding::piece_lost;
+}
+
+// The entry follows this launcher's own claim, or is not made at all.
+Publisher::Status Publisher::report() {
+  const Answer answer = lease_.try_take(host_.now(), to_bytes(Note{job_.epoch, {}, finding_}));
+  if (answer == Answer::unanswered) return Status::unanswered;
+  if (answer == Answer::yes) loss_reported_at_ = host_.now();
   return give_way();
 }
 
 Publisher::Status Publisher::give_way() {
+  finding_ = Finding::none;
   has_head_start_ = false;
   host_.renew(std::nullopt);
   host_.drop_writers();

@@ -7,6 +7,9 @@
 // the ledger that it is done. An attempt exists before its claim, so whoever claims later finds it
 // and fences it. Only the latest claim can be recorded as done. So once the ledger says that the
 // job is published, no earlier attempt can take effect any more.
+//
+// If a staged piece is lost, the result may be declared void instead, by an entry in the same
+// chain. So a result is either published or computed again, and every machine learns which.
 
 #include <exception>
 
@@ -54,6 +57,8 @@ class Publisher {
     // A later job of the same program may have used an output's path, and then its file must stay.
     bool may_be_superseded = false;
     RunId run{};
+    bool may_run_again = false;  // if a piece is lost
+    bool has_other_holder = false;
   };
   enum class Status : std::uint8_t {
     working,
@@ -62,14 +67,19 @@ class Publisher {
     published,      // by this launcher
     not_needed,     // it has been published by another
     started_again,  // a later run of the job is being published
+    void_result,    // it will never be published, and the job must run again
   };
+
+  enum class Finding : std::uint8_t { none, piece_lost, void_result };
 
   struct Note {
     Epoch epoch;
     std::vector<Bytes> summaries{};  // of the outputs, once it is done
+    Finding finding = Finding::none;
   };
 
   static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
+  static bool is_void(const RoleLease& lease, Epoch epoch);  // the result of that epoch
   // Epochs begin again in each run, and registers may outlast the records beside them.
   static RoleLease::Role role_in(RunId run);
 
@@ -77,7 +87,7 @@ class Publisher {
   Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
             PublisherHost& host);
 
-  // Takes one step. Call it until the status is one of the last three, and then clean up. Throws
+  // Takes one step. Call it until the status is one of the last four, and then clean up. Throws
   // JobFailed if the output cannot be written here, and the other holder then tries.
   Status step();
 
@@ -108,6 +118,7 @@ class Publisher {
     delivering,
     recording,
     failing,
+    reporting,
   };
 
   const RoleLease::Entry* publication() const;  // the latest of this run, if any
@@ -125,6 +136,8 @@ class Publisher {
   Status deliver();
   Status record();
   Status fail();
+  Finding assess_loss() const;
+  Status report();
   Status give_way();
   Status go_to(Stage stage);
   std::vector<bool> keep_what_is_published();
@@ -137,6 +150,8 @@ class Publisher {
   Stage stage_ = Stage::looking;
   std::optional<bool> repeats_;  // known once the ledger has answered
   std::exception_ptr failure_;
+  Finding finding_ = Finding::none;  // of `failure_`
+  std::optional<Time> loss_reported_at_;
 };
 
 }  // namespace bw

@@ -4,7 +4,10 @@
 
 #include <gtest/gtest.h>
 
+#include <blockwork/detail/piece_lost.hpp>
+
 #include "fake_registers.hpp"
+#include "protocol/publishing/onlooker.hpp"
 
 namespace bw {
 namespace {
@@ -23,12 +26,19 @@ struct Holder final : PublisherHost {
          bool has_followed = false)
       : is_saved(is_saved),
         attempts(attempts_of(name, has_followed)),
-        publisher({name, Epoch(2), true, is_late}, digest_of(to_bytes(name, is_late)), attempts,
-                  registers, *this) {}
+        publisher({.machine = name,
+                   .epoch = Epoch(2),
+                   .is_first_holder = true,
+                   .is_late = is_late,
+                   .may_run_again = true,
+                   .has_other_holder = true},
+                  digest_of(to_bytes(name, is_late)), attempts, registers, *this) {}
 
   Time now() override { return time; }
   void renew(std::optional<LeaseRenewal> next) override { renewal = std::move(next); }
-  void write(const std::string& /*attempt*/, const std::vector<bool>& /*is_kept*/) override {}
+  void write(const std::string& /*attempt*/, const std::vector<bool>& /*is_kept*/) override {
+    if (misses_a_piece) throw detail::PieceLost("a piece is missing");
+  }
   void seal() override {}
   void publish() override {}
   void drop_writers() override {}
@@ -49,6 +59,7 @@ struct Holder final : PublisherHost {
   }
 
   bool& is_saved;  // the result, for the script's other machines
+  bool misses_a_piece = false;
   std::function<void()> stall = [] {};
   std::function<void()> finish = [] {};
   std::function<void()> after_finish = [] {};
@@ -85,6 +96,51 @@ TEST(Publishing, ASlowWriterThatCannotBeFencedKeepsWhatItHasWritten) {
   EXPECT_EQ(ash.run(), Status::published);
   EXPECT_EQ(ash.attempts.own(), attempt);
   EXPECT_EQ(birch.run(), Status::not_needed);
+}
+
+struct LostPiece : testing::Test {
+  LostPiece() { ash.misses_a_piece = true; }
+
+  Status let_birch_take_over() {
+    EXPECT_EQ(birch.run(), Status::waiting);
+    birch.time += 2 * Timeouts::role_timeout;
+    return birch.run();
+  }
+
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash{"ash", false, registers, is_saved};
+  Holder birch{"birch", false, registers, is_saved};
+};
+
+TEST_F(LostPiece, TheOtherHolderMayStillSeeIt) {
+  EXPECT_EQ(ash.run(), Status::waiting);
+  EXPECT_EQ(let_birch_take_over(), Status::published);
+  EXPECT_EQ(ash.run(), Status::not_needed);
+}
+
+TEST_F(LostPiece, IfNeitherSeesItAllLearnThatTheResultIsVoid) {
+  birch.misses_a_piece = true;
+  EXPECT_EQ(ash.run(), Status::waiting);
+  EXPECT_EQ(let_birch_take_over(), Status::void_result);
+  EXPECT_EQ(ash.run(), Status::void_result);
+  EXPECT_EQ(Onlooker(RunId(), Epoch(2), registers).look({}), Onlooker::Status::void_result);
+  EXPECT_EQ(Onlooker(RunId(), Epoch(4), registers).look({}), Onlooker::Status::waiting);
+}
+
+TEST_F(LostPiece, AHolderThatComesTooLateCannotPublishTheVoidResult) {
+  EXPECT_EQ(ash.run(), Status::waiting);
+  ash.time += Timeouts::holders_timeout;
+  EXPECT_EQ(ash.run(), Status::void_result);
+  EXPECT_EQ(birch.run(), Status::void_result);
+}
+
+TEST_F(LostPiece, AResultThatWasPublishedIsNeverVoid) {
+  EXPECT_EQ(birch.run(), Status::published);
+  is_saved = false;
+  Holder late("birch", true, registers, is_saved);
+  late.misses_a_piece = true;
+  EXPECT_THROW(late.run(), JobFailed);
 }
 
 TEST(Publishing, ASlowFinishKeepsItsRole) {
