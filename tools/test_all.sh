@@ -3,9 +3,10 @@
 # output of those that fail. The output of all is in build/test-logs/.
 #
 # Tests on real processes spend much of their time waiting, but they have real timeouts, and a
-# fuzzer's 10 s are worth only the processor time that it gets. So those stages run one at a time.
-# Compiling, linting and simulating care nothing for the clock. They run beside the others, at a
-# low priority. The idle class is too low: on a crowded host, it starves a seed until its alarm.
+# fuzzer's 10 s are worth only the processor time that it gets. So each of those stages has the
+# machine to itself. A low priority for other work is not enough: it means nothing to the disk, nor
+# to the host of a virtual machine (journal/bugs/compilers-starve-the-timed-tests.md).
+# Compiling, linting and simulating care little for the clock, and run side by side before them.
 set -uo pipefail
 cd "$(dirname "$0")/.."
 : "${JOBS:=$(nproc)}"
@@ -14,54 +15,45 @@ rm -rf $logs
 mkdir -p $logs
 
 # Usage: in_turn STAGE...
-priority=()
 in_turn() {
   local stage began verdict
   for stage; do
     began=$SECONDS verdict=passed
-    "${priority[@]}" make --no-print-directory JOBS="$JOBS" "$stage" </dev/null >"$logs/$stage.log" 2>&1 ||
+    make --no-print-directory JOBS="$JOBS" "$stage" </dev/null >"$logs/$stage.log" 2>&1 ||
       verdict=FAILED
     printf '%-24s %s in %4d s, from %4d to %4d s\n' "$stage" $verdict $((SECONDS - began)) "$began" $SECONDS |
       tee -a $logs/times
   done
 }
 
-# Usage: beside PRIORITY STAGE...
-# A small machine has no idle cores. There the stages run before this returns, and $! has nothing to do.
+# Usage: beside STAGE...
+# A small machine has no idle cores. There the stages run before this returns.
 beside() {
-  if ((JOBS < 16)) || ! $1 true; then
-    in_turn "${@:2}"
-    true &
+  if ((JOBS < 16)); then
+    in_turn "$@"
   else
     (
       trap - INT  # or a background job would ignore Ctrl-C
-      priority=($1) JOBS=$((JOBS / 2))
-      in_turn "${@:2}"
+      JOBS=$((JOBS / 2))
+      in_turn "$@"
     ) &
   fi
 }
-needed_soon="nice -n 5"
-when_idle="nice -n 15"
 
 has_passed() { grep -q "^$1  *passed" $logs/times; }
 
 echo "Each stage of the tests reports when it ends. Its output is in $logs/."
-beside "$needed_soon" s3-server
+beside s3-server
 in_turn everything
 wait
 if has_passed everything; then
-  beside "$needed_soon" venv docs-tools; python=$!
-  beside "$when_idle" compile-address run-address-simulations; address=$!
-  beside "$when_idle" compile-thread compile-fuzz; thread=$!
-  in_turn run-unit
-  beside "$when_idle" run-simulations run-lint  # only now, as two ctests cannot share a build
-  in_turn run-cluster
-  wait $python && in_turn run-python
-  wait $thread && in_turn run-thread
-  wait $address && in_turn run-address
-  wait && in_turn run-fuzz
+  beside compile-address run-address-simulations
+  beside venv docs-tools compile-thread compile-fuzz
+  beside run-simulations
+  beside run-lint
+  wait
+  in_turn run-unit run-cluster run-python run-thread run-address run-fuzz
 fi
-wait
 
 # A stage that never ran has not passed, whatever the reason.
 failed=
