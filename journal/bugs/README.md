@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 333 bugs, 307 are fixed and 26 are open.
+Of 335 bugs, 309 are fixed and 26 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -39,6 +39,7 @@ Of 333 bugs, 307 are fixed and 26 are open.
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
 | [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |
 | [A job that started with one of its machines did not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | fixed |
+| [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
 
 ## Missing or changed input is never taken for data
@@ -384,3 +385,4 @@ Of 333 bugs, 307 are fixed and 26 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [The report showed a hung machine as busy](report-shows-a-hung-machine-as-busy.md) | broken promise | 1 | fixed |
+| [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |

@@ -37,7 +37,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named_dir, program_dir)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, position, fingerprint,
                                    machines, processes, ledger, own_etcd, node, first_node, start,
-                                   resources_by_request)
+                                   resources_by_request, node_instances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
                                    may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,

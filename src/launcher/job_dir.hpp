@@ -73,6 +73,9 @@ struct JobFile : Program {
   int start = 0;                          // see SequenceDir::start()
   // From which the program chose its plans, by the options with which it asked.
   std::map<std::string, Resources> resources_by_request;
+  // Under `blockwork node`: those of every launch from this directory, this one last. The record
+  // names its members by them, and they are on the disk before a node can join.
+  std::vector<std::uint64_t> node_instances;
   bool is_of_earlier_version = false;  // it is not written
 };
 

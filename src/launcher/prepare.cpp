@@ -205,6 +205,14 @@ bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file) {
   return holds_job;
 }
 
+std::vector<std::uint64_t> earlier_node_instances(const JobDir& dir) {
+  try {
+    return dir.read().node_instances;
+  } catch (const BadInput&) {
+    return {};
+  }
+}
+
 // A real machine goes on even if its disk is full, which may hold the very replicas that a paused
 // job is waiting for.
 void write_job_file(const JobDir& dir, const JobFile& file) {
@@ -301,6 +309,11 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   if (!was_here_before && !file.node) Secret::create(dir.secret());
   const Secret secret = secret_for(dir, file);
   if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
+  const NodeInstanceId instance(random_number());
+  if (file.node) {
+    file.node_instances = earlier_node_instances(dir);
+    file.node_instances.push_back(instance.value);
+  }
   write_job_file(dir, file);
 
   return {.dir = std::move(dir),
@@ -315,7 +328,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
                     read_cache_bytes(options, file),
                     own_resources(options, file.node).memory_bytes,
                     {},
-                    file.node ? join(*file.node) : Joining()},
+                    file.node ? join(*file.node) : Joining(),
+                    instance},
           .etcd = std::move(etcd),
           .dir_is_new = place.is_new,
           .resumed = place.resumed,

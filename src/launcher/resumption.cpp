@@ -201,7 +201,8 @@ bool took_part_in(const PreparedJob& job, const Record& record) {
   if (!job.file.node) return true;
   const std::optional<MachineId> self = record.view->find(job.file.node->name);
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  return (self && record.view->member(*self).node.instance == job.setup.instance) ||
+  return (self && std::ranges::count(job.file.node_instances,
+                                     record.view->member(*self).node.instance.value) > 0) ||
          (seen && seen->run == record.run && !seen->outcome) ||
          storage::run_of_store(stores_of(job).front()) == record.run;
 }

@@ -82,3 +82,17 @@ def test_a_dead_machine_counts_as_a_holder_only_if_it_has_the_result(cluster, lo
     givers = free_the_disks_and_finish(cluster, dead)
     plug_in()
     assert len(givers + cluster.answers_again([dead])) == 2
+
+
+def test_a_member_that_died_before_it_had_copied_the_record_is_no_stranger(cluster, load):
+    load.commits = "--commit 1000"
+    cluster.build(load).start()
+    cluster.wait_for(lambda status: len(alive(status)) == 3)
+    dead = cluster.follower()
+    dead.kill()
+    for written_later in [dead.dir / "last-record", dead.dir / "epoch-record", *dead.store.glob("run-*")]:
+        written_later.unlink(missing_ok=True)
+    cluster.wait_until_lost(dead)
+    cluster.finish()
+    for _ in range(2):
+        assert cluster.answers_again([dead]) == []

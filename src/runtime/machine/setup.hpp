@@ -48,7 +48,7 @@ struct JobSetup {
   std::vector<FaultTrigger> fault_triggers{};  // by rising round
   Joining joining{};
   // Of the one node under `blockwork node`, whose launcher marks the staging areas with it.
-  NodeInstanceId instance{random_number()};
+  NodeInstanceId instance{};
 
   int cores_per_worker() const { return std::max(1, static_cast<int>(1.001 / workers_per_core)); }
   // How many threads each worker may give to OpenMP and the like.
