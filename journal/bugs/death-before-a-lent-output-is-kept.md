@@ -1,6 +1,6 @@
 # An edited output is lost if its next writer dies before it has kept it
 
-Group: output. Kind: lost data. Rank: 3. State: open.
+Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for edits during `finish`](edit-during-finish-is-replaced-later.md), by reading, and then by killing the writer. [Lending outputs to `finish`](finish-that-adds-to-the-output-fails-the-job.md) brought it.
 
@@ -9,8 +9,9 @@ Group: output. Kind: lost data. Rank: 3. State: open.
 **Cause.** The exchange of names puts the edited output into the writer's attempt. It becomes `displaced-*` only after `spare_if_unchecked` has read all of it, and a successor erases the attempt without a look.
 By reading, it is also lost if the writer is fenced in that time, if that rename fails, or if the file system has neither an exchange nor hard links.
 
-**Attempts.** None yet. The check already knows that a lent output has changed, so the writer could keep it before the exchange.
+**Fix.** Before the exchange, the writer leaves a note in its attempt of what may be deleted: its draft, and the output that it has found intact. Whoever empties an attempt first keeps all else as `displaced-*`, and leaves the attempt if that fails.
+That also covers a writer that is fenced, and a file that was saved in the last moment. An output that is known to have changed is kept without being read again.
 
-**To avoid it.** Edit a copy of an output under another name, if its job has a `finish` that is running or has died.
+**Test.** `test_publishing.py::test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version`
 
-**Test.** `test_publishing.py::test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version`, which is expected to fail.
+**Cost.** One more sync of a folder for each output. After a death in that instant, the edited version lies in the staging area until the job is resumed.

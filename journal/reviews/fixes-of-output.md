@@ -17,4 +17,4 @@ Two regressions that another tester had found were mended: [a hung disk](../bugs
 | `test_output_in_buckets.py` | A condition was added. It looks for leftovers only under the first job's keys, which is where they would be. |
 | the simulator of publishing | "Gets its result once" became "once for each publication". That is weaker, but a second publication needs its `finish`, which a new check demands. |
 
-**Leads.** No real NFS was tried. A writer that dies between the exchange of names and its look at what it has displaced loses that.
+**Leads.** No real NFS was tried. A writer that dies between the exchange of names and its look at what it has displaced lost that, which is [fixed](../bugs/death-before-a-lent-output-is-kept.md).

@@ -520,7 +520,6 @@ job.run(finish)
 """
 
 
-@pytest.mark.known_issue("death-before-a-lent-output-is-kept")
 def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(jobs, script):
     text = AMENDING.format(path="out.nc", fault="os.kill(os.getpid(), 9)")
     program = script(text.replace("job.run(finish)", DIE_AT_THE_EXCHANGE))

@@ -16,6 +16,7 @@
 #include "base/task_pool.hpp"
 #include "base/threads.hpp"
 #include "io/output/files.hpp"
+#include "io/output/folder_displaced.hpp"
 #include "io/output/folder_draft.hpp"
 #include "io/output/folder_loan.hpp"
 #include "io/output/piece.hpp"
@@ -173,7 +174,9 @@ class FolderArea final : public StagingArea {
   }
 
   void erase(const std::string& fenced) noexcept override {
-    if (is_own()) remove_tree(root() / fenced);
+    if (is_own() && release_attempt(destination_, root() / fenced, target_)) {
+      remove_tree(root() / fenced);
+    }
   }
 
   void lend() override { lend_output(destination_, target_); }

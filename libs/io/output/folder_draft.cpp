@@ -10,6 +10,7 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/files.hpp"
+#include "io/output/folder_displaced.hpp"
 #include "io/output/folder_loan.hpp"
 #include "io/output/folder_seal.hpp"
 #include "io/output/piece.hpp"
@@ -48,7 +49,7 @@ class FolderDraft final : public Draft {
       : destination_(destination), folder_(std::move(folder)), target_(std::move(target)) {}
 
   ~FolderDraft() override {
-    if (!withdraw_draft(folder_)) return;
+    if (!withdraw_draft(folder_) || !release_attempt(destination_, folder_, target_)) return;
     for (const std::string& name : names_in(folder_)) remove_tree(folder_ / name);
   }
 
@@ -87,13 +88,15 @@ class FolderDraft final : public Draft {
   // the attempt's folder, so a fenced writer moves none.
   void publish() override {
     seal();
+    note_expendable(destination_, folder_, stamp_, replacement_);
     const fs::path around = target_.parent_path();
     const std::vector<std::string> labels = label_files_in(destination_, folder_);
     for (const std::string& label : labels) {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    if (const std::optional<fs::path> displaced = take_name()) spare_if_unchecked(*displaced);
+    destination_.format() == Format::zarr ? take_name_of_store() : take_name_of_file();
+    spare_what_is_unchecked();
     destination_.set_stamp(stamp_);
     end_loan(target_);
     sync_directory(destination_, around);
@@ -170,62 +173,53 @@ class FolderDraft final : public Draft {
     return place;
   }
 
-  // An earlier output ends up in the attempt's folder, and is removed with that. Returns its place.
-  std::optional<fs::path> take_name() const {
-    return destination_.format() == Format::zarr ? take_name_of_store() : take_name_of_file();
-  }
-
-  std::optional<fs::path> take_name_of_file() const {
+  // With both of these, an earlier output ends up in the attempt's folder.
+  void take_name_of_file() const {
     const auto rename_with = [&](unsigned flags) {
       return ::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), flags) == 0;
     };
-    if (rename_with(RENAME_NOREPLACE)) return std::nullopt;
-    if (errno == EEXIST && rename_with(RENAME_EXCHANGE)) return output_;
+    if (rename_with(RENAME_NOREPLACE) || (errno == EEXIST && rename_with(RENAME_EXCHANGE))) return;
     // The file system has neither, as NFS. A second name keeps what is saved up to this moment, and
     // what is written into that file after it.
-    const fs::path aside = folder_ / "earlier";
-    const bool is_kept = ::link(target_.c_str(), aside.c_str()) == 0;
+    std::ignore = ::link(target_.c_str(), (folder_ / "earlier").c_str());
     destination_.check(::rename(output_.c_str(), target_.c_str()) == 0);
-    return is_kept ? std::optional(aside) : std::nullopt;
   }
 
-  std::optional<fs::path> take_name_of_store() const {
-    if (::rename(output_.c_str(), target_.c_str()) == 0) return std::nullopt;
+  void take_name_of_store() const {
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
     destination_.check(errno == ENOTEMPTY || errno == EEXIST);
     if (::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE) == 0) {
-      return output_;
+      return;
     }
     // The file system cannot exchange two names.
     const fs::path aside = folder_ / "earlier";
     destination_.check(::access(output_.c_str(), F_OK) == 0 &&
                        ::rename(target_.c_str(), aside.c_str()) == 0);
-    if (::rename(output_.c_str(), target_.c_str()) == 0) return aside;
+    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
     const int reason = errno;
     ::rename(aside.c_str(), target_.c_str());
     destination_.fail(std::generic_category().message(reason));
   }
 
-  // A rename has no condition, so something may have been edited, or given the output's name, just
-  // after the check. It is not put back, since a writer that has been fenced must not touch the
-  // name.
-  void spare_if_unchecked(const fs::path& displaced) const {
-    const OutputListing found(destination_, displaced);
-    std::error_code gone;
-    if (found.stamp() == replacement_.condemned() || fs::is_empty(displaced, gone) ||
-        found.is_intact(Scrutiny::in_full)) {
-      return;
+  // Something may have been edited, or given the output's name, just after the check.
+  void spare_what_is_unchecked() const {
+    const auto [kept, error] = spare_displaced(destination_, folder_, target_);
+    // If it has vanished, this writer has been fenced, and its successor keeps it.
+    if (error && error != std::errc::no_such_file_or_directory) {
+      destination_.fail(fmt::format("what had its name is in {} ({}); to finish: blockwork resume",
+                                    folder_.native(), error.message()));
     }
-    const fs::path kept =
-        target_.parent_path() / ("displaced-" + random_word() + target_.extension().native());
-    if (::rename(displaced.c_str(), kept.c_str()) != 0) return;  // this writer has been fenced
+    if (kept.empty()) return;
+    const std::string names =
+        fmt::format("{}", fmt::join(std::vector<std::string>(kept.begin(), kept.end()), " and "));
     if (replacement_.is_lent()) {
       return fmt::print(stderr,
                         "blockwork: {} was changed during or after a `finish`; "
                         "that version is kept as {}\n",
-                        destination_.path(), kept.native());
+                        destination_.path(), names);
     }
-    destination_.fail("what had its name was changed at the last moment, and is now " +
-                      kept.native() + "; to finish: blockwork resume");
+    destination_.fail("what had its name was changed at the last moment, and is now " + names +
+                      "; to finish: blockwork resume");
   }
 
   const Destination& destination_;

@@ -23,6 +23,8 @@ class Replacement {
   const std::string& condemned() const { return passed_.stamp; }
 
   bool is_lent() const { return passed_.is_lent; }  // as the last check() found it
+  // It was lent and has changed, so it may be replaced only if it is kept under another name.
+  bool must_keep() const { return passed_.is_lent && passed_.stamp.empty(); }
 
   struct Passed {
     std::optional<std::string> version;  // that was found intact, and need not be read again

@@ -1,0 +1,86 @@
+#include "io/output/folder_displaced.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "io/output/files.hpp"
+#include "io/output/folder_seal.hpp"
+
+namespace bw::io {
+namespace {
+
+// The note is the name of an empty file, so it needs no room and is never half written.
+constexpr std::string_view note_prefix = "expendable-";
+// It ends so if the earlier output is known to have changed. That is then kept without being read.
+constexpr std::string_view changed_suffix = "-changed";
+
+bool is_note(const std::string& name) { return name.starts_with(note_prefix); }
+
+bool is_expendable(const Destination& destination, const fs::path& path, const std::string& note) {
+  const OutputListing found(destination, path);
+  std::error_code gone;
+  return note.find(found.stamp()) != std::string::npos || fs::is_empty(path, gone) ||
+         (!note.ends_with(changed_suffix) && found.is_intact(Scrutiny::in_full));
+}
+
+bool is_same_file(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return ::lstat(one.c_str(), &first) == 0 && ::lstat(other.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
+}  // namespace
+
+void note_expendable(const Destination& destination, const fs::path& attempt,
+                     const std::string& stamp, const Replacement& replacement) {
+  const std::string note = fmt::format("{}{}-{}{}", note_prefix, stamp, replacement.condemned(),
+                                       replacement.must_keep() ? changed_suffix : "");
+  const OpenFile file(destination, attempt / note, O_WRONLY | O_CREAT);
+  sync_directory(destination, attempt);
+}
+
+Spared spare_displaced(const Destination& destination, const fs::path& attempt,
+                       const fs::path& target) {
+  Spared spared;
+  const std::vector<std::string> names = names_in(attempt, spared.error);
+  const auto note = std::ranges::find_if(names, is_note);
+  if (note == names.end()) return spared;
+  for (const std::string& name : names) {
+    const fs::path path = attempt / name;
+    if (is_litter(name) || is_same_file(path, target) || is_expendable(destination, path, *note)) {
+      continue;
+    }
+    // Another launcher may have released the attempt, and deleted half of an earlier store.
+    if (::access((attempt / *note).c_str(), F_OK) != 0 && errno == ENOENT) break;
+    const fs::path kept =
+        target.parent_path() / ("displaced-" + random_word() + target.extension().native());
+    if (::rename(path.c_str(), kept.c_str()) != 0) {
+      spared.error.assign(errno, std::generic_category());
+      continue;
+    }
+    spared.kept.push_back(kept);
+    const Fd around(::open(target.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (around) ::fsync(around.get());
+  }
+  return spared;
+}
+
+bool release_attempt(const Destination& destination, const fs::path& attempt,
+                     const fs::path& target) {
+  const Spared spared = spare_displaced(destination, attempt, target);
+  for (const fs::path& kept : spared.kept) {
+    const std::string line = fmt::format(
+        "blockwork: {} had been changed when it was replaced; that version is kept as {}\n",
+        destination.path(), kept.native());
+    std::fputs(line.c_str(), stderr);
+  }
+  if (spared.error) return false;
+  for (const std::string& name : names_in(attempt)) {
+    if (is_note(name)) ::unlink((attempt / name).c_str());
+  }
+  return true;
+}
+
+}  // namespace bw::io

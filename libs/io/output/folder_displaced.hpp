@@ -1,0 +1,28 @@
+#pragma once
+
+// A rename has no condition, so what a draft displaces from the output's name may be somebody's
+// work. It lands in the writer's attempt, and the writer may die or be fenced just then. So the
+// writer first leaves a note there of what may be deleted, and whoever empties an attempt keeps all
+// else beside the output, as "displaced-*". Nothing is put back, since a fenced writer must not
+// touch the name.
+
+#include "io/output/replacing.hpp"
+
+namespace bw::io {
+
+// Call it before the draft, which has that stamp, takes the name.
+void note_expendable(const Destination& destination, const fs::path& attempt,
+                     const std::string& stamp, const Replacement& replacement);
+
+struct Spared {
+  std::vector<fs::path> kept;
+  std::error_code error;  // why something that must be kept is still in the attempt
+};
+Spared spare_displaced(const Destination& destination, const fs::path& attempt,
+                       const fs::path& target);
+
+// Call it once the draft has been withdrawn. Returns whether the attempt may be deleted.
+bool release_attempt(const Destination& destination, const fs::path& attempt,
+                     const fs::path& target);
+
+}  // namespace bw::io
