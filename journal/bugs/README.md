@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 335 bugs, 310 are fixed and 25 are open.
+Of 335 bugs, 311 are fixed and 24 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -105,7 +105,6 @@ Of 335 bugs, 310 are fixed and 25 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | open |
-| [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | open |
 | [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
@@ -137,6 +136,7 @@ Of 335 bugs, 310 are fixed and 25 are open.
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
 | [A field was cut into chunks of one cell](field-is-cut-into-chunks-of-one-cell.md) | hang | 3 | fixed |
 | [A file that was saved between the last check and the rename was replaced](file-saved-just-before-the-rename-is-replaced.md) | lost data | 3 | fixed |
+| [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | fixed |
 | [A file that is uploaded to an output's key in the last moment was replaced](file-uploaded-just-before-the-output-is-replaced.md) | lost data | 3 | fixed |
 | [A folder that took a store's name at the last moment was deleted](folder-that-takes-a-stores-name-is-deleted.md) | lost data | 3 | fixed |
 | [Keys that may not list uploads failed a job only at its end](keys-that-cannot-list-uploads-fail-late.md) | broken promise | 3 | fixed |

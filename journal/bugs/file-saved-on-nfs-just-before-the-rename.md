@@ -1,6 +1,6 @@
 # On NFS, a file that is renamed to an output's name in the last moment is replaced
 
-Group: output. Kind: lost data. Rank: 3. State: open.
+Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Found by.** A tester of the fixes of output, with a library that takes the flags of a rename away.
 
@@ -8,10 +8,9 @@ Group: output. Kind: lost data. Rank: 3. State: open.
 
 **Cause.** NFS can neither exchange two names nor rename on a condition. The file must arrive between two consecutive calls of the writer.
 
-**Attempts.** The writer [links to what is there](file-saved-just-before-the-rename-is-replaced.md) just before. Moving it away first, and then linking the draft to the name, would close the gap. But then every replacement would have a moment without any file, and a death in it would leave none.
+**Fix.** The writer gives its draft the name by a hard link, which fails if the name is taken. It then moves what is there into its attempt, and tries again. Whatever it had not checked is [kept](death-before-a-lent-output-is-kept.md) as `displaced-*`.
 
-**To avoid it.** Save nothing under the name of a running job's output.
+**Test.** `test_publishing.py::test_so_is_a_file_that_is_saved_in_that_moment[last-0]` and `[last-1]`. No real NFS was tried.
 
-**Test.** `test_publishing.py::test_so_is_a_file_that_is_saved_in_that_moment[last]`
-
-**Cost.** None.
+**Cost.** On such a file system the name has no file between two calls, as was already so for a Zarr store. After a death there, the other replica or a resume writes it.
+A file system that has no hard links either still has the gap, if the name was vacant a call earlier.

@@ -4,9 +4,11 @@
 //   DRAFT_FULL_AT_SYNC=TEXT   a sync fails for a draft that has this text in its first bytes
 //   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
 //   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
-//   DRAFT_SWAP_IN=FOLDER      that folder or file is given the output's name just before the draft
-//   is DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", only a plain one
-//   swaps DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
+//   DRAFT_SWAP_IN=FOLDER      that folder or file takes the output's name just before the draft
+//   DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", the swap waits for a
+//                             call that will give the draft the name
+//   DRAFT_NO_LINKS=1          there are no hard links to a draft
+//   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -71,6 +73,16 @@ int renameat2(int from_folder, const char* from, int to_folder, const char* to, 
 int rename(const char* from, const char* to) {
   if (std::filesystem::path(to).stem() == "out") return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0);
   return static_cast<int>(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0));
+}
+
+int link(const char* from, const char* to) {
+  if (std::filesystem::path(to).stem() == "out" && access(to, F_OK) != 0) {
+    if (std::getenv("DRAFT_NO_LINKS") != nullptr) return fail_with(EPERM);
+    if (const char* file = std::getenv("DRAFT_SWAP_IN"); file != nullptr) {
+      syscall(SYS_renameat2, AT_FDCWD, file, AT_FDCWD, to, 0);
+    }
+  }
+  return static_cast<int>(syscall(SYS_linkat, AT_FDCWD, from, AT_FDCWD, to, 0));
 }
 
 int rmdir(const char* path) {

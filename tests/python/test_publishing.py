@@ -136,10 +136,10 @@ def test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept(tmp_path, 
     assert blockwork("resume job", cwd=tmp_path).returncode == 0 and kept.read_text() == "precious"
 
 
-@pytest.mark.parametrize("on_nfs", [
-    "", "before the link",
-    pytest.param("last", marks=pytest.mark.known_issue("file-saved-on-nfs-just-before-the-rename"))])
-def test_so_is_a_file_that_is_saved_in_that_moment(tmp_path, poor_disk, on_nfs):
+@pytest.mark.parametrize("on_nfs, earlier_runs", [("", 0), ("before the link", 0), ("last", 0), ("last", 1)])
+def test_so_is_a_file_that_is_saved_in_that_moment(tmp_path, poor_disk, on_nfs, earlier_runs):
+    for _ in range(earlier_runs):
+        blockwork(CENSUS, "-o out.csv", cwd=tmp_path).check_returncode()
     (tmp_path / "mine").write_text("precious")
     poor_disk.setenv("DRAFT_SWAP_IN", str(tmp_path / "mine"))
     if on_nfs:
@@ -148,6 +148,19 @@ def test_so_is_a_file_that_is_saved_in_that_moment(tmp_path, poor_disk, on_nfs):
     assert done.returncode == 1
     [kept] = tmp_path.glob("displaced-*.csv")
     assert kept.name in done.stderr and kept.read_text() == "precious"
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+def test_a_file_is_replaced_where_a_rename_takes_no_flags(tmp_path, poor_disk, has_links):
+    poor_disk.setenv("DRAFT_NO_EXCHANGE", "last")
+    if not has_links:
+        poor_disk.setenv("DRAFT_NO_LINKS", "1")
+    versions = set()
+    for seed in 1, 2, 3:
+        blockwork(CENSUS, f"--seed {seed} -o out.csv", cwd=tmp_path).check_returncode()
+        versions.add((tmp_path / "out.csv").read_text())
+    assert len(versions) == 3 and (tmp_path / "out.csv").stat().st_nlink == 1
+    assert not [*tmp_path.glob("displaced-*"), *tmp_path.glob(".blockwork-*")]
 
 
 def test_a_job_may_have_more_outputs_than_the_soft_limit_of_open_files_allows(tmp_path, script):

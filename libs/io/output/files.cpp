@@ -116,6 +116,13 @@ std::optional<Bytes> read_from(const Fd& file, std::uint64_t offset, std::uint64
   return bytes.slice(0, done);
 }
 
+bool is_same_file(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return ::lstat(one.c_str(), &first) == 0 && ::lstat(other.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
 std::vector<std::string> names_in(const fs::path& dir) {
   std::error_code ignored;
   return names_in(dir, ignored);

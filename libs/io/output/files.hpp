@@ -68,6 +68,7 @@ Bytes read_range(const Destination& destination, const fs::path& file, std::uint
 std::optional<Bytes> read_from(const Fd& file, std::uint64_t offset, std::uint64_t size);
 std::vector<std::string> names_in(const fs::path& dir, std::error_code& error);
 std::vector<std::string> names_in(const fs::path& dir);
-void remove_tree(const fs::path& path);  // follows no link
+bool is_same_file(const fs::path& one, const fs::path& other);  // follows no link
+void remove_tree(const fs::path& path);                         // follows no link
 
 }  // namespace bw::io

@@ -24,13 +24,6 @@ bool is_expendable(const Destination& destination, const fs::path& path, const s
          (!note.ends_with(changed_suffix) && found.is_intact(Scrutiny::in_full));
 }
 
-bool is_same_file(const fs::path& one, const fs::path& other) {
-  struct stat first {};
-  struct stat second {};
-  return ::lstat(one.c_str(), &first) == 0 && ::lstat(other.c_str(), &second) == 0 &&
-         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
-}
-
 }  // namespace
 
 void note_expendable(const Destination& destination, const fs::path& attempt,

@@ -179,10 +179,29 @@ class FolderDraft final : public Draft {
       return ::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), flags) == 0;
     };
     if (rename_with(RENAME_NOREPLACE) || (errno == EEXIST && rename_with(RENAME_EXCHANGE))) return;
-    // The file system has neither, as NFS. A second name keeps what is saved up to this moment, and
-    // what is written into that file after it.
-    std::ignore = ::link(target_.c_str(), (folder_ / "earlier").c_str());
-    destination_.check(::rename(output_.c_str(), target_.c_str()) == 0);
+    // The file system has neither, as NFS. A plain rename would destroy what has been saved since
+    // the check, so the name is vacated first.
+    constexpr int max_tries = 10;
+    fs::path aside;
+    for (int tries = 1; !take_vacant_name(); ++tries) {
+      if (errno == EEXIST && tries < max_tries && ::access(output_.c_str(), F_OK) == 0) {
+        aside = folder_ / fmt::format("earlier-{}", tries);
+        if (::rename(target_.c_str(), aside.c_str()) == 0 || errno == ENOENT) continue;
+      }
+      const int reason = errno;
+      std::ignore = ::link(aside.c_str(), target_.c_str());
+      destination_.fail(std::generic_category().message(reason));
+    }
+  }
+
+  // A link fails if the name is taken, and says that first even where there are no hard links. NFS
+  // also says it if the request was repeated.
+  bool take_vacant_name() const {
+    if (::link(output_.c_str(), target_.c_str()) == 0) return true;
+    if (errno != EEXIST) return ::rename(output_.c_str(), target_.c_str()) == 0;
+    const bool is_own = is_same_file(output_, target_);
+    errno = EEXIST;
+    return is_own;
   }
 
   void take_name_of_store() const {
