@@ -25,6 +25,7 @@ A draft without a name (`O_TMPFILE`) cannot be damaged by name, but NFS has none
 - **Two kinds of key.** A store cannot be switched at once if old and new chunks have the same keys. Zarr 3 has two encodings without slashes, and writers use them in turn.
 - **Every write is a copy out of the attempt.** Staged pieces outlive a fence, so they are first copied into the attempt. Fencing empties that, and a late request finds no source.
 - **Tombstones.** `If-Match` on a delete does not help if a later store has the same bytes under that key. So a key is first overwritten with a text that no other object has, and deleted if it is still that.
+  Those of the last store's chunks [stay](bugs/open-store-in-a-bucket-turns-to-nan.md).
 - **Claims** name the attempt, so the claim of a job that has failed holds nobody up.
 
 A server that has read a copy's source, and stores it only after a later job has published, is beyond this. That needs conditions on a copy's target, which few servers have.

@@ -1,6 +1,6 @@
 # xarray reads fill values from a store in a bucket that was replaced after it was opened
 
-Group: output. Kind: wrong answer. Rank: 3. State: open.
+Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A tester of the clients by reading, and a tester of the fixes of output by trying it.
 
@@ -8,10 +8,8 @@ Group: output. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** The new chunks have [other keys](../seals.md#buckets), and Zarr takes a missing chunk for one that was never written.
 
-**Attempts.** None was built. If the tombstones stayed, such a reader would fail to decode them, but every store would have twice the objects for good. With the same keys it would quietly get the later job's cells, as it does in a folder, and a failed job would destroy the earlier store.
-
-**To avoid it.** Open the store again after a job has written it, or use `bw.open`.
+**Fix.** The tombstones of the earlier chunks stay, so such a reader fails to decode them. The next store takes their keys, and removes those that it does not need.
 
 **Test.** `test_publishing.py::test_xarray_reads_no_fill_values_from_a_store_that_has_been_replaced`
 
-**Cost.** None.
+**Cost.** A store that has replaced another has an object of 52 bytes for each of that one's chunks. A reader that stays open across two replacements sees the latest store's chunks, as it would in a folder.

@@ -48,7 +48,8 @@ def run(jobs, load, *options):
 def test_an_earlier_output_is_replaced_by_a_smaller_one(jobs, s3, table, field):
     run(jobs, Uploading(s3, table, field, cells=(4, 101, 67), rows=20_000), "--machines 2 --processes 2")
     run(jobs, Uploading(s3, table, field, cells=(2, 9, 8), rows=0), "--processes 2")
-    assert not [url for url in s3.list() if "/c.3" in url or url.endswith("/c.1") or ".zarr/cell/c" in url]
+    earlier = [url for url in s3.list() if "/c.3" in url or url.endswith("/c.1") or ".zarr/cell/c" in url]
+    assert all(s3.get(url).startswith(b"Blockwork has removed") for url in earlier)
 
 
 @pytest.mark.parametrize("table, field", FORMATS)

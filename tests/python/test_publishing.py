@@ -8,6 +8,7 @@ import sys
 import threading
 from urllib.parse import unquote
 
+import blockwork as bw
 import numpy as np
 import pytest
 import xarray as xr
@@ -60,6 +61,13 @@ def write_store(script, tmp_path):
 @pytest.fixture
 def cells(s3, tmp_path_factory):
     return lambda: xr.load_dataset(s3.download(URL, tmp_path_factory.mktemp("copy") / "out.zarr")).cells.values.tolist()
+
+
+def contents_of_store(s3):
+    """How many objects it has, and apart from those the keys of its tombstones."""
+    urls = s3.list(f"{URL}/")
+    buried = [url.removeprefix(f"{URL}/") for url in urls if s3.get(url).startswith(b"Blockwork has removed")]
+    return len(urls) - len(buried), sorted(buried)
 
 
 def changes_the_store(request):
@@ -224,7 +232,7 @@ def test_the_earlier_store_outlasts_a_job_that_the_bucket_refuses(s3, monkeypatc
         assert write_store(8, 2) == 1
     assert cells() == [1] * 120
     assert write_store(4, 3) == 0
-    assert cells() == [3] * 40 and len(s3.list(f"{URL}/")) == 4 + 2
+    assert cells() == [3] * 40 and contents_of_store(s3) == (4 + 2, sorted(f"cells/c.{i}" for i in range(12)))
 
 
 def test_a_refusal_after_the_switch_does_not_fail_the_job(s3, monkeypatch, write_store, cells):
@@ -236,7 +244,7 @@ def test_a_refusal_after_the_switch_does_not_fail_the_job(s3, monkeypatch, write
         assert write_store(8, 2) == 0
     assert cells() == [2] * 80
     assert write_store(4, 3) == 0
-    assert cells() == [3] * 40 and len(s3.list(f"{URL}/")) == 4 + 2
+    assert cells() == [3] * 40 and contents_of_store(s3) == (4 + 2, [f"cells/{i}" for i in range(8)])
 
 
 def test_no_request_that_arrives_late_harms_a_later_store(s3, monkeypatch, write_store, cells):
@@ -391,13 +399,21 @@ def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, mon
     assert cells() == [3] * 80
 
 
-@pytest.mark.known_issue("open-store-in-a-bucket-turns-to-nan")
 def test_xarray_reads_no_fill_values_from_a_store_that_has_been_replaced(s3, write_store):
     assert write_store(8, 1) == 0
     earlier = xr.open_zarr(URL, chunks=None, storage_options={"skip_instance_cache": True}).cells
     assert write_store(8, 2) == 0
     with contextlib.suppress(OSError, RuntimeError, ValueError):
         assert np.isin(earlier.values, [1, 2]).all()
+
+
+def test_the_tombstones_of_an_earlier_store_trouble_no_reader_of_a_later_one(s3):
+    """The array of NaN is written without its chunk, whose key then has a tombstone."""
+    for name, value in ("a", 1.), ("a", 2.), ("a", np.nan), ("b", 4.), ("a", 5.):
+        bw.reduce(xr.DataArray([[value] * 3], dims=("y", "x"), name=name), "max", "y", output=URL, processes=1)
+        written = xr.open_zarr(URL, chunks=None, storage_options={"skip_instance_cache": True})
+        assert list(written) == [name] and np.array_equal(written[name], [value] * 3, equal_nan=True)
+        assert np.array_equal(bw.reduce(bw.open(URL)[name], "max", processes=1), value, equal_nan=True)
 
 
 # ---- What `finish` does

@@ -5,7 +5,10 @@
 //   2. The earlier arrays' metadata is buried, so that no reader mixes the arrays of two stores.
 //      The root has a copy of it, by which xarray still reads the earlier store.
 //   3. The new arrays' metadata is copied, and last of all the root.
-//   4. What is left of the earlier store is removed, and then the claim.
+//   4. The earlier chunks are buried, and the claim is removed. Their tombstones stay until the
+//   next
+//      store: Zarr takes a missing chunk for fill values, so a reader that still has the earlier
+//      metadata must find something there, which it fails to decode.
 
 #include <fmt/format.h>
 
@@ -108,7 +111,11 @@ class StoreDraft final : public BucketDraft {
     for (const auto& [key, object] : found.objects) {
       if (keys_of_chunk(key) == keys && !laid_out_.contains(key)) spare.push_back(key);
     }
-    remove(bury(spare));
+    std::vector<objects::Object> tombstones = bury(spare);
+    for (const auto& [key, object] : found.tombstones) {
+      if (keys_of_chunk(key) == keys && !laid_out_.contains(key)) tombstones.push_back(object);
+    }
+    remove(tombstones);
     std::vector<Part*> texts;
     for (auto& [key, part] : laid_out_) {
       if (is_metadata(key)) texts.push_back(&part);
@@ -221,8 +228,11 @@ class StoreDraft final : public BucketDraft {
     for (const auto& [key, object] : found.objects) {
       if (keys_of_chunk(key).value_or(found.keys) != found.keys) earlier.push_back(key);
     }
-    std::vector<objects::Object> tombstones = bury(earlier);
-    for (const auto& [key, object] : found.tombstones) tombstones.push_back(object);
+    bury(earlier);
+    std::vector<objects::Object> tombstones;
+    for (const auto& [key, object] : found.tombstones) {
+      if (keys_of_chunk(key).value_or(found.keys) == found.keys) tombstones.push_back(object);
+    }
     remove(tombstones);
     empty_attempt(destination_, attempt_);
     remove_if_unchanged({&claim_, 1});
