@@ -28,7 +28,7 @@ A draft without a name (`O_TMPFILE`) cannot be damaged by name, but NFS has none
   Those of the last store's chunks [stay](bugs/open-store-in-a-bucket-turns-to-nan.md).
 - **Claims** name the attempt, so the claim of a job that has failed holds nobody up.
 
-A server that has read a copy's source, and stores it only after a later job has published, is beyond this. That needs conditions on a copy's target, which few servers have.
+A server that has read a copy's source, and stores it only after a later job has published, is beyond this. So each copy also has a condition on its target, which [not all servers heed](bugs/slow-copy-lands-on-a-later-store.md).
 
 ## `finish`
 The lease is renewed for as long as the process runs `finish`. We did not record the files as published before it, because a successor would then run `finish` on files that another had half changed.

@@ -8,10 +8,13 @@ Group: output. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** Fencing removes a copy's source, which is too late once the server has read it. Every second store has the same keys.
 
-**Attempts.** None was built. Zarr's readers know too few encodings to give each store keys of its own. A condition on the copy's target is left to try, for servers that honour it.
+**Attempts.** Each copy now has a condition on its target: the ETag that it is to replace, or that there is none. That ends the bug on a server which tests the condition as it stores the copy, as the proxy can; no such real server was tried.
+The exception is a root or a tombstone whose target has come back to the very same bytes.
+
+It stays open for a server that ignores or refuses the condition, as the tests' own does. There no client can tell a request that was dropped from one that is still to land, nor recall it, and Zarr's readers know only four encodings of keys, so the stores cannot each have their own.
 
 **To avoid it.** Give each run a key of its own. The next job refuses such a store, since its seal is broken.
 
-**Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`
+**Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`, which is expected to fail only for such a server.
 
 **Cost.** None.

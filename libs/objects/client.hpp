@@ -102,6 +102,10 @@ class Client {
   // Of up to 5 GiB. With an ETag, it throws Changed if the source has another, or is gone.
   std::string copy(const std::string& from, const std::string& to,
                    const std::string& etag = "") const;
+  // Asks for a copy only if `to` has that ETag, or is absent if it is empty. Many servers ignore
+  // the condition, and some refuse it.
+  std::string copy_over(const std::string& from, const std::string& to,
+                        const std::string& etag_there) const;
 
   void remove(const std::string& url) const;  // It need not exist.
   void make_bucket(const std::string& url) const;

@@ -47,6 +47,13 @@ std::string Client::copy(const std::string& from, const std::string& to,
   return send_copy({"PUT", to}, from, etag, patience_);
 }
 
+std::string Client::copy_over(const std::string& from, const std::string& to,
+                              const std::string& etag_there) const {
+  const Headers condition =
+      etag_there.empty() ? Headers{{"if-none-match", "*"}} : Headers{{"if-match", etag_there}};
+  return send_copy({"PUT", to, {}, condition}, from, "", patience_);
+}
+
 Upload Client::begin_upload(const std::string& url, const Headers& of_the_object) const {
   return {url, xml_text(send({"POST", url, {{"uploads", ""}}, of_the_object}).body, "UploadId")};
 }

@@ -1,6 +1,7 @@
 """A job publishes all of its output or none, and nothing that a writer does late harms a later output."""
 
 import contextlib
+import hashlib
 import os
 import signal
 import subprocess
@@ -381,22 +382,61 @@ def test_a_file_that_is_uploaded_at_the_last_moment_stays(s3, monkeypatch, earli
     assert s3.get("s3://bucket/out.csv") == b"precious"
 
 
-@pytest.mark.known_issue("slow-copy-lands-on-a-later-store")
-def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, monkeypatch, write_store, cells):
+def meets_its_condition(s3, request):
+    """That on the target of a copy, which the tests' server ignores."""
+    there = s3.get(f"s3:/{request.target}")
+    if "if-none-match" in request.headers:
+        return there is None
+    return request.headers["if-match"] in (None, there is not None and f'"{hashlib.md5(there).hexdigest()}"')
+
+
+@pytest.mark.parametrize("has_conditions, earlier_runs", [
+    (True, 0), (True, 2), pytest.param(False, 0, marks=pytest.mark.known_issue("slow-copy-lands-on-a-later-store"))])
+def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, monkeypatch, write_store, cells,
+                                                                         has_conditions, earlier_runs):
     """The server reads the source of a first try, and stores it long after the client has repeated the request."""
     begun = {}
 
     def begin_a_copy(request):
         if begun or not (changes_the_store(request) and request.target.endswith("/c.0")):
             return request.send()
-        begun[f"s3:/{request.target}"] = s3.get("s3://" + unquote(request.headers["x-amz-copy-source"]).lstrip("/"))
+        begun[request] = s3.get("s3://" + unquote(request.headers["x-amz-copy-source"]).lstrip("/"))
         return refusal(504, "GatewayTimeout")
 
+    for run in range(earlier_runs):
+        assert write_store(8, 7 + run) == 0
     with hooked(s3, monkeypatch, begin_a_copy):
         assert write_store(8, 1) == 0
     assert write_store(8, 2) == 0 and write_store(8, 3) == 0
-    s3.put(*begun.popitem())
+    request, contents = begun.popitem()
+    if not has_conditions or meets_its_condition(s3, request):
+        s3.put(f"s3:/{request.target}", contents)
     assert cells() == [3] * 80
+
+
+@pytest.mark.parametrize("server", ["obeys", "loses replies", (400, "InvalidRequest"), (412, "PreconditionFailed"),
+                                    (501, "NotImplemented")], ids=str)
+def test_a_store_is_published_whatever_the_server_makes_of_a_condition_on_a_copy(s3, monkeypatch, write_store, cells,
+                                                                                 server):
+    lost = set()
+
+    def serve(request):
+        has_one = "if-match" in request.headers or "if-none-match" in request.headers
+        if not (has_one and "x-amz-copy-source" in request.headers):
+            return request.send()
+        if isinstance(server, tuple):
+            return refusal(*server)
+        if not meets_its_condition(s3, request):
+            return refusal(412, "PreconditionFailed")
+        reply = request.send()
+        if server == "obeys" or (copy := (request.target, request.headers["x-amz-copy-source"])) in lost:
+            return reply
+        lost.add(copy)
+        return refusal(504, "GatewayTimeout")
+
+    with hooked(s3, monkeypatch, serve):
+        for blocks in 4, 3, 2:
+            assert write_store(blocks, blocks) == 0 and cells() == [blocks] * 10 * blocks
 
 
 def test_xarray_reads_no_fill_values_from_a_store_that_has_been_replaced(s3, write_store):

@@ -99,6 +99,8 @@ class StoreDraft final : public BucketDraft {
 
   void prepare() override {
     const StoreListing found = claim();
+    for (const auto& [key, object] : found.objects) last_seen_[key] = object.etag;
+    for (const auto& [key, object] : found.tombstones) last_seen_[key] = object.etag;
     // A writer before this one may have died just after it had published.
     is_there_ = !found.is_being_switched() && found.seal == lay_out(found.keys);
     if (is_there_) return;
@@ -191,9 +193,41 @@ class StoreDraft final : public BucketDraft {
     in_parallel(copies.size(), requests_at_once, [&](std::size_t i) {
       const auto& [key, part] = *copies[i].first;
       const std::string url = url_of(key);
-      *copies[i].second = copy_of(part, [&](auto& from) { return client_.copy(from, url); });
+      *copies[i].second = copy_to(key, part);
       check_copy(url, *copies[i].second, part);
     });
+  }
+
+  // Returns the ETag. Threads may call it at once.
+  std::string copy_to(const std::string& key, const Part& part) {
+    std::unique_lock lock(mutex_);
+    const std::string expected = last_seen_[key];
+    lock.unlock();
+    const std::string etag =
+        copy_of(part, [&](auto& from) { return replace(url_of(key), expected, from); });
+    lock.lock();
+    return last_seen_[key] = etag;
+  }
+
+  // Fencing comes too late for a copy whose source the server has read. So each also names what it
+  // is to replace, which has gone by the time that a later store has the key. A server that refuses
+  // the condition although it holds has no such conditions, and is asked without.
+  std::string replace(const std::string& url, std::string expected, const std::string& from) {
+    constexpr int max_tries = 10;
+    for (int tries = 1; has_conditions_; ++tries) {
+      try {
+        return client_.copy_over(from, url, expected);
+      } catch (const objects::Refused& refusal) {
+        // Another try of this request, or a fenced writer's, may have landed or be about to.
+        const std::string found = client_.head(url).value_or(objects::Object()).etag;
+        if (found == expected && refusal.status != 409) break;
+        if (tries == max_tries) fail_as_disturbed();
+        expected = found;
+      }
+    }
+    std::string etag = client_.copy(from, url);
+    has_conditions_ = false;
+    return etag;
   }
 
   // Checks that the claim is still this writer's, and that all its copies are there.
@@ -246,8 +280,8 @@ class StoreDraft final : public BucketDraft {
     check_alive();
     std::vector<objects::Object> buried(keys.size());
     in_parallel(keys.size(), requests_at_once, [&](std::size_t i) {
-      const std::string& url = buried[i].url = url_of(keys[i]);
-      buried[i].etag = copy_of(tombstone, [&](auto& from) { return client_.copy(from, url); });
+      buried[i].url = url_of(keys[i]);
+      buried[i].etag = copy_to(keys[i], tombstone);
       destination_.count_progress();
     });
     client_.remove(area_ + tombstone.file);
@@ -270,7 +304,9 @@ class StoreDraft final : public BucketDraft {
 
   Files files_;     // as they were given, with the chunks in the attempt; guarded by `mutex_`
   Files laid_out_;  // as the store is to have them
-  std::map<std::string, std::string> etags_;  // of those that it has by now
+  std::map<std::string, std::string> etags_;      // of those that it has by now
+  std::map<std::string, std::string> last_seen_;  // the ETag under each key; guarded by `mutex_`
+  std::atomic<bool> has_conditions_ = true;       // on the target of a copy
   objects::Object claim_;
   bool is_there_ = false;  // the store already is what this one would be
 };
