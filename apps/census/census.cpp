@@ -208,6 +208,12 @@ int main(bw::RunOptions options) {
     result.notes["blocks"] = fmt::format("{}", fmt::join(config.layout.grid.blocks, ","));
     result.notes["windows"] = bw::Decomposition(config.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;
+    // Python reads the catalog back, and tells it by this from a file that has taken its name.
+    if (std::getenv("BLOCKWORK_NOTE_SUMMARY") != nullptr) {
+      const bw::Bytes summary = catalog.output()->summary();
+      const std::vector<std::uint8_t> bytes(summary.text().begin(), summary.text().end());
+      result.notes["summary"] = fmt::format("{:02x}", fmt::join(bytes, ""));
+    }
     if (request.labels) result.notes["labels"] = *request.labels;
   });
   return 0;

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 335 bugs, 312 are fixed and 23 are open.
+Of 335 bugs, 313 are fixed and 22 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -252,7 +252,6 @@ Of 335 bugs, 312 are fixed and 23 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [`bw.census` returns a catalog that has taken the name of its output](census-returns-a-catalog-that-took-its-outputs-name.md) | security | 2 | open |
 | [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | open |
 | [A colleague had a job delete a private folder, by giving it the name of a seal](a-folder-named-as-a-seal-is-deleted.md) | security | 1 | fixed |
 | [`bw.census` returned a colleague's catalog](census-reads-its-catalog-from-a-colleagues-directory.md) | security | 1 | fixed |
@@ -267,6 +266,7 @@ Of 335 bugs, 312 are fixed and 23 are open.
 | [The reader of a remote array imported a module from the working directory](reader-imports-from-the-working-directory.md) | security | 1 | fixed |
 | [Status of a colleague's job wrote a file into the viewer's private folder](status-of-a-colleagues-job-writes-into-a-private-folder.md) | security | 1 | fixed |
 | [A private folder that was given the staging area's name lost files](a-folder-named-as-the-staging-area-loses-files.md) | security | 2 | fixed |
+| [`bw.census` returns a catalog that has taken the name of its output](census-returns-a-catalog-that-took-its-outputs-name.md) | security | 2 | fixed |
 | [The signature of a presigned URL reached other accounts](signed-url-reaches-other-accounts.md) | security | 2 | fixed |
 | [Two URLs that differed only in their signature were read as one file](urls-that-differ-in-their-signature-are-one-file.md) | wrong answer | 2 | fixed |
 | [A private folder that was given the staging area's name lost subfolders such as `attempt-0`](a-folder-named-as-the-staging-area-loses-its-attempts.md) | lost data | 3 | fixed |

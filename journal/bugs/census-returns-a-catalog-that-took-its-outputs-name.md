@@ -1,6 +1,6 @@
 # `bw.census` returns a catalog that has taken the name of its output
 
-Group: security. Kind: security. Rank: 2. State: open.
+Group: security. Kind: security. Rank: 2. State: fixed.
 
 **Found by.** A tester of the fixes for security, by reading.
 
@@ -9,9 +9,9 @@ makes the swap itself. By reading, the same holds without `output=` on separate 
 
 **Cause.** The table is read back by name, and nothing ties that file to what the job wrote.
 
-**Attempts.** None was built. A look at the file's owner would let another catalog of the user's pass, and the output's stamp is only a size and a time. The census has to
-report the seal of its catalog, and Python to check the bytes that it reads against that.
+**Fix.** The census tells Python the summary of its catalog, with the names, sizes and times of its files. Python holds the file or store open, and reads through that descriptor. Before and after, it checks that this has that stamp and is the user's own: another account can forge a time only on a file of its own.
+In a bucket it compares the ETags. Otherwise it raises `JobFailed`.
 
-**To avoid it.** Give an `output=` in a folder that only you can write to.
+**Test.** `test_working_directory.py::test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output`, and the two after it
 
-**Test.** `test_working_directory.py::test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output`, which is expected to fail.
+**Cost.** A catalog in Zarr is listed twice more. Whoever may write into the store itself, or to the bucket, can still change it and change it back during the reading.

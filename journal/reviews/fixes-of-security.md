@@ -5,7 +5,7 @@ A tester who wrote none of them, at 82cce85d. All 13 bugs have a page and a test
 **Seven finds,** of which two came with fixes. Six are fixed: [a folder named as a seal](../bugs/a-folder-named-as-a-seal-is-deleted.md) or
 [as the staging area](../bugs/a-folder-named-as-the-staging-area-loses-files.md), [a colleague's catalog](../bugs/census-reads-its-catalog-from-a-colleagues-directory.md),
 [two URLs with one name](../bugs/urls-that-differ-in-their-signature-are-one-file.md), [sparse files](../bugs/a-sparse-file-in-a-job-fills-the-viewers-memory.md) and
-[a missing warning](../bugs/no-warning-of-a-ledger-in-a-store-without-tls.md). [A catalog that takes the name of `output=`](../bugs/census-returns-a-catalog-that-took-its-outputs-name.md) is open.
+[a missing warning](../bugs/no-warning-of-a-ledger-in-a-store-without-tls.md). [A catalog that takes the name of `output=`](../bugs/census-returns-a-catalog-that-took-its-outputs-name.md) was mended later.
 
 **Changed tests.** `shared_fs.cpp` finds the ledger behind a descriptor, and the examples' libraries are looked for in `build/` alone. Both are as strict as before.
 

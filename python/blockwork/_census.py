@@ -111,10 +111,8 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             return None
         if output is None and shared_name:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
-        if not os.fspath(catalog).rstrip("/").endswith(".zarr"):
-            folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
-            catalog = _read_back.local_copy(os.fspath(catalog), folder)
-        table = _read_csv(catalog) if Path(catalog).suffix == ".csv" else _read_variables(catalog)
+        with _read_back.as_published(os.fspath(catalog), bytes.fromhex(outcome.pop("summary"))) as held:
+            table = _read_csv(held) if held.endswith(".csv") else _read_variables(held)
     if "date" in table:
         with contextlib.suppress(ValueError):  # such as the 30th of February
             table["date"] = table["date"].to_numpy(str).astype("datetime64[s]")
@@ -172,7 +170,7 @@ def _scratch_catalog(shared_name: str | None, job_dir: Path) -> Path:
 
 
 def _run(words: list[str], handover: str, prints: bool) -> dict[str, Any]:
-    environment = os.environ | {_node.HANDOVER_VARIABLE: handover}
+    environment = os.environ | {_node.HANDOVER_VARIABLE: handover, "BLOCKWORK_NOTE_SUMMARY": "1"}
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
     said = ""

@@ -1,10 +1,11 @@
 """Opens what a job has written, in a folder or in an object store."""
 
 import atexit
+import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
 from . import _engine
@@ -57,6 +58,28 @@ def local_copy(path: str, folder: str) -> str:
             file.write(excerpt[0])
             size = excerpt[1]
     return file.name
+
+
+@contextlib.contextmanager
+def as_published(path: str, summary: bytes) -> Iterator[str]:
+    """Gives a path from which to read the output with that summary, whatever is given its name meanwhile."""
+    def check() -> None:
+        if not _engine.is_as_published(path, held, summary):
+            raise JobFailed(f"{path} has been replaced or changed since the job wrote it; run it again, with an "
+                            "output that nobody else writes to")
+
+    path, held = path.rstrip("/"), -1
+    with contextlib.ExitStack() as cleanup:
+        folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-output-"))
+        if "://" in path:
+            readable = path if path.endswith(".zarr") else local_copy(path, folder)
+        else:
+            with contextlib.suppress(FileNotFoundError):
+                cleanup.callback(os.close, held := os.open(path, os.O_PATH))
+            os.symlink(f"/proc/self/fd/{held}", readable := os.path.join(folder, os.path.basename(path)))
+        check()
+        yield readable
+        check()
 
 
 def open_dataset(path: str, **options: Any) -> "xarray.Dataset":

@@ -13,6 +13,7 @@
 #include <blockwork/io/table.hpp>
 #include <blockwork/io/whole_file.hpp>
 
+#include "io/output/read_back.hpp"
 #include "loan.hpp"
 
 namespace engine {
@@ -144,6 +145,13 @@ nb::object read_excerpt(const std::string& path, std::uint64_t offset, std::uint
                         excerpt->file_bytes, excerpt->etag);
 }
 
+bool is_as_published(const std::string& path, int held, const nb::bytes& summary) {
+  const bw::Bytes copy = bw::Bytes::copy_of({summary.c_str(), summary.size()});
+  const Interruptible interruptible;
+  const nb::gil_scoped_release waiting;
+  return bw::io::is_as_published(path, held, copy);
+}
+
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
       .def(
@@ -170,6 +178,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_field(module);
   bind_whole_file(module);
   module.def("read_excerpt", read_excerpt);
+  module.def("is_as_published", is_as_published);
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,
                    const std::map<std::string, std::string>& settings, const Names& inputs) {

@@ -1,9 +1,11 @@
 """Whoever can put a file in the working directory must not have it run, nor steer a job by it."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
 
+import blockwork as bw
 import pytest
 from blockwork import _engine, _reader_process
 from harness import blockwork
@@ -84,6 +86,37 @@ def test_a_census_reads_its_catalog_from_its_own_directory_when_another_takes_th
     assert int(done.stdout) == len((tmp_path / "moved/.blockwork-census.csv").read_text().splitlines()) - 1
 
 
-@pytest.mark.known_issue("census-returns-a-catalog-that-took-its-outputs-name")
 def test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output(tmp_path, script, monkeypatch):
-    assert census_with_a_forged_catalog(tmp_path, script, monkeypatch, "eddies.csv").stdout != "666\n"
+    done = census_with_a_forged_catalog(tmp_path, script, monkeypatch, "eddies.csv")
+    assert done.stdout == "" and "eddies.csv has been replaced" in done.stderr
+
+
+@pytest.mark.parametrize("ending", [".csv", ".nc", ".zarr"])
+def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, monkeypatch, ending):
+    def census(seed, name):
+        return bw.census(synthetic=(2, 1, 200, 200), seed=seed, output=tmp_path / (name + ending), processes=1,
+                         dir=next(dirs))
+
+    def swap_and_read(path, read=getattr(bw._census, reader := "_read_csv" if ending == ".csv" else "_read_variables")):
+        (tmp_path / f"eddies{ending}").rename(tmp_path / "aside")
+        (tmp_path / f"other{ending}").rename(tmp_path / f"eddies{ending}")
+        return read(path)
+
+    dirs = (tmp_path / f"job{number}" for number in range(3))
+    expected = census(1, "eddies")
+    assert not census(2, "other").equals(expected)
+    monkeypatch.setattr(bw._census, reader, swap_and_read)
+    assert census(1, "eddies").equals(expected)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a file of another account")
+def test_nor_another_accounts_with_the_same_size_and_time(tmp_path, monkeypatch):
+    def run_and_give_away(*arguments, run=bw._census._run, **keywords):
+        outcome = run(*arguments, **keywords)
+        os.chown("eddies.csv", 65534, -1)
+        return outcome
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(bw._census, "_run", run_and_give_away)
+    with pytest.raises(bw.JobFailed, match="has been replaced"):
+        bw.census(synthetic=(1, 1, 64, 64), output="eddies.csv", processes=1, dir="job")

@@ -38,14 +38,15 @@ std::optional<Bytes> read_plainly(const fs::path& file, std::uint64_t offset, st
 
 }  // namespace
 
-OutputListing::OutputListing(const Destination& destination, fs::path output)
+OutputListing::OutputListing(const Destination& destination, fs::path output, bool follows_link)
     : destination_(destination), output_(std::move(output)) {
   for (std::vector<std::string> unseen{""}; !unseen.empty();) {
     const std::string name = std::move(unseen.back());
     unseen.pop_back();
     destination.count_progress();
     struct stat about {};
-    if (::lstat(path_of(name).c_str(), &about) != 0) {
+    const int flags = follows_link && name.empty() ? 0 : AT_SYMLINK_NOFOLLOW;
+    if (::fstatat(AT_FDCWD, path_of(name).c_str(), &about, flags) != 0) {
       is_complete_ = false;
       continue;
     }

@@ -14,7 +14,8 @@ namespace bw::io {
 // The files of an output or a draft, as they were at one time. It follows no link.
 class OutputListing {
  public:
-  OutputListing(const Destination& destination, fs::path output);
+  // With `follows_link`, `output` itself may be one.
+  OutputListing(const Destination& destination, fs::path output, bool follows_link = false);
 
   // It changes with any file's name, size or time. Renaming the output does not change it.
   std::string stamp() const;

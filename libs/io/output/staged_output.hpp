@@ -16,6 +16,12 @@ inline Attributes without_remarks(Attributes attributes) {
   return attributes;
 }
 
+struct OutputSummary {
+  std::int64_t rows = 0;
+  std::string stamp;
+  bool is_amended = false;  // by `finish`
+};
+
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
 template <class Interface>
 class StagedOutput : public Interface {
@@ -65,11 +71,11 @@ class StagedOutput : public Interface {
 
   Bytes summary() const final {
     return to_bytes(
-        Summary{row_count_, destination_.stamp(), amended_stamp_ == destination_.stamp()});
+        OutputSummary{row_count_, destination_.stamp(), amended_stamp_ == destination_.stamp()});
   }
 
   void set_summary(const Bytes& bytes) final {
-    auto summary = from_bytes<Summary>(bytes);
+    auto summary = from_bytes<OutputSummary>(bytes);
     row_count_ = summary.rows;
     if (summary.is_amended) amended_stamp_ = summary.stamp;
     destination_.set_stamp(std::move(summary.stamp));
@@ -78,7 +84,7 @@ class StagedOutput : public Interface {
   bool is_published(const Bytes& summary) const final {
     const std::optional<Occupant> occupant = destination_.area().occupant();
     const std::string stamp = occupant ? occupant->stamp : "";
-    return !stamp.empty() && stamp == from_bytes<Summary>(summary).stamp;
+    return !stamp.empty() && stamp == from_bytes<OutputSummary>(summary).stamp;
   }
 
   bool is_occupied() const final {
@@ -94,7 +100,7 @@ class StagedOutput : public Interface {
   }
 
   bool was_amended(const Bytes& summary) const final {
-    return from_bytes<Summary>(summary).is_amended;
+    return from_bytes<OutputSummary>(summary).is_amended;
   }
 
  protected:
@@ -102,12 +108,6 @@ class StagedOutput : public Interface {
   std::int64_t row_count_ = 0;  // of a table, once it is complete
 
  private:
-  struct Summary {
-    std::int64_t rows = 0;
-    std::string stamp;
-    bool is_amended = false;  // by `finish`
-  };
-
   PieceStager stager_;
   std::optional<std::string> amended_stamp_;
 };
