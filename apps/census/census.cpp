@@ -7,9 +7,7 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/io/whole_file.hpp>
 #include <charconv>
-#include <cstring>
 #include <filesystem>
-#include <fstream>
 
 #include "arguments/arguments.hpp"
 #include "census/input/input.hpp"
@@ -183,27 +181,18 @@ int main(bw::RunOptions options) {
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
-  const CensusConfig config{
-      *source, request.criteria,
-      choose_layout(*source, request.criteria, request.layout, options.resources()), request.labels,
-      request.provenance(input)};
+  CensusConfig config{*source, request.criteria,
+                      choose_layout(*source, request.criteria, request.layout, options.resources()),
+                      request.labels, request.provenance(input)};
   const Layout& layout = config.layout;
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
   const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
-  std::optional<bw::WholeFile> map;
-  if (request.map) map.emplace(*request.map, config.provenance);
+  if (request.map && python) {
+    config.map = declare_map(*request.map, *python, *source, request.criteria.zero_is_land);
+  }
   run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
-    if (map && python) {
-      const std::string png =
-          draw_map(*python, request.catalog, *source, request.criteria.zero_is_land,
-                   map->attributes().at("blockwork").text);
-      map->write([&](const std::string& path) {
-        if (std::ofstream(path, std::ios::binary) << png << std::flush) return;
-        throw bw::JobFailed(fmt::format("cannot write {}: {}", *request.map, std::strerror(errno)));
-      });
-    }
     result.notes["eddies"] = catalog.row_count();
     result.notes["blocks"] = fmt::format("{}", fmt::join(config.layout.grid.blocks, ","));
     result.notes["windows"] = bw::Decomposition(config.layout.grid).window_count();

@@ -12,6 +12,7 @@
 
 #include "census/analysis/eddies.hpp"
 #include "census/output/labels.hpp"
+#include "census/output/map.hpp"
 #include "census/weights.hpp"
 
 namespace census {
@@ -34,6 +35,7 @@ struct Tile {
   std::vector<std::vector<Slice>> slices;  // of one batch
   std::vector<Cores> cores;
   bw::Labelling labelling;  // the only one that keeps anything between windows
+  bw::Bytes rows_for_map;
   Totals totals;
 };
 
@@ -237,8 +239,11 @@ class Plan {
         add_rows(eddies, geometry_, rows);
       }
       tile.totals.eddies += std::ssize(rows);
+      if (config_.map) tile.rows_for_map = rows_for_map(rows, geometry_.axes);
       return rows;
     });
+    if (!config_.map) return;
+    job_.write_table(*config_.map, [](Tile& tile) { return std::exchange(tile.rows_for_map, {}); });
   }
 
   const CensusConfig& config_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <blockwork/detail/tail_file.hpp>
 #include <blockwork/io/table.hpp>
 #include <blockwork/options.hpp>
 #include <blockwork/result.hpp>
@@ -17,6 +18,7 @@ struct CensusConfig {
   Layout layout;
   std::optional<std::string> labels{};  // the path of --labels
   bw::Provenance provenance{};          // the settings and the inputs
+  std::optional<bw::detail::TailFile> map{};
 };
 
 // Runs the census, and calls `finish` once the catalog has been written.

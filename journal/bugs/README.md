@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 335 bugs, 313 are fixed and 22 are open.
+Of 335 bugs, 314 are fixed and 21 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -104,7 +104,6 @@ Of 335 bugs, 313 are fixed and 22 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | open |
 | [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
@@ -133,6 +132,7 @@ Of 335 bugs, 313 are fixed and 22 are open.
 | [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
+| [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | fixed |
 | [A field was cut into chunks of one cell](field-is-cut-into-chunks-of-one-cell.md) | hang | 3 | fixed |
 | [A file that was saved between the last check and the rename was replaced](file-saved-just-before-the-rename-is-replaced.md) | lost data | 3 | fixed |
 | [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | fixed |

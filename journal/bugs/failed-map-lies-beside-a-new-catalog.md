@@ -1,6 +1,6 @@
 # A census that cannot write its map has already replaced its catalog
 
-Group: output. Kind: broken promise. Rank: 3. State: open.
+Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The developer of the two phases of publishing, by reading.
 
@@ -8,10 +8,9 @@ Group: output. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** The map is drawn in `finish`, from the published catalog, so it has no part in the first phase.
 
-**Attempts.** None was built. The map would have to be drawn from the sealed draft, but in a bucket that is a set of parts which no reader can open. Or the job could gather the last 200,000 rows beside the catalog, and the map could then be an output like the others.
-
-**To avoid it.** After status 1, make room and run `blockwork resume`, which draws the map.
+**Fix.** The map is an output like the others. The blocks send it the rows of the last snapshots (at least 16, and 2^28 cells of the surface), and it is drawn from the last 200,000 of those when it is sealed.
 
 **Test.** `test_publishing.py::test_a_census_that_cannot_write_its_map_replaces_no_output`
 
-**Cost.** None.
+**Cost.** Those rows go through the log, at 48 bytes each. A long series with very few eddies shows shorter tracks. If matplotlib fails, the catalog too waits for a resume.
+Like any output, the map has a staging area while the job runs, and a script that draws two maps to one path cannot be resumed past the first.

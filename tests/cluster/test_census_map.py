@@ -76,13 +76,16 @@ def test_the_demo(tmp_path):
     assert read_rows(tmp_path / "catalog.csv") and imread(tmp_path / "map.png").size
 
 
-def test_a_machine_that_dies_while_it_draws_leaves_nothing_beside_the_map(tmp_path):
+def test_a_machine_that_dies_while_it_draws_publishes_nothing_and_a_resume_leaves_only_the_map(tmp_path):
     (tmp_path / "maps").mkdir()
     (python := tmp_path / "python").write_text('#!/bin/sh\n[ -n "$5" ] && kill -9 $PPID\necho "blockwork: done"\n')
     python.chmod(0o755)
-    done = blockwork("census --synthetic 1,1,9,9 --processes 1 -o c.csv --map maps/m.png", cwd=tmp_path,
+    done = blockwork("census --synthetic 1,1,9,9 --processes 1 -o c.csv --map maps/m.png --dir job", cwd=tmp_path,
                      env=os.environ | {"BLOCKWORK_PYTHON": str(python)})
-    assert done.returncode == -9 and not list((tmp_path / "maps").iterdir())
+    assert done.returncode == -9 and not (tmp_path / "c.csv").exists()
+    assert [path.name[-7:] for path in (tmp_path / "maps").iterdir()] == ["-staged"]
+    assert blockwork("resume job", cwd=tmp_path).returncode == 0
+    assert os.listdir(tmp_path / "maps") == ["m.png"]
 
 
 def test_no_settings_are_taken_from_the_working_directory(tmp_path):

@@ -177,7 +177,6 @@ def test_a_job_may_have_more_outputs_than_the_soft_limit_of_open_files_allows(tm
     assert len(list(tmp_path.glob("day*.nc"))) == 60
 
 
-@pytest.mark.known_issue("failed-map-lies-beside-a-new-catalog")
 def test_a_census_that_cannot_write_its_map_replaces_no_output(tmp_path, poor_disk):
     poor_disk.setenv("BLOCKWORK_PYTHON", sys.executable)
     census = f"{CENSUS} -o eddies.csv --map eddies.png"

@@ -12,7 +12,6 @@
 #include <nlohmann/json.hpp>
 
 #include "census/kernel.hpp"
-#include "census/output/catalog_tail.hpp"
 
 namespace census {
 namespace {
@@ -20,6 +19,12 @@ namespace {
 // More would not be seen, and would take matplotlib more than a few seconds.
 constexpr std::int64_t max_cells = 500'000;
 constexpr std::int64_t max_eddies = 200'000;
+// No block knows which rows are the catalog's last, so those of the last snapshots are sent. Where
+// eddies are as dense as in an ocean, that is several times `max_eddies`.
+constexpr std::int64_t min_snapshots = 16;
+constexpr std::int64_t min_surface_cells = 1 << 28;
+
+using MappedEddy = std::array<double, 6>;  // track, snapshot, rotation, x, y and radius
 
 constexpr const char* script =
 #include "map.py.inc"
@@ -63,13 +68,10 @@ Background sample_background(Source& source, bool zero_is_land) {
   return background;
 }
 
-}  // namespace
-
-std::string draw_map(const Python& python, const std::string& catalog, Source& source,
+std::string draw_map(const Python& python, std::string_view eddies, Source& source,
                      bool zero_is_land, const std::string& comment) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
-  const std::vector<MappedEddy> eddies = read_catalog_tail(catalog, max_eddies);
   const nlohmann::json about{{"rows", background.rows},
                              {"columns", std::ssize(background.cells) / background.rows},
                              {"comment", comment},
@@ -100,6 +102,31 @@ std::string draw_map(const Python& python, const std::string& catalog, Source& s
     throw bw::JobFailed("cannot draw the map: the picture could not be read back");
   }
   return png;
+}
+
+}  // namespace
+
+bw::detail::TailFile declare_map(const std::string& path, const Python& python, Source& source,
+                                 bool zero_is_land) {
+  const auto draw = [=, &source](std::string_view eddies, const bw::Attributes& provenance) {
+    return draw_map(python, eddies, source, zero_is_land, provenance.at("blockwork").text);
+  };
+  return {path, max_eddies * sizeof(MappedEddy), draw};
+}
+
+bw::Bytes rows_for_map(std::span<const Row> rows, const Axes& axes) {
+  const bw::Coords shape = axes.shape();
+  const std::int64_t first_snapshot =
+      axes.snapshots - std::max(min_snapshots, min_surface_cells / (shape[y_axis] * shape[x_axis]));
+  std::vector<MappedEddy> mapped;
+  for (const Row& row : rows) {
+    if (row.snapshot < first_snapshot) continue;
+    mapped.push_back({static_cast<double>(row.track), static_cast<double>(row.snapshot),
+                      static_cast<double>(row.eddy.rotation), row.eddy.x, row.eddy.y,
+                      row.radius()});
+  }
+  return bw::Bytes::copy_of(
+      {reinterpret_cast<const char*>(mapped.data()), mapped.size() * sizeof(MappedEddy)});
 }
 
 }  // namespace census

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <blockwork/detail/tail_file.hpp>
+
+#include "census/catalog.hpp"
 #include "census/input/source.hpp"
 #include "census/output/python.hpp"
 
 namespace census {
 
-// Returns a PNG of the last snapshot: its coasts, the speed of its first level, its eddies,
-// and the latest tracks. It reads these from the finished file `catalog`. Throws bw::JobFailed.
-std::string draw_map(const Python& python, const std::string& catalog, Source& source,
-                     bool zero_is_land, const std::string& comment);
+// A PNG of the last snapshot: its coasts, the speed of its first level, its eddies, and the latest
+// tracks. It refers to `source`. Throws bw::BadInput.
+bw::detail::TailFile declare_map(const std::string& path, const Python& python, Source& source,
+                                 bool zero_is_land);
+
+// What the map is to be given for these rows of the catalog.
+bw::Bytes rows_for_map(std::span<const Row> rows, const Axes& axes);
 
 }  // namespace census

@@ -32,6 +32,9 @@ class StagedOutput : public Interface {
         "the name of an output must end in .csv, .nc or .zarr, and '{}' does not", path));
   }
 
+  struct AnyFormat {};
+  StagedOutput(const std::string& path, AnyFormat /*unused*/) : destination_(path) {}
+
   const Destination& destination() const { return destination_; }
 
   const std::string& path() const final { return destination_.path(); }
@@ -48,7 +51,7 @@ class StagedOutput : public Interface {
     destination_.area().on_members(members);
   }
 
-  Bytes stage(Bytes piece, Epoch epoch, BlockId block) final {
+  Bytes stage(Bytes piece, Epoch epoch, BlockId block) override {
     return stager_.stage(destination_, std::move(piece), epoch, block);
   }
 
