@@ -32,7 +32,7 @@ A server that has read a copy's source, and stores it only after a later job has
 
 ## `finish`
 The lease is renewed for as long as the process runs `finish`. We did not record the files as published before it, because a successor would then run `finish` on files that another had half changed.
-Meanwhile the outputs in a file system are **lent** to it, which a hidden file beside each says. Sealing them again afterwards [lost data](bugs/edit-during-finish-is-replaced-later.md): nothing tells the work of `finish` from a user's, so the next writer keeps that version under another name.
+Meanwhile the outputs are **lent** to it, which a hidden file beside each says. Sealing them again afterwards [lost data](bugs/edit-during-finish-is-replaced-later.md): nothing tells the work of `finish` from a user's, so the next writer keeps that version under another name.
 What `finish` writes is not known beforehand, so it cannot be part of the job's attempts. Its writers fence each other instead: see `publisher_role.hpp`.
 
 ## In the simulator

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 335 bugs, 314 are fixed and 21 are open.
+Of 335 bugs, 315 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -104,7 +104,6 @@ Of 335 bugs, 314 are fixed and 21 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
@@ -137,6 +136,7 @@ Of 335 bugs, 314 are fixed and 21 are open.
 | [A file that was saved between the last check and the rename was replaced](file-saved-just-before-the-rename-is-replaced.md) | lost data | 3 | fixed |
 | [On NFS, a file that is renamed to an output's name in the last moment is replaced](file-saved-on-nfs-just-before-the-rename.md) | lost data | 3 | fixed |
 | [A file that is uploaded to an output's key in the last moment was replaced](file-uploaded-just-before-the-output-is-replaced.md) | lost data | 3 | fixed |
+| [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | fixed |
 | [A folder that took a store's name at the last moment was deleted](folder-that-takes-a-stores-name-is-deleted.md) | lost data | 3 | fixed |
 | [Keys that may not list uploads failed a job only at its end](keys-that-cannot-list-uploads-fail-late.md) | broken promise | 3 | fixed |
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |

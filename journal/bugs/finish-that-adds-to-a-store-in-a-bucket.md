@@ -1,6 +1,6 @@
 # A job whose `finish` adds to its output in a bucket cannot run twice
 
-Group: output. Kind: broken promise. Rank: 3. State: open.
+Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the fixes of output, as a sibling of [the same in a folder](finish-that-adds-to-the-output-fails-the-job.md).
 
@@ -8,10 +8,10 @@ Group: output. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** The change breaks the seal, and only an output in a file system is sealed again.
 
-**Attempts.** None was built. A bucket has no rename by which to keep a store that a dead `finish` has changed, and arrays that Zarr adds have keys that the switch between `c.0` and `0` would take for leftovers.
+**Fix.** An output in a bucket is [lent to `finish`](../seals.md#finish) too, by a marker beside it. If it has changed, the next writer has the server copy it to `displaced-*` before it touches it.
+Such a store may have keys of both kinds, so the new chunks are placed only once the switch has begun.
 
-**To avoid it.** Give attributes to `write_field`, write the rest to another key, or remove the output before the next run.
+**Test.** `test_publishing.py::test_so_can_one_that_writes_to_a_bucket`, and the two after it
 
-**Test.** `test_publishing.py::test_so_can_one_that_writes_to_a_bucket`
-
-**Cost.** None.
+**Cost.** Two small writes and a listing for each output of a job with a `finish`, and one more read for each look at an output. While a changed store is replaced, only its copy can be read.
+A resume of such a job that has already ended well has no staged pieces left from which to write the store again.

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -513,10 +514,42 @@ def test_a_job_whose_finish_adds_to_its_output_can_run_again(jobs, amending, req
     assert run() == 2
 
 
-@pytest.mark.known_issue("finish-that-adds-to-a-store-in-a-bucket")
-def test_so_can_one_that_writes_to_a_bucket(s3, amending):
+def test_so_can_one_that_writes_to_a_bucket(s3, jobs, amending):
     run = amending(URL)
-    assert run() == run() == 0
+    assert run() == run() == run() == 0
+    kept = [url for url in s3.list() if re.fullmatch(r"s3://bucket/displaced-\w+\.zarr/zarr.json", url)]
+    for number, root in enumerate([f"{URL}/zarr.json", *kept]):
+        store = xr.load_dataset(s3.download(root.removesuffix("/zarr.json"), jobs.folder / f"{number}.zarr"))
+        assert store.finishes == 1 and (store.cells == 1).all()
+    assert len(kept) == 2
+    s3.put(f"{URL}/notes.txt", b"precious")
+    assert run() == 2
+
+
+def test_an_array_that_is_added_in_a_bucket_after_a_death_in_finish_is_kept(s3, jobs, amending):
+    assert amending(URL, "os.kill(os.getpid(), 9)")("--dir", "job") == -9
+    xr.Dataset({"mine": ("y", [7, 8])}).to_zarr(URL, mode="a", storage_options={"skip_instance_cache": True})
+    resumed = blockwork("resume job", cwd=jobs.folder)
+    assert resumed.returncode == 0
+    [kept] = re.findall(r"s3://bucket/displaced-\w+\.zarr", resumed.stderr)
+    earlier, later = (xr.load_dataset(s3.download(url, jobs.folder / url[-12:])) for url in (kept, URL))
+    assert earlier.mine.values.tolist() == [7, 8] and (earlier.cells == 1).all()
+    assert list(later) == ["cells"] and (later.cells == 1).all() and later.finishes == 1
+
+
+@pytest.mark.parametrize("adds", [False, True])
+def test_a_file_in_a_bucket_is_kept_only_if_finish_has_changed_it(s3, jobs, script, adds):
+    command = [sys.executable, script(f"""
+        import fsspec, blockwork as bw
+        job = bw.Job({{"x": 1}}, blocks=1)
+        job.load(lambda: None)
+        job.write_table(bw.Table("s3://bucket/out.csv", {{"n": "i4"}}), lambda _: {{"n": [1]}})
+        job.run(lambda result: {adds} and fsspec.filesystem("s3").pipe("bucket/out.csv", b"amended"), processes=1)
+        """)]
+    for _ in range(2):
+        subprocess.run(command, cwd=jobs.folder, check=True)
+    assert [s3.get(url) for url in s3.list() if "displaced-" in url] == [b"amended"] * adds
+    assert len(s3.list()) == 1 + 2 * adds  # with the copy and the marker
 
 
 def test_so_can_one_whose_finish_has_raised(jobs, amending):

@@ -6,6 +6,7 @@
 
 #include "io/output/bucket.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_loan.hpp"
 #include "io/output/bucket_store.hpp"
 #include "objects/url.hpp"
 
@@ -38,6 +39,7 @@ class BucketArea final : public StagingArea {
         destination_.format() == Format::zarr ? occupying_store() : occupying_file();
     if (!found) return found;
     found->holds = std::bind_front(&BucketArea::holds, this);
+    found->is_lent = is_lent_in_bucket(destination_, found->stamp);
     return found;
   }
 
@@ -104,6 +106,12 @@ class BucketArea final : public StagingArea {
   }
 
   void erase(const std::string& /*fenced*/) noexcept override {}  // fencing has left nothing
+
+  void lend() override { lend_in_bucket(destination_); }
+
+  std::optional<std::string> take_back(const std::function<void()>& confirm) override {
+    return take_back_in_bucket(destination_, confirm);
+  }
 
   Bytes load(const std::string& file, std::uint64_t offset, std::uint64_t size) const override {
     return asking_the_store(destination_, [&] {

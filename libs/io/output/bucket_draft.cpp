@@ -43,6 +43,7 @@ void BucketDraft::seal() {
 void BucketDraft::publish() {
   seal();
   asking_the_store(destination_, [&] { destination_.set_stamp(take_name()); });
+  if (replacement_.is_lent()) end_loan_in_bucket(destination_);
 }
 
 Part BucketDraft::gather(const Part& part) const {

@@ -13,6 +13,7 @@
 
 #include "base/held_folder.hpp"
 #include "io/output/bucket.hpp"
+#include "io/output/bucket_loan.hpp"
 #include "io/output/replacing.hpp"
 
 namespace bw::io {
@@ -58,6 +59,7 @@ class BucketDraft : public Draft {
   const std::string area_;
   const std::string attempt_;
   Replacement replacement_{destination_};
+  KeptCopy kept_{destination_};  // if the replacement must keep the earlier output
   std::mutex mutex_;
 
  private:

@@ -83,7 +83,13 @@ class FileDraft final : public BucketDraft {
     check_alive();
     parts_.resize(ranges_.size());
     in_parallel(parts_.size(), requests_at_once, [&](std::size_t i) { add_to_upload(i); });
+    keep_earlier_if_need_be();
     check_alive();
+  }
+
+  void keep_earlier_if_need_be() {
+    if (!replacement_.must_keep()) return;
+    if (const auto earlier = client_.head(destination_.path())) kept_.update({*earlier});
   }
 
   void add_to_upload(std::size_t index) {
@@ -120,6 +126,7 @@ class FileDraft final : public BucketDraft {
     for (int tries = 0; tries < max_tries; ++tries) {
       const std::string found = etag_there();
       replacement_.check();
+      keep_earlier_if_need_be();
       if (found == refused) return join_parts(false, "").value_or("");
       try {
         if (auto etag = join_parts(found.empty(), found)) return *etag;

@@ -85,10 +85,8 @@ class StagingArea {
   virtual void erase(const std::string& fenced) noexcept = 0;
 
   // As those of Output. The second returns the new stamp, if the output has changed.
-  virtual void lend() {}
-  virtual std::optional<std::string> take_back(const std::function<void()>& /*confirm*/) {
-    return std::nullopt;
-  }
+  virtual void lend() = 0;
+  virtual std::optional<std::string> take_back(const std::function<void()>& confirm) = 0;
 
   // Returns fewer bytes than were asked for if the file is shorter, and none if it is missing. Any
   // thread may call it.

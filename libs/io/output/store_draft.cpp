@@ -9,6 +9,9 @@
 //   next
 //      store: Zarr takes a missing chunk for fill values, so a reader that still has the earlier
 //      metadata must find something there, which it fails to decode.
+//
+// A store that `finish` has changed may have keys of both kinds. So the first step only keeps a
+// copy of it, and the chunks follow the second.
 
 #include <fmt/format.h>
 
@@ -102,13 +105,33 @@ class StoreDraft final : public BucketDraft {
     for (const auto& [key, object] : found.objects) last_seen_[key] = object.etag;
     for (const auto& [key, object] : found.tombstones) last_seen_[key] = object.etag;
     // A writer before this one may have died just after it had published.
-    is_there_ = !found.is_being_switched() && found.seal == lay_out(found.keys);
+    is_there_ = !replacement_.must_keep() && !found.is_being_switched() &&
+                found.seal == lay_out(found.keys);
     if (is_there_) return;
+    if (replacement_.must_keep()) return keep(found);
     const bool has_root = found.objects.contains(root_metadata);
-    const ChunkKeys keys =
-        has_root && found.keys == ChunkKeys::usual ? ChunkKeys::bare : ChunkKeys::usual;
-    lay_out(keys);
     if (found.is_being_switched()) bury_arrays(found);
+    place_chunks(found,
+                 has_root && found.keys == ChunkKeys::usual ? ChunkKeys::bare : ChunkKeys::usual);
+  }
+
+  void keep(const StoreListing& found) {
+    std::vector<objects::Object> all;
+    for (const auto& [key, object] : found.objects) all.push_back(object);
+    kept_.update(all);
+  }
+
+  // For a store whose root no longer says which keys it has.
+  ChunkKeys keys_beside(const StoreListing& found) const {
+    const auto is_taken = [&](const auto& file) {
+      return !is_metadata(file.first) &&
+             found.objects.contains(renamed(file.first, ChunkKeys::usual));
+    };
+    return std::ranges::any_of(files_, is_taken) ? ChunkKeys::bare : ChunkKeys::usual;
+  }
+
+  void place_chunks(const StoreListing& found, ChunkKeys keys) {
+    lay_out(keys);
     std::vector<std::string> spare;  // of a writer that failed; the new store would show them
     for (const auto& [key, object] : found.objects) {
       if (keys_of_chunk(key) == keys && !laid_out_.contains(key)) spare.push_back(key);
@@ -126,13 +149,16 @@ class StoreDraft final : public BucketDraft {
     check_alive();
     copy_if([](const std::string& key) { return keys_of_chunk(key).has_value(); });
     check_copies();
+    has_chunks_ = true;
   }
 
   std::string take_name() override {
     if (!is_there_) {
       const StoreListing found = check_copies();
+      if (replacement_.must_keep()) keep(found);
       if (!write_claim({attempt_, found.etag_of_root()})) fail_as_disturbed();
       bury_arrays(found);
+      if (!has_chunks_) place_chunks(found, keys_beside(found));
       copy_if([](const std::string& key) { return !keys_of_chunk(key) && key != root_metadata; });
       check_copies();
       copy_if([](const std::string& key) { return key == root_metadata; });
@@ -308,7 +334,8 @@ class StoreDraft final : public BucketDraft {
   std::map<std::string, std::string> last_seen_;  // the ETag under each key; guarded by `mutex_`
   std::atomic<bool> has_conditions_ = true;       // on the target of a copy
   objects::Object claim_;
-  bool is_there_ = false;  // the store already is what this one would be
+  bool has_chunks_ = false;  // under their keys
+  bool is_there_ = false;    // the store already is what this one would be
 };
 
 }  // namespace
