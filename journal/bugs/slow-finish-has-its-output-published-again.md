@@ -10,7 +10,7 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The lease is renewed while `finish` runs, and `finish` follows every publication. `run()` returns only where the job was recorded as done.
 
-**Test.** `Publishing.ASlowFinishKeepsItsRole`, `Planted.replace-a-slow-finish`, `Planted.publishing-again-without-finish`
+**Test.** `test_publishing.py::test_a_slow_finish_keeps_its_role_and_is_not_published_again`, `Publishing.ASlowFinishKeepsItsRole`, `Planted.replace-a-slow-finish`, `Planted.publishing-again-without-finish`
 
 **Review.** A tester killed the writer in `finish`, and froze its disk there. [Both](finish-that-adds-to-the-output-fails-the-job.md) [broke it](hung-disk-of-the-writer-stops-delivery.md), and were mended.
 

@@ -7,7 +7,7 @@ By a reviewer who wrote none of them, at 26ce2a17. They were read and not run. N
 | c83efdef, `test_two_deaths_during_a_commit` | Stricter. Only a pack's sync is held, so the deaths must fall in a commit. |
 | e7e6643c, `test_operator.py` | As strict. The backup has every record, as a real one would, and the assertions are the same. |
 | 9c946b2f, `test_resuming_scripts.py` | Stricter. The test of Ctrl-C must now pass, and has two more cases and another assertion. `start_etcd` has only moved. |
-| 9ab51d2c, `publisher_test.cpp` and the publishing simulator | **Weaker in reach.** Their hosts now call `run_unhurried` themselves, so they would pass if `run.cpp` or `delivery.cpp` did not. No test of a whole job with a slow `finish` was found. A new story covers a hang after `finish`. |
+| 9ab51d2c, `publisher_test.cpp` and the publishing simulator | **Weaker in reach.** Their hosts now call `run_unhurried` themselves, so they would pass if `run.cpp` or `delivery.cpp` did not. No test of a whole job with a slow `finish` was found. (One has been added since: `test_a_slow_finish_keeps_its_role_and_is_not_published_again`.) A new story covers a hang after `finish`. |
 | 9ab51d2c, `planted/bugs.toml` | The same two bugs, in the code as it now is. |
 | 9ab51d2c, `draft_faults.cpp` and `request_hook.py` | As strict. There are more faults, and `headers` is public. |
 | 0a45daa5, `test_publishing.py` | Stricter. It must now pass, has a second case, and wants status 1. |

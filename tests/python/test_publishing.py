@@ -595,6 +595,43 @@ def test_a_writer_whose_disk_hangs_is_replaced(jobs, amending, poor_disk, fault)
     writer.process.kill()
 
 
+SLOW_FINISH = """
+import os, time, netCDF4, numpy as np, blockwork as bw
+job = bw.Job({"x": 20}, blocks=2)
+job.load(lambda block: np.ones(block.shape))
+job.write_field("out.nc", cells=lambda own: own)
+
+def finish(result):
+    os.symlink(str(os.getpid()), "first")  # it fails if `finish` runs again
+    while not os.path.exists("go on"):
+        time.sleep(0.02)
+    with netCDF4.Dataset("out.nc", "a") as file:
+        file.finishes = 1
+
+job.run(finish)
+"""
+
+
+def test_a_slow_finish_keeps_its_role_and_is_not_published_again(jobs, script):
+    """A writer that shows no progress stops renewing its lease after 8 s, and is replaced after 10. The other holder
+    is paused for that long, so that a host which starves the writer cannot cause a takeover."""
+    def renewed_at():
+        return max((sign.stat().st_mtime for sign in jobs.folder.rglob("publisher-*.beside")), default=0)
+
+    script(SLOW_FINISH, "analysis.py")
+    nodes, first = start_nodes(jobs, "ab"), jobs.folder / "first"
+    wait_until(first.is_symlink, "finish")
+    writer, other = sorted(nodes, key=lambda node: node.process.pid != int(os.readlink(first)))
+    published = (jobs.folder / "out.nc").stat().st_ino
+    other.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: renewed_at() > first.lstat().st_mtime + 12, "a renewal of the lease late in finish")
+    other.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "go on").touch()
+    assert writer.wait() == other.wait() == 0
+    assert (jobs.folder / "out.nc").stat().st_ino == published and finishes_in(jobs.folder / "out.nc") == 1
+    assert not list(jobs.folder.glob("displaced-*"))
+
+
 def test_what_a_user_adds_while_finish_runs_is_not_replaced_by_a_later_job(jobs, amending):
     run = amending("out.nc", "while not os.path.exists('edited'): time.sleep(0.02)")
     first = threading.Thread(target=run)
