@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 335 bugs, 315 are fixed and 20 are open.
+Of 336 bugs, 316 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -142,6 +142,7 @@ Of 335 bugs, 315 are fixed and 20 are open.
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
+| [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from . import _engine, _identity
 from ._errors import BadInput
+from ._packing import IN_STORED_UNITS, PACKING
 
 Paths = str | os.PathLike | Iterable[str | os.PathLike]
 Selection = Sequence[int | range | None]
@@ -99,8 +100,12 @@ class Variable:
 
     @property
     def attrs(self) -> dict[str, Any]:
-        """As the first of its files has them."""
-        return _attributes(self._raw)
+        """As the first of its files has them. If its values are unpacked, those that describe the stored
+        numbers are left out, since they would make a reader unpack a copy of the values again."""
+        attrs = _attributes(self._raw)
+        if self.dtype.kind != "f" or not attrs.keys() & {"scale_factor", "add_offset", "_Unsigned"}:
+            return attrs
+        return {name: value for name, value in attrs.items() if name not in (*PACKING, *IN_STORED_UNITS)}
 
     @property
     def values(self) -> np.ndarray:

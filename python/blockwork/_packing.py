@@ -10,7 +10,7 @@ from ._errors import BadInput
 # The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
 PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
 DESCRIBING = "units", "Unit", "standard_name", "coordinates"
-_IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
+IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 
 def _as_xarray_decodes(stored: np.ndarray, packing: dict[str, Any]) -> np.ndarray:
@@ -71,7 +71,7 @@ class StoredForm:
             undone, self._packs = {}, False
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in (*DESCRIBING, *([] if is_changed else _IN_STORED_UNITS)) and value is not None}
+                       if key in (*DESCRIBING, *([] if is_changed else IN_STORED_UNITS)) and value is not None}
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
         dtype = stored_type if self._packs else variable.dtype
         self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))

@@ -211,3 +211,21 @@ def test_uneven_windows_that_would_give_them_are_refused(tmp_path):
     job.load(lambda: None)
     with pytest.raises(bw.BadInput, match="no common length"), job.each_window():
         job.write_field(tmp_path / "out.nc", cell=lambda _, block: np.ones(block.shape))
+
+
+@pytest.mark.parametrize("ending", [".nc", ".zarr"])
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+def test_a_field_with_the_attributes_of_a_packed_variable_is_unpacked_once(tmp_path, run, ending, dtype):
+    cells = 20 + np.arange(24.).reshape(4, 6) / 4
+    cells[0, 0] = np.nan
+    packing = dict(dtype="i2", scale_factor=0.25, add_offset=-5., _FillValue=21)
+    attrs = {"units": "degC", "valid_range": np.int16([100, 200])}
+    xr.Dataset({"sst": (("y", "x"), cells, attrs)}).to_netcdf(tmp_path / "packed.nc", encoding={"sst": packing})
+    sst = bw.open(tmp_path / "packed.nc", "sst").astype(dtype)
+    job = bw.Job.like(sst)
+    job.load(sst)
+    job.write_field(tmp_path / f"out{ending}", like=sst, sst=(lambda tile: tile, sst.attrs))
+    run(job, machines=1)
+    written = opened(tmp_path / f"out{ending}").sst
+    assert written.units == "degC" and np.array_equal(written, cells, equal_nan=True)
+    assert ("valid_range" in written.attrs) == (dtype == "i2")
