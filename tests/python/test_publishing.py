@@ -616,7 +616,7 @@ def test_a_slow_finish_keeps_its_role_and_is_not_published_again(jobs, script):
     """A writer that shows no progress stops renewing its lease after 8 s, and is replaced after 10. The other holder
     is paused for that long, so that a host which starves the writer cannot cause a takeover."""
     def renewed_at():
-        return max((sign.stat().st_mtime for sign in jobs.folder.rglob("publisher-*.beside")), default=0)
+        return max((sign.stat().st_mtime for sign in jobs.folder.rglob("publisher-*-[0-9].beside")), default=0)
 
     script(SLOW_FINISH, "analysis.py")
     nodes, first = start_nodes(jobs, "ab"), jobs.folder / "first"
@@ -658,14 +658,15 @@ job.run(finish)
 """
 
 
-def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(jobs, script):
-    text = AMENDING.format(path="out.nc", fault="os.kill(os.getpid(), 9)")
+@AMENDED
+def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(jobs, script, name):
+    text = AMENDING.format(path=name, fault="os.kill(os.getpid(), 9)")
     program = script(text.replace("job.run(finish)", DIE_AT_THE_EXCHANGE))
     first = jobs.spawn([sys.executable, program, "--processes=1", "--dir=job"], jobs.folder / "job")
     assert first.wait() == -9
-    add_a_variable(jobs.folder / "out.nc")
+    add_a_variable(jobs.folder / name)
     (jobs.folder / "die").touch()
     assert jobs.resume(first).wait() == -9
-    assert "mine" not in xr.load_dataset(jobs.folder / "out.nc"), "it died too early"
+    assert "mine" not in xr.load_dataset(jobs.folder / name), "it died too early"
     assert jobs.resume(first).wait() == 0
-    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc"))
+    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("displaced-*"))
