@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 336 bugs, 316 are fixed and 20 are open.
+Of 338 bugs, 318 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -51,6 +51,7 @@ Of 336 bugs, 316 are fixed and 20 are open.
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | open |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
+| [The census of a sliced Dataset did not watch its input while it copied it](census-does-not-watch-what-it-copies.md) | wrong answer | 1 | fixed |
 | [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
 | [Files whose variables and axes had been renamed were left out](files-with-renamed-variables-are-left-out.md) | wrong answer | 1 | fixed |
 | [An incomplete copy beside a shared store became land](incomplete-copy-beside-a-shared-store-becomes-land.md) | wrong answer | 1 | fixed |
@@ -77,6 +78,7 @@ Of 336 bugs, 316 are fixed and 20 are open.
 | [A field after `coarsen`, `reindex` or a lag was refused as replaced](coarsen-or-reindex-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [What a proxy had compressed was taken for cells](compressed-reply-is-taken-for-cells.md) | wrong answer | 2 | fixed |
 | [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
+| [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
 | [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A part of a forecast that had moved on got the new cells under the old dates](part-of-a-forecast-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A file that was copied over itself was read as zeros](recopied-file-is-read-as-zeros.md) | wrong answer | 2 | fixed |

@@ -18,6 +18,7 @@ import numpy as np
 from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _versions
 from ._errors import BadInput
 from ._packing import PACKING
+from ._watching import Watch
 from ._xarray import Files
 
 _LEAST_FILL = 1e30  # NetCDF's default is 1e37, and no velocity is
@@ -28,7 +29,8 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
-    Files().inspect([dataset[name] for name in _census_copy.used_names(dataset, named)])
+    files, used = Files(), [dataset[name] for name in _census_copy.used_names(dataset, named)]
+    files.inspect(used)
     description = _census_copy.Description(dataset, options, named)
     try:
         model, files_suffice = _recognise(description, options), True
@@ -54,7 +56,11 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
             _refuse_mixed_units(dataset, field)
             _refuse_lost_land(dataset, field, description)
         _versions.warn_if_untested()
-        return description.write(folder_for_copy())
+        folder, watch = folder_for_copy(), Watch(lists_remote=False)  # the census itself watches only the copy
+        with watch.reading(one.variable._data for one in used):
+            files.inspect(used, afresh=True)
+            paths = description.write(folder)
+        watch.check()
     return paths
 
 

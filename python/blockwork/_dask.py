@@ -16,6 +16,7 @@ import itertools
 import math
 import operator
 import os
+import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -165,12 +166,14 @@ class Translator:
     Args:
         view_of: translates an array that xarray has opened.
         computed: by the names of layers, the chunks that were computed before the job. It adds to them.
+        reading: gives the context in which it reads what lies beneath some arrays for that.
     """
 
     def __init__(self, array: Any, view_of: Callable[[Any], View | Picked],
-                 computed: dict[str, dict[tuple, np.ndarray]]) -> None:
+                 computed: dict[str, dict[tuple, np.ndarray]],
+                 reading: Callable[[list[Any]], contextlib.AbstractContextManager]) -> None:
         self._array, self._graph = array, array.dask
-        self._view_of, self._computed = view_of, computed
+        self._view_of, self._computed, self._reading = view_of, computed, reading
         self._translate = functools.cache(self._translate)
         self._max_bytes: dict[str, float] = {}
 
@@ -213,7 +216,8 @@ class Translator:
                 continue
             keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
             # The pool's threads must have ended before the workers are forked.
-            with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            with (self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]),
+                  concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool):
                 chunks = dask.threaded.get(dask.array.optimize(self._graph_for(name), keys), keys, pool=pool)
             self._computed[name] = dict(zip(keys, map(np.asarray, chunks)))
 

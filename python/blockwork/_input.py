@@ -73,6 +73,9 @@ class Input:
         self.chunks = _absent_chunks.chunks_under(paths + more_paths, without=self.listed)
         return rereadable, [stamps, *(one.stamps() for one in more)]
 
+    def check_computed(self) -> None:
+        self._files.check_computed()
+
     def etag_of(self, url: str) -> str:
         """Of a file beneath an xarray object, as the engine inspected it."""
         return self._files.etag_of(url)

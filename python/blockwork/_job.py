@@ -445,6 +445,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         self._compare_dimensions_in_last_step(reachable)
         with remote:
+            self.grid._input.check_computed()  # from here on, the job watches its input
             self._check_in_last_step(remote)
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))

@@ -75,6 +75,8 @@ def _is_recent(path: str) -> bool:
     """Whether the file, or a link on the way to it, has changed since this process began. A URL may have."""
     if "://" in path:
         return True
+    if not os.path.exists(path):  # xarray may hold a deleted file open
+        return False
     links = filter(os.path.islink, [path, *pathlib.Path(path).parents])
     return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
 

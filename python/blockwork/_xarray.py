@@ -24,6 +24,7 @@ from ._errors import BadInput
 from ._identity import is_url, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
 from ._replaced import ReplacementCheck, changed_axis, path_with_other_coordinates
+from ._watching import Watch
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
 _NETCDF = {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
@@ -106,6 +107,7 @@ class Files:
         self._checked: dict[int, Any] = {}  # xarray's arrays in files, by their ids
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
+        self._watch, self._script = Watch(lists_remote=True), os.getpid()
 
     def add(self, sources: Sequence[Any]) -> None:
         """Also forgets all views, since a variable may have been loaded and changed."""
@@ -116,8 +118,10 @@ class Files:
         for source in sources:  # once, and not in every worker
             self.view_of(source)
 
-    def inspect(self, sources: Sequence[Any]) -> None:
+    def inspect(self, sources: Sequence[Any], afresh: bool = False) -> None:
         """Reads the headers. Raises BadInput if a file is no longer the one that xarray opened."""
+        if afresh:
+            self._files, self._checked = {}, {}
         paths = sorted({path for source in sources for path, _ in self._arrays_under(source)}
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):
@@ -216,10 +220,18 @@ class Files:
             return None
         with contextlib.suppress(*NOT_RECOGNISED):
             if hasattr(data, "dask"):
-                return Translator(data, self._view_of_stack, self._computed).lazy_array()
+                return Translator(data, self._view_of_stack, self._computed, self._reading).lazy_array()
             view = self._view_of_stack(data)
             return view if view.shape == data.shape else None
         return None
+
+    def _reading(self, lazy_arrays: list[Any]) -> contextlib.AbstractContextManager:
+        """What a worker reads is watched by its job."""
+        return self._watch.reading(lazy_arrays) if os.getpid() == self._script else contextlib.nullcontext()
+
+    def check_computed(self) -> None:
+        """Raises BadInput if what was computed before the job may come from another version of its input."""
+        self._watch.check()
 
     def _view_of_stack(self, lazy: Any) -> View | Picked:
         kind = type(lazy).__name__

@@ -1,5 +1,6 @@
 """A store that is written again after it was opened: what is read is what was inspected."""
 
+import contextlib
 import gc
 import operator
 import os
@@ -13,6 +14,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from blockwork import _census_copy
+from blockwork._xarray import Files
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -381,3 +384,92 @@ def test_a_large_array_on_a_web_server_is_watched(tmp_path, script, opening):
     with serving(tmp_path, otherwise=np.ones(4).tobytes()) as url:
         done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
     assert done.returncode == 2 and "changed" in done.stderr.splitlines()[-1], done.stderr
+
+
+def add_ten():
+    zarr.open_array("a.zarr/u", mode="r+")[:] += 10
+
+
+def currents():
+    noise, km = np.random.default_rng(0).normal(size=(2, 8, 20, 30)), {"units": "km"}
+    xr.Dataset({name: (("time", "y", "x"), values) for name, values in zip("uv", noise)},
+               {"y": ("y", np.arange(20), km), "x": ("x", np.arange(30), km)}).chunk(time=1).to_zarr("a.zarr")
+    return xr.open_zarr("a.zarr")
+
+
+@contextlib.contextmanager
+def rewritten():
+    yield
+    add_ten()
+
+
+@contextlib.contextmanager
+def out_of_sight():
+    os.rename("a.zarr", "away")
+    try:
+        yield
+    finally:
+        os.rename("away", "a.zarr")
+
+
+@pytest.mark.parametrize("fault", [rewritten, out_of_sight])
+def test_a_dataset_is_watched_while_the_census_copies_it(monkeypatch, fault):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        with fault() if with_fields else contextlib.nullcontext():
+            return plain(self, folder, with_fields)
+
+    part = currents().isel(time=slice(7))
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="a.zarr/[uv] changed while it was being read"):
+        bw.census(part, processes=1)
+
+
+def test_nor_is_a_store_copied_that_is_away_all_along():
+    part = currents().isel(time=slice(7))
+    with out_of_sight(), pytest.raises(bw.BadInput, match="a.zarr"):
+        bw.census(part, processes=1)
+
+
+def test_a_mean_that_is_computed_before_the_job_is_of_the_jobs_own_input():
+    u = currents().u
+    job = bw.Job.like(anomaly := u - u.mean("time"))
+    job.load(anomaly)
+    add_ten()
+    with pytest.raises(bw.BadInput, match="a.zarr/u changed"):
+        job.run(processes=1)
+
+
+@pytest.mark.parametrize("fault, outcome", [("none", "is done"), ("rewritten", "changed"),
+                                            ("out_of_sight", "changed")])
+def test_a_remote_dataset_is_watched_while_the_census_copies_it(tmp_path, script, fault, outcome):
+    currents()
+    os.remove("a.zarr/u/c/2/0/0")
+    job = script("""
+        import contextlib, os, sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            fault = with_fields and sys.argv[2]
+            if fault == "out_of_sight":
+                os.rename("a.zarr/u/c/3", "away")
+            paths = plain(self, folder, with_fields)
+            if fault == "out_of_sight":
+                os.rename("away", "a.zarr/u/c/3")
+            if fault == "rewritten":
+                zarr.open_array("a.zarr/u", mode="r+")[3] += 10
+            return paths
+
+        Description.write = write
+        bw.census(xr.open_zarr(sys.argv[1]).isel(time=slice(7)), processes=1)
+        print("is done", file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr", fault], capture_output=True, text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+def test_a_deleted_file_that_xarray_holds_open_is_not_taken_for_replaced():
+    forecast(1).to_netcdf("a.nc")
+    with xr.open_dataset("a.nc") as file:
+        os.remove("a.nc")
+        Files().inspect([file.sst])

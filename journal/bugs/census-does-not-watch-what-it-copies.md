@@ -1,0 +1,15 @@
+# The census of a sliced Dataset did not watch its input while it copied it
+
+Group: input. Kind: wrong answer. Rank: 1. State: fixed.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** A store was renamed while `bw.census` copied a slice of it. The catalog had 0 eddies for 61,460, with status 0.
+
+**Cause.** xarray read the cells in the script's own process, where Zarr takes a missing chunk for the fill value. The census watched only the copy.
+
+**Fix.** Local files are listed before the copy and after it, and a listed chunk that Zarr cannot find is an error. Of a remote store, each chunk is asked about before it is fetched, and again at the end.
+
+**Test.** `test_changed_input.py::test_a_dataset_is_watched_while_the_census_copies_it`, `test_nor_is_a_store_copied_that_is_away_all_along`, `test_a_remote_dataset_is_watched_while_the_census_copies_it`
+
+**Cost.** Two listings of each local array, or two more requests for each remote chunk. A local store may not be appended to during the copy. Reads by a cluster of `dask.distributed` have only the listings.

@@ -1,0 +1,110 @@
+"""Watches input that the script's own process reads, which no job does: for a copy, or for a mean before the job."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from . import _identity, _stamps
+from ._errors import BadInput
+
+_DOCUMENTS = "zarr.json", ".zarray"
+
+
+def _local_files(path: str) -> dict[str, tuple[int, ...]]:
+    """The file, or all that is in the folder, by relative name. A time of change cannot be put back."""
+    found, waiting, folders = {}, [""], set()
+    while waiting:
+        with contextlib.suppress(OSError):  # then it is missing from one of the two listings
+            name = waiting.pop()
+            about = os.stat(place := os.path.join(path, name) if name else path)
+            found[name] = about.st_ino, about.st_size, about.st_ctime_ns
+            if os.path.isdir(place) and (about.st_dev, about.st_ino) not in folders:  # links may go in a circle
+                folders.add((about.st_dev, about.st_ino))
+                waiting += (os.path.join(name, below) for below in os.listdir(place))
+    return found
+
+
+def _version_of(array: Any, lists_remote: bool) -> tuple[Any, Iterable[str]]:
+    """And the keys of its chunks, if it is of Zarr and is listed. None if its store cannot tell."""
+    if place := _stamps.place_of(array):
+        with contextlib.suppress(Exception):  # each library has its own
+            stamp, chunks = _stamps.stamp_of(place[1], lists_remote)
+            return stamp, chunks or ()
+        return None, ()
+    files = [_local_files(path) for path in _identity.paths_of_leaf(array)]
+    if not (files and type(array).__module__.startswith("zarr")):
+        return files, ()
+    if not files[0].keys() & _DOCUMENTS:
+        raise BadInput(f"{_name_of(array)}: cannot be read, and nor can the metadata of its array; restore the store")
+    return hash(frozenset(files[0].items())), [os.path.join(array.path, name) for name in files[0]]
+
+
+def _name_of(array: Any) -> str:
+    return _stamps.name_if_remote(array) or next(_identity.paths_of_leaf(array), "an input")
+
+
+def _changed(array: Any) -> BadInput:
+    return BadInput(f"{_name_of(array)} changed while it was being read: open it again, and start a new job")
+
+
+class Watch:
+    """Of the files and stores beneath some lazy arrays, from when each is first read.
+
+    Args:
+        lists_remote: whether to list all chunks of a remote array, as is needed if the engine reads it. Otherwise only
+            those count that Zarr fetches, which may be a few of millions.
+    """
+
+    def __init__(self, lists_remote: bool) -> None:
+        self._lists_remote = lists_remote
+        self._versions: dict[int, tuple[Any, Any]] = {}  # by its id, an array and its version
+        self._listed: dict[int, dict[str, Any]] = {}  # by the id of a store, the array to which each key belongs
+        self._fetched: dict[int, tuple[Any, dict[str, Any]]] = {}  # likewise an array, and the versions of keys
+
+    @contextlib.contextmanager
+    def reading(self, lazy_arrays: Iterable[Any]) -> Iterator[None]:
+        """Meanwhile, Zarr takes no chunk for the fill value that was there. Call `check` afterwards."""
+        kinds = set()
+        for stack in (stack for lazy in lazy_arrays for stack in _identity.stacks_under(lazy)):
+            array = stack[-1]._array if type(stack[-1]).__name__ == "ZarrArrayWrapper" else stack[-1]
+            store = _stamps.unwrapped(array.store) if hasattr(array, "metadata") and hasattr(array, "store") else None
+            if id(array) not in self._versions:
+                self._add(array, store)
+            if store is not None:
+                kinds.add(next(kind for kind in type(store).__mro__ if "get" in vars(kind)))
+        with contextlib.ExitStack() as guards:
+            for kind in kinds:  # and not the store itself, which Dask may pickle
+                guards.callback(setattr, kind, "get", kind.get)
+                kind.get = self._guarded(kind.get)
+            yield
+
+    def _add(self, array: Any, store: Any) -> None:
+        version, keys = _version_of(array, self._lists_remote)
+        self._versions[id(array)] = array, version
+        if store is not None:
+            self._listed.setdefault(id(store), {}).update(dict.fromkeys(keys, array))
+            if version and not self._lists_remote and _stamps.is_remote(store):
+                self._fetched.setdefault(id(store), (array, {}))
+
+    def _guarded(self, plain_get: Any) -> Any:
+        async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
+            owner = self._listed.get(id(store), {}).get(key)
+            if id(store) in self._fetched:
+                array, versions = self._fetched[id(store)]
+                owner = array if versions.setdefault(key, await _stamps.version_if_present(store, key)) else None
+            value = await plain_get(store, key, *arguments, **keywords)
+            if value is None and owner is not None:
+                raise _changed(owner)
+            return value
+
+        return get
+
+    def check(self) -> None:
+        for array, version in self._versions.values():
+            if version is not None and _version_of(array, self._lists_remote)[0] != version:
+                raise _changed(array)
+        for array, versions in self._fetched.values():
+            now = _stamps.versions_of(_stamps.unwrapped(array.store), versions)
+            if any(now.get(key) != version for key, version in versions.items()):
+                raise _changed(array)
