@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 338 bugs, 318 are fixed and 20 are open.
+Of 339 bugs, 319 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -99,6 +99,7 @@ Of 338 bugs, 318 are fixed and 20 are open.
 | [A part of a replaced forecast gets its old dates if they all lie within the new range](old-dates-within-a-new-stores-range-pass.md) | wrong answer | 3 | fixed |
 | [One 503 failed a call on what xarray had opened](one-503-fails-a-call-on-xarray-input.md) | broken promise | 3 | fixed |
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
+| [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 

@@ -264,7 +264,8 @@ def lagged(sst, days):
 
 @pytest.mark.parametrize("change", [
     lambda sst: sst.coarsen(time=2, boundary="trim").mean(), lambda sst: sst.resample(time="6h").nearest(),
-    lambda sst: sst.reindex(time=sst.time.values[:2] + np.timedelta64(5, "h"), method="nearest")])
+    lambda sst: sst.reindex(time=sst.time.values[:2] + np.timedelta64(5, "h"), method="nearest"),
+    lambda sst: sst.reindex(time=sst.time.values[:2] - np.timedelta64(12, "h"), method="nearest")])
 def test_nor_are_coordinates_that_it_has_made_from_those_of_the_store(change):
     forecast(1).to_zarr("latest.zarr")
     changed = change(opened_forecast())
