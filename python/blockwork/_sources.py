@@ -11,6 +11,8 @@ from ._errors import BadInput
 from ._grid import Grid
 from ._lazy import Corner
 
+_computed_types: dict[str, np.dtype] = {}  # by the names of Dask's arrays
+
 
 def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
     """The one of float32, float64, int64 and uint64 in which the algorithms hold such values exactly."""
@@ -21,9 +23,16 @@ def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
     return np.dtype(np.float32 if np.can_cast(dtype, np.float32) else np.float64)
 
 
-def _is_interpolated(cells: Any) -> bool:
-    """Whether it is an array of Dask that comes from xarray's `interp`, which declares float32 but computes float64."""
-    return any(str(name).startswith("interpnd") for name in getattr(getattr(cells, "dask", None), "layers", ()))
+def _gives_doubles(cells: Any) -> bool:
+    """Whether an array of Dask that declares float32 computes float64, as it may after xarray's `interp`.
+
+    That depends on the method and on all later steps, so its first chunk decides, as it does for Dask's own result.
+    """
+    if not any(str(name).startswith("interpnd") for name in getattr(getattr(cells, "dask", None), "layers", ())):
+        return False
+    if cells.name not in _computed_types:
+        _computed_types[cells.name] = cells.blocks[(0,) * cells.ndim].compute(scheduler="synchronous").dtype
+    return _computed_types[cells.name] == np.float64
 
 
 def type_of(variable: Any) -> np.dtype:
@@ -33,7 +42,7 @@ def type_of(variable: Any) -> np.dtype:
         factors = [np.asarray(variable.getncattr(name)).dtype for name in packing]
         return np.result_type(variable.dtype, np.float32, *(one for one in factors if one.kind in "fiu"))
     cells = getattr(getattr(variable, "variable", None), "_data", variable)
-    if variable.dtype == np.float32 and _is_interpolated(cells):
+    if variable.dtype == np.float32 and _gives_doubles(cells):
         return np.dtype(np.float64)
     is_masked = isinstance(getattr(cells, "_meta", variable), np.ma.MaskedArray)
     return np.result_type(variable.dtype, np.float32) if is_masked else np.dtype(variable.dtype).newbyteorder("=")

@@ -140,3 +140,11 @@ def test_an_interpolation_has_the_doubles_that_xarray_computes_though_it_declare
     lazy = then(cells.interp(x=[0.1, 1.1, 2.1, 2.7]))
     assert lazy.dtype == np.float32
     assert by_a_call(lazy) == float(lazy.values.max())
+
+
+@pytest.mark.parametrize("make", [
+    lambda cells: cells.where(cells.interp(x=cells.x) > 0), lambda cells: cells.interp(x=cells.x, method="nearest"),
+    lambda cells: cells.interp(x=cells.x).astype("f8").astype("f4")], ids=["mask", "nearest", "cast"])
+def test_but_floats_are_compared_as_floats_though_their_graph_has_an_interpolation(make):
+    lazy = make(xr.DataArray(np.float32([28.1, 28.1, 1, 29]), {"x": np.arange(4.)}).chunk(2))
+    assert bw.label(lazy, above=28.1, processes=1).cells.sum() == (lazy.values > 28.1).sum() == 1
