@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 340 bugs, 320 are fixed and 20 are open.
+Of 341 bugs, 321 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -353,6 +353,7 @@ Of 340 bugs, 320 are fixed and 20 are open.
 | [Some workers transpose the grid](blocks-learn-different-axes.md) | wrong answer | 2 | fixed |
 | [Blocks shared a record, or a strided view, of the script's array](blocks-share-a-record-of-the-script.md) | wrong answer | 2 | fixed |
 | [A DataArray in a state was written and reduced by position](dataarray-in-a-state-is-written-transposed.md) | wrong answer | 2 | fixed |
+| [`map_overlap` missed seams in density if land was 0, or another field was float32](depth-check-is-blind-on-density-beside-land.md) | wrong answer | 2 | fixed |
 | [`map_overlap` took seams in float64 density for rounding](depth-check-is-blind-on-density.md) | wrong answer | 2 | fixed |
 | [`map_overlap` took the rounding of a function's own weights for too little depth](depth-check-refuses-the-rounding-of-weights.md) | broken promise | 2 | fixed |
 | [One C++ job's result answers for another job's gather](gather-of-another-job-is-answered.md) | wrong answer | 2 | fixed |

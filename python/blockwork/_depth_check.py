@@ -32,8 +32,11 @@ def _largest(*arrays: np.ndarray) -> float:
     return max(float(np.abs(array[np.isfinite(array)] * 1.0).max(initial=0)) for array in arrays)
 
 
-def _range_of(array: np.ndarray) -> float:
-    values = array[np.isfinite(array)]
+def _range_of(result: np.ndarray, nudged: list[np.ndarray]) -> float:
+    """Of the cells that follow the input. A constant for land may lie far from them."""
+    follows = (nudged[0] != result) | (nudged[1] != result)
+    values = result[np.isfinite(result) & follows]
+    values = values if values.size else result[np.isfinite(result)]
     return _largest(values - values[:1])
 
 
@@ -47,10 +50,9 @@ def _nudged(array: np.ndarray, direction: int) -> np.ndarray:
     return (array * (1 + signs * 2.0 ** -23)).astype(array.dtype)
 
 
-def _are_doubles(arrays: list[np.ndarray]) -> bool:
-    """Whether all that a nudge moves are float64, and it moves some."""
-    moved = [array for array in arrays if array.dtype.kind == "f" and (abs(array - np.rint(array)) > 0).any()]
-    return bool(moved) and all(array.itemsize == 8 for array in moved)
+def _has_doubles(arrays: list[np.ndarray]) -> bool:
+    """Whether a nudge moves one of float64."""
+    return any(array.dtype == np.float64 and (abs(array - np.rint(array)) > 0).any() for array in arrays)
 
 
 def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.ndarray) -> float:
@@ -235,8 +237,8 @@ class DepthCheck:
                       for whole, cells in ((box, ours), (other_box, other))]
             tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
             finer = tolerance
-            least = _NEGLIGIBLE * max(tolerance, _range_of(ours))
-            if _differences(ours, other, least).any() and _are_doubles(read(box)):
+            least = _NEGLIGIBLE * max(tolerance, _range_of(ours, trials[0][2]))
+            if _differences(ours, other, least).any() and _has_doubles(read(box)):
                 finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
             differs = _differences(ours, other, finer)
             for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error

@@ -248,6 +248,33 @@ def test_a_large_offset_does_not_hide_too_little_depth(func):
         bw.map_overlap(func, DENSITY[:1], depth=0, blocks={"lat": 2}, output="out.nc", processes=2)
 
 
+def smoothed_sea(cells, dx):
+    sea = np.isfinite(cells)
+    total, weight = (ndimage.uniform_filter(part, (1, 9, 9)) for part in (np.where(sea, cells, 0), 1. * sea))
+    return np.divide(total, weight, out=np.zeros_like(total), where=sea)
+
+
+@pytest.mark.parametrize("func, dtype", [(smoothed_sea, "f8"), (lambda cells, dx: ndimage.laplace(cells) / dx, "f4")],
+                         ids=["0 on land", "spacing in float32"])
+def test_nor_does_it_with_a_constant_for_land_or_another_field_of_floats(func, dtype):
+    density = (1027.8 + 0.4 * (DENSITY[:1] - 1027.8)).where(DENSITY.lon != DENSITY.lon[DENSITY.lon.size // 2])
+    fields = density, xr.full_like(density, 1.1, dtype)
+    options = dict(periodic="lat", blocks={"lat": 2}, output="out.nc", processes=2)
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lat")):
+        bw.map_overlap(func, *fields, depth={"lat": int(func is smoothed_sea)}, **options)
+    bw.map_overlap(func, *fields, depth={"lat": 4}, **options)
+
+
+@pytest.mark.parametrize("func", [
+    lambda cells, dx: ndimage.uniform_filter(cells, (1, 3, 3)) / dx,
+    lambda cells, dx: (cells - signal.fftconvolve(cells, np.ones((1, 3, 3), "f4") / 9, "same", axes=(1, 2))) / dx],
+    ids=["running sum", "transform"])
+@pytest.mark.parametrize("field", [DENSITY, WAVES], ids=["offset", "waves"])
+def test_the_rounding_of_floats_beside_a_field_of_doubles_is_not_too_little_depth(field, func):
+    bw.map_overlap(func, field.astype("f4"), xr.full_like(field, 1.1), depth={"lat": 1, "lon": 1},
+                   periodic=["lat", "lon"], blocks={"lat": 4, "lon": 2}, output="out.nc", processes=2)
+
+
 @pytest.mark.parametrize("field", [DENSITY, WAVES, DENSITY.astype("f4").astype(float)], ids=["offset", "waves", "cast"])
 @pytest.mark.parametrize("func", [
     lambda cells: ndimage.uniform_filter(cells, (1, 3, 3)),
