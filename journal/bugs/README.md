@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 341 bugs, 321 are fixed and 20 are open.
+Of 342 bugs, 322 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -357,6 +357,7 @@ Of 341 bugs, 321 are fixed and 20 are open.
 | [`map_overlap` took seams in float64 density for rounding](depth-check-is-blind-on-density.md) | wrong answer | 2 | fixed |
 | [`map_overlap` took the rounding of a function's own weights for too little depth](depth-check-refuses-the-rounding-of-weights.md) | broken promise | 2 | fixed |
 | [One C++ job's result answers for another job's gather](gather-of-another-job-is-answered.md) | wrong answer | 2 | fixed |
+| [The generators of an ensemble gave each worker the same numbers, if they were as many as the blocks](generators-of-members-repeat.md) | wrong answer | 2 | fixed |
 | [A float32 field with an `interp` anywhere in its graph was compared as float64](interp-in-the-graph-moves-a-threshold.md) | wrong answer | 2 | fixed |
 | [Any call refused a lazy float32 field after `interp`](interp-of-float32-is-refused.md) | broken promise | 2 | fixed |
 | [`job.label` selects other cells than NumPy does](label-step-rounds-its-bound.md) | wrong answer | 2 | fixed |

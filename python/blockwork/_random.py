@@ -6,6 +6,7 @@ replay would draw others. So a shared generator is seeded before each callback, 
 
 import functools
 import itertools
+import pickle
 import random
 from collections.abc import Callable, Sequence
 from types import FunctionType
@@ -15,9 +16,12 @@ import numpy as np
 import numpy.random
 
 from ._code import is_analysts, names_in_code
+from ._errors import BadInput
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 _MAX_SEEDED_FOR_OTHER_BLOCKS = 64
+_MAX_SEEDED_WITHOUT_ID = 1024  # if no callback names `block.id`, the list is hardly one for each block
+_WATCHED_OF_OTHER_BLOCKS = 8
 
 
 def _generator_behind(value: Any) -> Any:
@@ -52,9 +56,16 @@ def _spawn_key_setter(generator: Any) -> Callable[..., None]:
     return set_key
 
 
-def _calls_spawn(value: Any) -> bool:
-    return (type(value) is FunctionType and is_analysts(value.__globals__.get("__name__", ""))
-            and "spawn" in names_in_code(value.__code__))
+def _names(name: str, reachable: Sequence[Any]) -> bool:
+    """Whether the analyst's code has that name."""
+    return any(type(value) is FunctionType and is_analysts(value.__globals__.get("__name__", ""))
+               and name in names_in_code(value.__code__) for value in reachable)
+
+
+def _state_of(generator: Any) -> Any:
+    if isinstance(generator, random.Random):
+        return generator.getstate()
+    return pickle.dumps(getattr(generator, "_bit_generator", generator).state)
 
 
 def _seeder_of(generator: Any) -> Callable[[int], None]:
@@ -98,22 +109,28 @@ def _resetter_of(generator: Any) -> Callable[[], None]:
 class _OneForEachBlock:
     """A list of generators, for `generators[block.id]`. A block is loaded with its own as the script made it.
 
-    Of a long list only the block's own is seeded, or a step would take time with the square of the blocks.
+    Of a long list only the block's own is seeded, or a step would take time with the square of the blocks. A few
+    of the others are watched during each callback, since their numbers would depend on the worker.
     """
 
-    def __init__(self, generators: list[Any]) -> None:
+    def __init__(self, generators: list[Any], max_seeded: int) -> None:
+        self._generators, self._is_long = generators, len(generators) > max_seeded
         self._resetters = list(map(_resetter_of, generators))
         self._seeders = list(map(_seeder_of, generators))
         for reset in self._resetters:
             reset()
 
-    def seed(self, seed: int, lent: Any) -> None:
+    def seed(self, seed: int, lent: Any) -> list[tuple[Any, Any]]:
+        """Returns some generators that it has not seeded, with their states."""
         block = lent.id() if hasattr(lent, "id") else None  # a condition has none
-        is_long = block is not None and len(self._seeders) > _MAX_SEEDED_FOR_OTHER_BLOCKS
+        is_long = block is not None and self._is_long
         for seeder in [self._seeders[block]] if is_long else self._seeders:
             seeder(seed)
         if block is not None and lent.round() == 0:
             self._resetters[block]()
+        count = len(self._generators)
+        others = {(seed + i * count // _WATCHED_OF_OTHER_BLOCKS) % count for i in range(_WATCHED_OF_OTHER_BLOCKS)}
+        return [(self._generators[i], _state_of(self._generators[i])) for i in others if is_long and i != block]
 
 
 class Generators:
@@ -134,7 +151,7 @@ class Generators:
         for legacy in [one for one in distinct.values() if isinstance(one, np.random.RandomState)]:
             distinct.pop(id(legacy._bit_generator), None)
         # A sequence changes only by spawning, and a script may have one for each of a million members.
-        spawns = any(map(_calls_spawn, reachable))
+        spawns = _names("spawn", reachable)
         owned = {id(_sequence_of(one)) for one in distinct.values() if isinstance(one, np.random.BitGenerator)}
         distinct = {key: one for key, one in distinct.items()
                     if not isinstance(one, np.random.SeedSequence) or (spawns and key not in owned)}
@@ -143,7 +160,8 @@ class Generators:
             if type(value) in (list, tuple) and len(value) == block_count > 1:
                 own = set(ids := [id(_generator_behind(one)) for one in value]) & distinct.keys()
                 if len(own) == block_count:
-                    self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids))))
+                    max_seeded = _MAX_SEEDED_FOR_OTHER_BLOCKS if _names("id", reachable) else _MAX_SEEDED_WITHOUT_ID
+                    self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids)), max_seeded))
         self._seeders = list(map(_seeder_of, distinct.values()))
 
     def seeded(self, call: Callable) -> Callable:
@@ -154,8 +172,11 @@ class Generators:
             seed = lent.seed() ^ salt
             for seeder in self._seeders:
                 seeder(seed)
-            for generators in self._lists:
-                generators.seed(seed, lent)
-            return call(lent, *arguments)
+            unseeded = [one for generators in self._lists for one in generators.seed(seed, lent)]
+            returned = call(lent, *arguments)
+            if any(_state_of(generator) != state for generator, state in unseeded):
+                raise BadInput("a list has as many generators as the job has blocks, so each block may draw only from "
+                               "[block.id]: use np.random.default_rng([block.seed, member]) instead, or other blocks")
+            return returned
 
         return seed_and_call

@@ -54,8 +54,15 @@ def _referents(value: Any) -> list[Any]:
         return [*named, *in_modules, value.__defaults__, value.__kwdefaults__, vars(value)]
     if isinstance(value, type):
         return [*vars(value).values(), *value.__bases__] if is_analysts(value.__module__) else []
-    if isinstance(value, np.ndarray):
+    if isinstance(value, (np.ndarray, np.void)):
+        if value.dtype.names:
+            return [np.asarray(value)[name] for name in value.dtype.names if value.dtype[name].hasobject]
         return value.ravel().tolist() if value.dtype.kind == "O" else []
+    if (xarray := sys.modules.get("xarray")) and isinstance(value, (xarray.DataArray, xarray.Dataset, xarray.Variable)):
+        variables = [getattr(value, "variable", value)] if not isinstance(value, xarray.Dataset) else [
+            *value.variables.values()]
+        return [*(one._attrs for one in variables), getattr(value, "_attrs", None),
+                *(one._data for one in variables if isinstance(one._data, np.ndarray) and one.dtype.hasobject)]
     if (pandas := sys.modules.get("pandas")) and isinstance(value, (pandas.DataFrame, pandas.Series)):
         table = pandas.DataFrame(value)  # as lists, since a column may have a generator for each block
         return [table.iloc[:, i].tolist() for i, dtype in enumerate(table.dtypes) if dtype == object]

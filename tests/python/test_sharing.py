@@ -321,3 +321,34 @@ def test_a_view_of_a_standard_array_becomes_each_blocks_own_too(run):
 @pytest.mark.parametrize("share", [lambda _: np.from_dlpack(ZEROS), lambda _: np.from_dlpack(ZEROS)[1:]])
 def test_so_does_an_array_from_dlpack(run, share):
     test_an_array_that_many_blocks_take_becomes_each_ones_own(run, share, lambda own: own)
+
+
+@pytest.mark.parametrize("make, draw", [
+    (lambda seed: xr.DataArray(np.array([np.random.default_rng(seed)])), lambda held: held.values[0].random()),
+    (lambda seed: xr.Dataset(attrs={"rng": np.random.default_rng(seed)}), lambda held: held.attrs["rng"].random()),
+    (lambda seed: np.array([(np.random.default_rng(seed),)], [("rng", "O")]), lambda held: held["rng"][0].random())],
+    ids=["DataArray", "attribute", "record"])
+def test_generators_in_xarrays_objects_and_in_records_are_seeded_too(run, make, draw):
+    test_generators_that_are_spawned_or_imported_in_a_callback_are_seeded_too(run, make, draw)
+
+
+def test_every_block_may_draw_from_all_members_though_they_are_as_many_as_the_blocks(run):
+    members = [np.random.default_rng(member) for member in range(70)]
+    job = bw.Job(blocks=70)
+    job.load(lambda: None)
+    drawn = job.gather(lambda _: [member.random() for member in members])
+    assert len(set(run(job).get(drawn))) == 70 * 70
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+def test_but_of_a_long_list_that_may_have_one_for_each_block_only_from_its_own(run, make):
+    def numbers(offsets):
+        generators = list(map(make, range(70)))
+        job = bw.Job(blocks=70)
+        job.load(lambda block: [generators[block.id - offset].random() for offset in offsets])
+        drawn = job.gather(list)
+        return run(job).get(drawn)
+
+    assert numbers([0]) == [make(block).random() for block in range(70)]
+    with pytest.raises(bw.BadInput, match=r"only from \[block.id\]"):
+        numbers(range(70))
