@@ -39,9 +39,15 @@ bool is_buffer(PyObject* object) {
   return is_array(object) || PyByteArray_Check(object) || is_instance(object, standard_array);
 }
 
-bool is_from_dlpack(PyObject* base) {
-  const char* name = PyCapsule_CheckExact(base) ? PyCapsule_GetName(base) : nullptr;
-  return name != nullptr && std::string_view(name).starts_with("numpy_dltensor");
+// Whether an array's base may lend it memory that is somebody else's, without showing whose. A
+// capsule is how compiled code hands over what it has allocated, unless it is one of DLPack.
+bool may_lend_unseen(nb::handle base) {
+  if (PyCapsule_CheckExact(base.ptr())) {
+    const char* name = PyCapsule_GetName(base.ptr());
+    return name != nullptr && std::string_view(name).starts_with("numpy_dltensor");
+  }
+  return !base.is_none() && !PyBytes_Check(base.ptr()) &&
+         !std::string_view(nb::type_name(base.type()).c_str()).starts_with("nanobind.");
 }
 
 bool holds_objects(nb::handle array) {
@@ -116,13 +122,13 @@ class ReferenceCounts {
     if (is_buffer(base.ptr()) || is_record(base.ptr())) return add(base.ptr());
     if (PyMemoryView_Check(base.ptr())) {  // as from np.frombuffer
       const nb::object exporter = base.attr("obj");
-      if (is_buffer(exporter.ptr())) add(exporter.ptr());
+      if (is_buffer(exporter.ptr())) return add(exporter.ptr());
+      if (may_lend_unseen(exporter)) borrowed_.insert(array.ptr());
       return;
     }
-    // A capsule does not show whose memory it holds, so the array counts as shared.
-    if (is_from_dlpack(base.ptr())) borrowed_.insert(array.ptr());
     // As from as_strided.
     if (!base.is_none() && nb::hasattr(base, "__array_interface__")) return add(base.ptr());
+    if (may_lend_unseen(base)) borrowed_.insert(array.ptr());  // as from numba
     if (!holds_objects(array)) return;
     if (!base.is_none()) return add(base.ptr());
     for (const nb::handle element : call_back(objects_in, array)) add(element.ptr());

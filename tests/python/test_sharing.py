@@ -10,6 +10,7 @@ import sys
 from types import SimpleNamespace
 
 import dask.array
+import numba
 import numpy as np
 import pandas as pd
 import pytest
@@ -352,3 +353,11 @@ def test_but_of_a_long_list_that_may_have_one_for_each_block_only_from_its_own(r
     assert numbers([0]) == [make(block).random() for block in range(70)]
     with pytest.raises(bw.BadInput, match=r"only from \[block.id\]"):
         numbers(range(70))
+
+
+@pytest.mark.parametrize("library", ["numba", "ctypes"])
+def test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too(run, library):
+    view = numba.njit(lambda cells: cells[1:]) if library == "numba" else (
+        lambda cells: np.ctypeslib.as_array(np.ctypeslib.as_ctypes(cells))[1:])
+    view(ZEROS)
+    test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: view(ZEROS), lambda own: own)
