@@ -19,6 +19,7 @@ from typing import Any
 
 from . import _engine
 from ._node import HANDOVER_VARIABLE
+from ._retries import repeated
 from ._stamps import Chunks, Header, header_of, noting_chunks, stamp_of
 
 # If a batch system's SIGTERM ended it, its worker would end too, and the job could not save first.
@@ -125,7 +126,7 @@ def serve(descriptor: int) -> None:
         while True:
             function, arguments = connection.recv()
             try:
-                reply = None, function(*arguments)
+                reply = None, repeated(functools.partial(function, *arguments))
             except Exception as error:
                 reply = type(error).__name__, str(error)
             connection.send(reply)

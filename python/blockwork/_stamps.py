@@ -17,6 +17,8 @@ import urllib.request
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+from ._retries import repeated, repeated_async
+
 Header = tuple[tuple[int, ...], str]
 
 _VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
@@ -160,7 +162,8 @@ async def _version_of_key(store: Any, key: str) -> Version:
     """Raises FileNotFoundError."""
     if hasattr(store, "fs"):
         store.fs.invalidate_cache()
-        return Version.of(await store.fs._info(f"{store.path.rstrip('/')}/{key}" if store.path else key))
+        path = f"{store.path.rstrip('/')}/{key}" if store.path else key
+        return Version.of(await repeated_async(lambda: store.fs._info(path)))
     if type(store).__name__ == "ObjectStore":
         return Version.of(await store.store.head_async(key))
     if not await store.exists(key):
@@ -233,11 +236,11 @@ def stamp_of(place: Any, with_chunks: bool = False) -> tuple[str, Chunks | None]
     if place is None:
         return "", None
     if isinstance(place, str):
-        return _stamp_of_url(place), None
+        return repeated(lambda: _stamp_of_url(place)), None
     if isinstance(place, tuple):
         file_system, path = place
         file_system.invalidate_cache()
-        return _stamp_from(file_system.info(path)), None
+        return _stamp_from(repeated(lambda: file_system.info(path))), None
     from zarr.core.sync import sync  # a store's connections belong to Zarr's event loop
 
     return sync(_stamp_of_array(place, with_chunks))
@@ -251,7 +254,7 @@ def noting_chunks(array: Any) -> Iterator[list[tuple[str, Version | None]]]:
     plain_get = store.get
 
     async def get(key: str, *arguments: Any, **keywords: Any) -> Any:
-        value = await plain_get(key, *arguments, **keywords)
+        value = await repeated_async(lambda: plain_get(key, *arguments, **keywords))
         try:
             seen.append((key, None if value is None else await _version_of_key(store, key)))
         except FileNotFoundError:

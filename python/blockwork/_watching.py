@@ -7,6 +7,7 @@ from typing import Any
 
 from . import _identity, _stamps
 from ._errors import BadInput
+from ._retries import repeated_async
 
 _DOCUMENTS = "zarr.json", ".zarray"
 
@@ -93,7 +94,7 @@ class Watch:
             if id(store) in self._fetched:
                 array, versions = self._fetched[id(store)]
                 owner = array if versions.setdefault(key, await _stamps.version_if_present(store, key)) else None
-            value = await plain_get(store, key, *arguments, **keywords)
+            value = await repeated_async(lambda: plain_get(store, key, *arguments, **keywords))
             if value is None and owner is not None:
                 raise _changed(owner)
             return value

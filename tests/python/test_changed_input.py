@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import itertools
 import operator
 import os
 import subprocess
@@ -474,3 +475,17 @@ def test_a_deleted_file_that_xarray_holds_open_is_not_taken_for_replaced():
     with xr.open_dataset("a.nc") as file:
         os.remove("a.nc")
         Files().inspect([file.sst])
+
+
+@pytest.mark.parametrize("field", ["sst", "sst - sst.mean('time')"])
+def test_503s_do_not_fail_a_job_whose_store_fsspec_reads(tmp_path, script, monkeypatch, field):
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "20")  # the pauses are a fiftieth of it
+    forecast(1).to_zarr("a.zarr")
+    job, asked = script(f"""
+        import sys, xarray as xr, blockwork as bw
+        sst = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "Bearer x"}}}}).sst
+        print(float(bw.reduce({field}, "max", processes=1)))
+        """), itertools.count()
+    with serving(tmp_path, fault=lambda path: 503 if "sst/c/" in path and next(asked) % 4 < 3 else None) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.stdout == ("3.0\n" if field == "sst" else "1.0\n"), done.stderr

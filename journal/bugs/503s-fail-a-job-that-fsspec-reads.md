@@ -1,0 +1,15 @@
+# A few seconds of 503s failed a job whose store was read by fsspec
+
+Group: input. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** A store that was opened with a header of its own answered 503 for 5 s. The job failed at once, and blamed a block.
+
+**Cause.** The reading process made each request once. fsspec also turns a failure to ask about a file into FileNotFoundError, which was taken for an absent chunk.
+
+**Fix.** A request that meets a status of 429 or over 499, or a broken connection, is repeated for as long as the engine would repeat its own.
+
+**Test.** `test_changed_input.py::test_503s_do_not_fail_a_job_whose_store_fsspec_reads`
+
+**Cost.** A server that stays down fails such a job only after the timeout for input.
