@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 344 bugs, 324 are fixed and 20 are open.
+Of 344 bugs, 325 are fixed and 19 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -49,7 +49,6 @@ Of 344 bugs, 324 are fixed and 20 are open.
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
-| [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | open |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [The census of a sliced Dataset did not watch its input while it copied it](census-does-not-watch-what-it-copies.md) | wrong answer | 1 | fixed |
 | [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
@@ -97,6 +96,7 @@ Of 344 bugs, 324 are fixed and 20 are open.
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
+| [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
 | [A part of a replaced forecast gets its old dates if they all lie within the new range](old-dates-within-a-new-stores-range-pass.md) | wrong answer | 3 | fixed |
 | [One 503 failed a call on what xarray had opened](one-503-fails-a-call-on-xarray-input.md) | broken promise | 3 | fixed |
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |

@@ -1,6 +1,6 @@
 # netCDF4 reads another version of a remote file unnoticed, if that is put back in time
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The developer of [an earlier fix](resume-publishes-what-netcdf4-read-from-another-version.md), by reading.
 
@@ -8,8 +8,8 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** The library makes its own requests, and its variables cannot be sent to the reading process.
 
-**Attempts.** The file is compared before each state is saved, and at the end. Nothing was built to see the library's own replies.
-
-**To avoid it.** Open the URL with `bw.open`, or through xarray.
+**Fix.** A worker wraps the function with which netCDF4 begins each read, and compares the file there too. As with other libraries, a file that is replaced and put back within one read is not seen.
 
 **Test.** `test_remote.py::test_another_version_of_a_file_that_a_library_reads_is_not_taken_for_data[netCDF4]`
+
+**Cost.** One more request for each read.

@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_remote.py::test_what_netcdf4_read_from_another_version_is_not_saved_for_a_resume`
 
-**Cost.** One request for each such file and each state that is saved. A file that is replaced and put back between two of those checks is [still not seen](netcdf4-reads-a-file-that-is-put-back.md).
+**Cost.** One request for each such file and each state that is saved. A file that is replaced and put back between two of those checks was [still not seen](netcdf4-reads-a-file-that-is-put-back.md).

@@ -7,6 +7,7 @@ leaves every read of such an array to a `ReaderProcess` of its own.
 import contextlib
 import dataclasses
 import pickle
+import sys
 from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
@@ -153,17 +154,30 @@ class RemoteInput(contextlib.AbstractContextManager):
             if place.whole_stamp not in ("", now):
                 raise _changed(place)
 
-    def _check_unseen_reads(self) -> None:
+    def _check_unseen_reads(self, only: str | None = None) -> None:
         """The file may be put back before a resume, so what was read from another must not be saved."""
-        places = [place for place in self._read_unseen.values() if place.stamp]
+        places = [place for url, place in self._read_unseen.items() if place.stamp and only in (None, url)]
         for place, (now, _) in zip(places, self._stamps(False, places) if places else ()):
             if now != place.stamp:
                 raise _changed(place)
+
+    def _check_before_reads_of_netcdf4(self) -> None:
+        """Its variables cannot be changed, but each read begins with a call of this function."""
+        def checking(*arguments: Any, **keywords: Any) -> Any:
+            if (group := arguments[3] if len(arguments) > 3 else keywords.get("grp")) is not None:
+                self._check_unseen_reads(only=group.filepath())
+            return plain(*arguments, **keywords)
+
+        module = sys.modules["netCDF4._netCDF4"]
+        if plain := getattr(module, "_StartCountStride", None):  # tests/python/test_remote.py would notice
+            module._StartCountStride = checking
 
     def start_worker(self) -> None:
         """Changes the class of the worker's copy of each array, so that all routes to its cells are covered."""
         self._reader = _reader_process.ReaderProcess()
         _state.check_before_saving(self._check_unseen_reads)
+        if self._read_unseen:
+            self._check_before_reads_of_netcdf4()
         for array, pickled, place in self._arrays:
             kind = type(array)
             selections = _SELECTIONS_OF_ZARR if kind.__module__.startswith("zarr") else []

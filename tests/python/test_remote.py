@@ -327,8 +327,7 @@ def test_another_version_of_a_chunk_that_the_engine_has_listed_is_not_taken_for_
 
 
 @pytest.mark.parametrize("source", [
-    SOURCES["h5netcdf"], pytest.param("import netCDF4\nu = netCDF4.Dataset(url + '/u.nc#mode=bytes')['u']",
-                                      marks=pytest.mark.known_issue("netcdf4-reads-a-file-that-is-put-back"))],
+    SOURCES["h5netcdf"], "import netCDF4\nu = netCDF4.Dataset(url + '/u.nc#mode=bytes')['u']"],
     ids=["h5netcdf", "netCDF4"])
 def test_another_version_of_a_file_that_a_library_reads_is_not_taken_for_data(analyse, source):
     job = analyse(source, READING_ANOTHER_VERSION.format("u"))
