@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 344 bugs, 325 are fixed and 19 are open.
+Of 344 bugs, 326 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -257,7 +257,6 @@ Of 344 bugs, 325 are fixed and 19 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | open |
 | [A colleague had a job delete a private folder, by giving it the name of a seal](a-folder-named-as-a-seal-is-deleted.md) | security | 1 | fixed |
 | [`bw.census` returned a colleague's catalog](census-reads-its-catalog-from-a-colleagues-directory.md) | security | 1 | fixed |
 | [A colleague had a job delete files in its owner's home](colleague-deletes-private-files-through-the-staging-area.md) | security | 1 | fixed |
@@ -281,6 +280,7 @@ Of 344 bugs, 325 are fixed and 19 are open.
 | [A server that never ended its reply filled the machine's memory](endless-reply-fills-the-memory.md) | crash | 3 | fixed |
 | [There was no warning of a ledger in an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) | broken promise | 3 | fixed |
 | [There was no warning of an etcd without TLS on loopback](no-warning-of-an-open-etcd-on-loopback.md) | broken promise | 3 | fixed |
+| [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | fixed |
 
 ## After any fault a job goes on, pauses and says why, or fails
 

@@ -1,6 +1,6 @@
 # Two presigned URLs with one name and one ETag are read as one file
 
-Group: security. Kind: wrong answer. Rank: 3. State: open.
+Group: security. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A tester of the fixes for security, by reading.
 
@@ -8,8 +8,9 @@ Group: security. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** A presigned URL is named without its signature, and a later signature replaces an earlier one.
 
-**Attempts.** [In one list they are refused](urls-that-differ-in-their-signature-are-one-file.md). Between calls, that would refuse a signature that was only renewed. Each opened file would have to keep its own, which was not built.
+**Fix.** The signatures of S3, CloudFront, Google and Azure never say which file is meant, so they may still be renewed. For any other, an opened file keeps a digest of its own, and refuses to make a request with another.
+Such a URL that xarray has opened is read by xarray's own library, with its own signature.
 
-**To avoid it.** Download files that the server tells apart only by their signatures.
+**Test.** `test_changed_input.py::test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file`, `test_nor_are_they_in_jobs`
 
-**Test.** `test_changed_input.py::test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file`
+**Cost.** Once such a link has been opened with a renewed signature, variables from the earlier opening must be opened again.

@@ -13,6 +13,6 @@ would still have one name are refused.
 
 **Test.** `signed_urls_test.cpp`: `ASignatureThatStandsAloneMaySayWhichFileItIs`, `TwoThatWouldHaveOneNameAreRefused`
 
-**Review.** A tester gave two such URLs to separate calls. They were refused, [unless their ETags were equal](signed-urls-with-one-name-and-etag-are-one-file.md).
+**Review.** A tester gave two such URLs to separate calls. They were refused, [unless their ETags were equal](signed-urls-with-one-name-and-etag-are-one-file.md), which is fixed.
 
 **Cost.** That refusal. A resume needs the same lone signature again.

@@ -18,8 +18,9 @@ namespace bw::io {
 // What tells the file that was inspected from any other that has had its name.
 struct FileVersion {
   FileStamp stamp;
-  std::string etag{};  // of an object
-  FileStamp inode{};   // of a local file. It is the same, unless that may be a copy.
+  std::string etag{};       // of an object
+  FileStamp inode{};        // of a local file. It is the same, unless that may be a copy.
+  std::string signature{};  // of a URL; see objects::unknown_signature_of
 };
 
 // A file that is open for reading: a LocalFile, or a RemoteFile if its path is a URL. Any thread

@@ -51,6 +51,12 @@ bool comes_with_a_signature(const Parameter& one) {
          std::ranges::count(names, one.name) > 0;
 }
 
+bool is_of_a_cloud(const Parameter& one) {
+  constexpr std::array names{"awsaccesskeyid", "googleaccessid", "key-pair-id", "sv"};
+  return one.name.starts_with("x-amz-") || one.name.starts_with("x-goog-") ||
+         std::ranges::count(names, one.name) > 0;
+}
+
 bool may_be_secret(const Parameter& one) {
   const auto is_in_name = [&](const char* word) { return one.name.find(word) != none; };
   return (is_signature(one) ||
@@ -132,6 +138,14 @@ std::string with_signature(const std::string& name) {
     }
     return name;
   });
+}
+
+std::string unknown_signature_of(const std::string& name) {
+  if (!is_web(name)) return "";
+  const std::string url = with_signature(name);
+  if (url == name) return "";
+  const std::string query = url.substr(url.find('?') + 1);
+  return std::ranges::any_of(parameters_of(query), is_of_a_cloud) ? "" : md5_in_hex(query);
 }
 
 }  // namespace bw::objects

@@ -20,4 +20,8 @@ std::string keep_signature(const std::string& url);
 // The URL to ask for. What lies beneath a signed name, as a chunk does in a store, is signed alike.
 std::string with_signature(const std::string& name);
 
+// A digest of the signature that `name` has now, or empty if it has none or one of a known cloud.
+// Those never say which file is meant, so only they are sure to have been renewed when they change.
+std::string unknown_signature_of(const std::string& name);
+
 }  // namespace bw::objects

@@ -66,7 +66,9 @@ def _s3_url(path: str, options: Mapping[str, Any]) -> str:
 
 
 def _web_url(url: str, options: Mapping[str, Any]) -> str:
-    if is_url(url) and "?" in url and not re.search(r"[*[]", url.partition("?")[0]):
+    # Another signature than a cloud's may say which file is meant, so the library must keep it.
+    is_of_a_cloud = re.search("(?i)[?&](x-amz-|x-goog-|awsaccesskeyid=|googleaccessid=|key-pair-id=|sv=)", url)
+    if is_url(url) and is_of_a_cloud and not re.search(r"[*[]", url.partition("?")[0]):
         url, = _engine.expand_urls([url])  # which takes off a signature
     require(is_url(url) and options.keys() <= _HARMLESS and not re.search("[?#@]", url))
     return url

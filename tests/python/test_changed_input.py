@@ -191,7 +191,6 @@ job.run(processes=1, dir="../job")
     assert done.returncode != 0 and "sst/c/2/" in done.stderr.splitlines()[-1], done.stderr
 
 
-@pytest.mark.known_issue("signed-urls-with-one-name-and-etag-are-one-file")
 def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
     monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))  # as where it is a size and a time
     for day in 1, 2:
@@ -204,6 +203,26 @@ def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, s
     with serving(tmp_path) as url:
         done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
     assert done.stdout in ("", "1.0 2.0\n")
+
+
+@pytest.mark.parametrize("opening, printed", [
+    ("bw.open(url, 'sst')", "2.0\n"),
+    ("xr.open_dataset(fsspec.open(url, encoded=True).open(), engine='h5netcdf').sst", "2.0\n1.0\n")],
+    ids=["the engine", "xarray"])
+def test_nor_are_they_in_jobs(tmp_path, script, monkeypatch, opening, printed):
+    monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))
+    for day in 1, 2:
+        xr.Dataset({"sst": ("x", np.full(50_000, 1. * day))}).to_netcdf(f"get?expires=9&signature={day}",
+                                                                        engine="netcdf4")
+    job = script(f"""
+        import sys, fsspec, xarray as xr, blockwork as bw
+        fields = [{opening} for url in (f"{{sys.argv[1]}}/get?expires=9&signature={{day}}" for day in (1, 2))]
+        for field in reversed(fields):
+            print(float(bw.reduce(field, "max", processes=1)), flush=True)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
+    assert done.stdout == printed and (done.returncode == 0 or "another signature" in done.stderr), done.stderr
 
 
 @pytest.mark.parametrize("link", ["c/2/0/0", "c/2", "c"])

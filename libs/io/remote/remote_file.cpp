@@ -3,9 +3,11 @@
 #include <xxhash.h>
 
 #include <blockwork/detail/worker_context.hpp>
+#include <blockwork/errors.hpp>
 #include <cstring>
 
 #include "io/index_cache.hpp"
+#include "objects/signed_urls.hpp"
 
 namespace bw::io {
 namespace {
@@ -36,13 +38,25 @@ std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string&
   std::optional<objects::Contents> start = objects::Client().get_start(url, page_bytes);
   if (!start) return nullptr;
   detail::input_counters().bytes_read += std::ssize(start->bytes);
-  auto file = std::make_shared<const RemoteFile>(url, version_of(start->object));
+  FileVersion version = version_of(start->object);
+  version.signature = objects::unknown_signature_of(url);
+  auto file = std::make_shared<const RemoteFile>(url, std::move(version));
   pages().get(file->id(), 0, [&] { return std::move(start->bytes); });
   return file;
 }
 
 std::uint64_t RemoteFile::id() const {
-  return XXH3_64bits_withSeed(path().data(), path().size(), stamp().modified_ns);
+  const std::string name = path() + version().signature;
+  return XXH3_64bits_withSeed(name.data(), name.size(), stamp().modified_ns);
+}
+
+// Requests have the latest signature, for which the server may give another file with this ETag.
+std::exception_ptr RemoteFile::error_of_signature() const {
+  const std::string& own = version().signature;
+  if (own.empty() || own == objects::unknown_signature_of(path())) return nullptr;
+  return std::make_exception_ptr(
+      BadInput(path() + ": has since been opened with another signature; open it again, or if they "
+                        "are two files, download them"));
 }
 
 // A small chunk or a coordinate often lies in the page that came when the object was opened.
@@ -88,6 +102,8 @@ void RemoteFile::read_steps(std::span<const Range> steps, const objects::Client:
     const auto& file = dynamic_cast<const RemoteFile&>(*steps[i].file);
     if (file.copy_from_known_page(steps[i])) {
       on_read(i, nullptr);
+    } else if (const std::exception_ptr error = file.error_of_signature()) {
+      on_read(i, error);
     } else {
       reads.push_back({file.path(), file.version().etag, steps[i].offset, steps[i].outs});
       step_of_read.push_back(i);

@@ -27,6 +27,7 @@ class RemoteFile final : public InputFile {
   void read_cells(std::int64_t offset, Buffers outs) const override;
   void read_metadata(std::int64_t offset, std::span<std::byte> out) const override;
   bool copy_from_known_page(const Range& range) const;
+  std::exception_ptr error_of_signature() const;
   std::uint64_t id() const;
 };
 
