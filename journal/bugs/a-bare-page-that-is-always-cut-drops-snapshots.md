@@ -8,7 +8,8 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** Such a reply has the same bytes as a whole page with fewer links.
 
-**Attempts.** It is asked for until two replies agree. Only refusing all such pages would do more, and they give right answers today.
+**Attempts.** It is asked for until two replies agree, and is not believed if it ends within a link (`test_nor_is_one_believed_that_ends_within_a_link`). That leaves a cut between two links.
+No fix is possible for that: a server whose folder lacks the later files sends the very same bytes, for every request. Only refusing all such pages would do more, and they give right answers today.
 
 **To avoid it.** Name the files, or use a server that gives lengths.
 

@@ -57,6 +57,15 @@ bool has_tag(std::string_view page, std::string_view tag) {
   return !std::ranges::search(page, tag, is_same).empty();
 }
 
+// Within a tag, or within the text of a link on a page that closes its other links.
+bool ends_in_a_link(std::string_view page) {
+  const std::size_t tag = page.rfind('<');
+  if (tag == std::string_view::npos || !has_tag(page, "<a ")) return false;
+  const std::string_view last = page.substr(tag);
+  return last.find('>') == std::string_view::npos ||
+         (has_tag(last, "<a ") && has_tag(page, "</a>"));
+}
+
 }  // namespace
 
 Attempts::Attempts(const Request& request, const Patience& patience)
@@ -246,6 +255,7 @@ bool Attempts::may_be_cut_short() {
   const bool is_page = transfer_.is_of_web && request_.url.ends_with('/');
   if (is_page && (reply.body.empty() || has_tag(reply.body, "<html")))
     return !has_tag(reply.body, "</html>");
+  if (is_page && ends_in_a_link(reply.body)) return true;
   return std::exchange(unframed_bytes_, std::ssize(reply.body)) != std::ssize(reply.body);
 }
 

@@ -411,6 +411,18 @@ def test_a_page_without_a_length_or_an_end_that_is_always_cut_drops_nothing(jobs
     assert done.returncode != 0 or (jobs.folder / "out.csv").read_bytes() == expected
 
 
+@pytest.mark.parametrize("end", [b'<a href="day3', b'<a href="day3.nc">a fi'], ids=["in a tag", "in a text"])
+def test_nor_is_one_believed_that_ends_within_a_link(jobs, monkeypatch, end):
+    def cut(reply):
+        return reply.replace(b"<html>", b"")[:reply.index(end) + len(end) - len(b"<html>")]
+
+    write_days(jobs)
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "3")
+    with serving(jobs.folder, fault={"/year1/": cut}.get) as url:
+        done = blockwork("census --processes 1 -o", jobs.folder / "out.csv", f"{url}/year*/day*.nc")
+    assert done.returncode == 1 and not (jobs.folder / "out.csv").exists()
+
+
 def test_a_linked_folder_without_a_page_is_not_taken_for_empty(jobs):
     expected = write_days(jobs)
     (jobs.folder / "years.txt").touch()
