@@ -8,8 +8,10 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** No listing was made before the job began, and the store then looks like a valid one with unwritten chunks.
 
-**Attempts.** [Stores that the job knows of](chunks-that-only-zarr-reads-are-land-while-away.md) are listed, and a store that is away as a whole is noticed. Refusing by the time of the chunk's folder was not built: it would also refuse a store that callbacks write.
+**Attempts.** [Stores that the job knows of](chunks-that-only-zarr-reads-are-land-while-away.md) are listed, and a store that is away as a whole is noticed.
+A worker now also asks again about such chunks after each callback, at the cost of a `stat` each, and fails the job if one has appeared that is older than the job. That mends the case that was found, the `unknown` one of `test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`.
+It misses a chunk that stays away until the worker's last callback has ended. If it was away before the job too, no fix is possible, since the store is then byte for byte a valid sparse one.
 
 **To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script.
 
-**Test.** `test_changed_input.py::test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away[unknown]`
+**Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job`

@@ -3,11 +3,12 @@
 A callback may read a local store through Zarr itself, as `.values` does. So a worker holds Zarr to the engine's rule.
 """
 
+import collections
 import contextlib
 import json
 import os
 import pathlib
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Any
 
 from . import _engine
@@ -15,6 +16,14 @@ from ._errors import BadInput
 from ._imports import when_imported
 
 _DOCUMENTS = {"zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"}
+_MAX_REMEMBERED = 1 << 16
+_OLD_ONES_AT_ONCE = 16
+
+# Of arrays that nobody has listed, the chunks that this worker has taken for the fill value.
+_newly_absent: list[str] = []
+_absent: collections.deque[str] = collections.deque(maxlen=_MAX_REMEMBERED)
+_written: set[str] = set()  # by this worker, whose clock may be ahead of the file server's
+_began_ns = 0
 
 
 def _is_array(folder: pathlib.Path) -> bool:
@@ -53,14 +62,44 @@ def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], c
     directory, name = os.path.abspath(folder), str((root / key).relative_to(folder))
     if name in chunks.get(os.path.realpath(folder), ()) or (directory in listed and _engine.is_listed(directory, name)):
         raise BadInput(f"{root / key}: changed while it was being read; start a new job")
+    if directory not in listed and os.path.realpath(folder) not in chunks:
+        _newly_absent.append(os.path.abspath(root / key))
 
 
-def start_worker(listed: Container[str], chunks: dict[str, set[str]]) -> None:
+def _check_still_absent() -> None:
+    """A chunk that has appeared since, and is older than the job, was only out of sight. One that a callback has
+    written is newer."""
+    paths = [_absent.popleft() for _ in range(min(len(_absent), _OLD_ONES_AT_ONCE))]
+    while _newly_absent:
+        paths.append(_newly_absent.pop())
+    for path in dict.fromkeys(paths):
+        try:
+            if os.stat(path).st_mtime_ns < _began_ns and path not in _written:
+                raise BadInput(f"{path}: was out of sight while it was being read; start a new job")
+        except OSError:
+            _absent.append(path)
+
+
+def checked(call: Callable) -> Callable:
+    """Asks again about absent chunks after a callback, before its result is used."""
+    def call_and_check(*arguments: Any) -> Any:
+        returned = call(*arguments)
+        if _newly_absent or _absent:
+            _check_still_absent()
+        return returned
+
+    return call_and_check
+
+
+def start_worker(listed: Container[str], chunks: dict[str, set[str]], began_ns: int) -> None:
     """`listed` has the arrays that the engine has listed for this job, and `chunks` has the files of the others."""
+    global _began_ns
+    _began_ns = began_ns
+
     def guard(storage: Any) -> None:
         if not hasattr(storage, "LocalStore"):  # Zarr 2 has none
             return
-        plain_get = storage.LocalStore.get
+        plain_get, plain_set = storage.LocalStore.get, storage.LocalStore.set
 
         async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
             value = await plain_get(store, key, *arguments, **keywords)
@@ -69,6 +108,10 @@ def start_worker(listed: Container[str], chunks: dict[str, set[str]]) -> None:
             _check_never_written(store.root, key, listed, chunks)
             return await plain_get(store, key, *arguments, **keywords)  # the store may have come back just now
 
-        storage.LocalStore.get = get
+        async def put(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
+            _written.add(os.path.abspath(store.root / key))
+            return await plain_set(store, key, *arguments, **keywords)
+
+        storage.LocalStore.get, storage.LocalStore.set = get, put
 
     when_imported("zarr.storage", guard)  # a callback may be the first to import it, as by `xr.open_zarr`

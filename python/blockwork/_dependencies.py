@@ -104,8 +104,8 @@ class Dependencies:
         self._opened_in_c: set[Any] = set()
         self._opened_for_both: set[str] = set()
         self._environment = dict(os.environ)  # a worker's own differs
-        self._launched_ns = time.time_ns()
-        self._began_ns = self._launched_ns - int((_identity.age_of_process_seconds() + 1) * 1e9)
+        self.launched_ns = time.time_ns()
+        self._began_ns = self.launched_ns - int((_identity.age_of_process_seconds() + 1) * 1e9)
         self._hidden_in_home = os.path.join(os.path.expanduser("~"), ".")
         self._seen: set[tuple[str, str]] = set()
         # Callbacks reach more code than the fingerprint's walk meets, by way of libraries.
@@ -176,7 +176,7 @@ class Dependencies:
         """By now it shows which files that were opened in C, or for both, have been written, and so are no input."""
         while self._opened_for_both:
             with contextlib.suppress(OSError):
-                if os.stat(path := self._opened_for_both.pop()).st_ctime_ns > self._launched_ns:
+                if os.stat(path := self._opened_for_both.pop()).st_ctime_ns > self.launched_ns:
                     self._on_write(path)
                 else:
                     self._on_read("file", path)
@@ -256,7 +256,7 @@ class Dependencies:
             _engine.note_dependency(*_entry("absent file", path, [absent_folders + 1]))
             return
         is_recent = about.st_ctime_ns > self._began_ns
-        if about.st_ctime_ns > self._launched_ns:  # the job has made it
+        if about.st_ctime_ns > self.launched_ns:  # the job has made it
             return
         if kind == "folder":
             _engine.note_dependency(*_entry(kind, path, [_names_in(path), is_recent]))

@@ -495,7 +495,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads, live)
             remote.start_worker()
-            _absent_chunks.start_worker(self.grid._input.listed, self.grid._input.chunks)
+            _absent_chunks.start_worker(self.grid._input.listed, self.grid._input.chunks, dependencies.launched_ns)
             _state.save_with_states(self.grid._dimensions.axis_of)
             _state.check_before_saving(dependencies.before_saving)
             dependencies.start_worker()
@@ -541,7 +541,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
     def _seeded(self, callback: Callable, others: int) -> Callable:
         """Every function of the analyst's that runs for a block is called through this; see `with_block`."""
         self._variables.check(callback)
-        return self._generators.seeded(with_block(callback, self.grid, others))
+        return _absent_chunks.checked(self._generators.seeded(with_block(callback, self.grid, others)))
 
     def _combiner(self, combine: Callable) -> Callable:
         self._variables.check(combine)

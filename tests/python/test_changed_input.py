@@ -163,8 +163,7 @@ def test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route(tmp_pat
     ("import zarr", "zarr.open_group('a.zarr')['sst']", "'a.zarr'", "a.zarr/sst/c/2"),
     ("import xarray", "xarray.open_zarr('a.zarr').sst", "'.'", "a.zarr/sst/c/2"),
     ("", "__import__('zarr').open_array('a.zarr/sst')", None, "a.zarr"),
-    pytest.param("import zarr", "zarr.open_array('a.zarr/sst')", None, "a.zarr/sst/c/2",
-                 marks=pytest.mark.known_issue("chunks-of-a-store-that-the-job-does-not-know-are-land"))],
+    ("import zarr", "zarr.open_array('a.zarr/sst')", None, "a.zarr/sst/c/2")],
     ids=["declared", "undeclared", "by its path", "imported by xarray", "imported by a callback", "unknown"])
 def test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away(tmp_path, opening, reading, rereadable,
                                                                              moved):
@@ -189,6 +188,33 @@ job.load(count, rereadable={rereadable})
 job.run(processes=1, dir="../job")
 """], capture_output=True, text=True)
     assert done.returncode != 0 and "sst/c/2/" in done.stderr.splitlines()[-1], done.stderr
+
+
+def count_of_unknown_store(run):
+    job = bw.Job(blocks=1)
+    job.load(lambda: int(np.isfinite(zarr.open_array("a.zarr/sst")[2]).sum()))
+    count = job.merge(int, max)
+    return run(job).get(count)
+
+
+@pytest.mark.known_issue("chunks-of-a-store-that-the-job-does-not-know-are-land")
+def test_nor_is_one_that_is_away_for_longer_than_the_job(run):
+    create()[1:] = 1
+    os.rename("a.zarr/sst/c/2", "away")
+    with contextlib.suppress(bw.BadInput):
+        assert count_of_unknown_store(run) == 600
+
+
+def test_a_store_that_callbacks_fill_is_not_taken_for_one_that_was_away(run):
+    def fill(block):
+        zarr.open_array("a.zarr/sst")[block.id, :15] = 1  # which first looks for the chunks that it writes in part
+
+    create()
+    job = bw.Job(blocks=4)
+    job.load(fill)
+    job.each(lambda _: None)
+    run(job)
+    assert count_of_unknown_store(run) == 450
 
 
 def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
