@@ -1,6 +1,6 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -143,6 +143,26 @@ class Dimensions:
         if not (hasattr(cells, "dims") and hasattr(cells, "transpose")) or len(cells.dims) != len(self._cells):
             return cells
         return cells.transpose(*self._names_on_grid(cells))
+
+    def in_place(self, cells: Any, bounds: Callable[[], Sequence[slice]], like: Any = None) -> Any:
+        """As `arranged`. If it has the coordinates of its block in another order, as after `sortby`, that is undone.
+
+        They are those of `like`, or else those that the grid has learned.
+        """
+        cells = self.arranged(cells)
+        if not getattr(cells, "xindexes", None) or len(cells.dims) != len(self._cells):
+            return cells
+        for axis, (name, along) in enumerate(zip(cells.dims, bounds())):
+            source = like if like is not None else self._labelled.get(name, self.template)
+            if name not in cells.xindexes or name not in (names_of(source) or ()):
+                continue
+            own, whole = cells.indexes[name], self._labels(source, name)
+            if whole is None or len(whole) != self._cells[axis] or len(own) != len(whole[along]) or not own.is_unique:
+                continue
+            if not np.array_equal(own, whole[along]):
+                places = own.get_indexer(whole[along])
+                cells = cells.isel({name: places}) if np.array_equal(np.sort(places), np.arange(len(own))) else cells
+        return cells
 
     def check_labels_at_run(self, source: Any) -> None:
         """For a variable that need not span the grid. The one that does may be declared later."""

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from . import _engine, _fields
+from ._block import Block
 from ._digest import without_remarks
 from ._errors import BadInput
 from ._grid import Grid
@@ -248,6 +249,7 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
             cells = finder(lent, state)
             if like is not None and hasattr(cells, "dims"):
                 grid._dimensions.match(like)  # whose names may be the only ones that the job knows
+                cells = grid._dimensions.in_place(cells, lambda: Block(grid, lent).bounds, like)
             array = _fields.unmasked(grid._dimensions.arranged(cells))
             if list(array.shape) not in (shape, ghost_shape):
                 raise ValueError(f"the field {name} has shape {array.shape}, but its block {tuple(shape)}, "

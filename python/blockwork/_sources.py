@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from . import _engine, _fields
+from ._block import Block
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid
@@ -102,7 +103,7 @@ def input_of(variable: Any, grid: Grid) -> Any:
 def in_state(finder: Callable[[Any, Any], Any], grid: Grid, note_type: Callable[[np.dtype], None]) -> Any:
     """`finder(lent, state)` gives the array, whose own type is passed to `note_type`."""
     def find(state: Any, lent: Any) -> tuple[np.ndarray, bool]:
-        array = _fields.unmasked(grid._dimensions.arranged(finder(lent, state)))
+        array = _fields.unmasked(grid._dimensions.in_place(finder(lent, state), lambda: Block(grid, lent).bounds))
         in_window = grid.in_window(window) if (window := lent.window()) else grid
         shape, ghost_shape = in_window.shape(lent.id()), in_window.ghost_shape(lent.id())
         if array.shape not in (shape, ghost_shape):

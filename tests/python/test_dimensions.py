@@ -1,5 +1,6 @@
 """Variables are matched by the names of their dimensions, also where the grid is square."""
 
+import contextlib
 import operator
 import os
 
@@ -169,3 +170,21 @@ def test_groups_are_matched_to_the_coordinates_of_an_opened_variable(tmp_path):
     for other in north[::-1], north.assign_coords(y=U.y.values + 100):
         with pytest.raises(bw.BadInput, match="different coordinates along y"):
             bw.reduce(opened, "max", ..., by=other, processes=1, dir=tmp_path / "other")
+
+
+@pytest.mark.parametrize("options", [{"blocks": {"x": 2}}, {"blocks": {"y": 2}},
+                                     {"blocks": {"y": 4}, "windows": "y"}], ids=["whole", "divided", "windows"])
+def test_a_tile_that_a_callback_has_sorted_is_written_under_its_own_coordinates(run, tmp_path, options):
+    job = bw.Job.like(U, **options)
+    job.load(lambda: None)
+    with job.each_window() if "windows" in options else contextlib.nullcontext():
+        job.write_field(tmp_path / "a.nc", like=U, u=lambda _, block: U[block.bounds].sortby("y", ascending=False))
+    run(job)
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc").u, U)
+
+
+def test_and_a_step_finds_its_cells_where_they_belong(run):
+    job = bw.Job.like(U, blocks={"x": 2})
+    job.load(lambda block: U[block.bounds].sortby("y", ascending=False))
+    regions = job.label(above=62)
+    assert run(job).get(regions).first_y.tolist() == [7]
