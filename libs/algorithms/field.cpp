@@ -20,10 +20,6 @@ Field field_of(const Variable& variable) {
                 .prefetch = [variable](const Box& box) { variable.prefetch(box); }});
 }
 
-bool fits_float(DataType type) {
-  return type == DataType::float32 || element_type(type).bytes <= 2;
-}
-
 // Divides a box along its slowest axes, into batches of near equal size.
 void divide(const Box& box, int axis, std::vector<Box>& batches) {
   if (box.cells() <= max_batch_cells) return batches.push_back(box);
@@ -56,8 +52,7 @@ Field::Field(const Coords& shape, DataType type, Reader reader)
       origin_(reader_->read.target_type().name()) {}
 
 Field::Field(const Variable& variable)
-    : Field(fits_float(variable.info().type) ? field_of<float>(variable)
-                                             : field_of<double>(variable)) {
+    : Field(variable.fits_float() ? field_of<float>(variable) : field_of<double>(variable)) {
   origin_ = variable.info().name;
 }
 
