@@ -198,6 +198,18 @@ def two_jobs():
     return {"sum": merged_by(job, lambda state: state)}
 
 
+def two_readings():
+    u = xr.open_dataset("chunks.nc").u
+    for gate in "go1", "go2":
+        job = bw.Job.like(u, blocks={"t": 12})
+        job.load(u)
+        with job.repeat_while(lambda now: not os.path.exists(gate)):
+            job.each(lambda cells: time.sleep(0.02))
+            job.merge(lambda cells: 1, max)
+        total = merged_by(job, lambda cells: int(cells.sum(dtype="f8")))
+    return {"sum": total}
+
+
 def model_grid():
     """reference/ has the census's bits."""
     sys.path.append(words[0])

@@ -122,6 +122,9 @@ rule("through_xarray", [83, 86, 89, 94], lambda it: it.values and all(it.catalog
      and it.lazy, values=False, catalogs=[True, False], replaced=None, lazy=None)
 rule("a resumed script", [83, 117], lambda it: it.sums == [28] and it.is_untouched and set(it.statuses) == {0},
      sums=[28, 28], is_untouched=False)
+rule("one disk", [31], lambda it: not it.saving, saving=True)
+rule("a return to a later job", [51, 55], lambda it: set(it.statuses) == {0} and it.sums == [it.wanted],
+     statuses=[2, 2, 2], sums=[])
 rule("input that cannot be read again", [29], lambda it: it.iterations <= 1, iterations=9)
 rule("an unreliable server", [91], lambda it: set(it.statuses) == {0} and all(it.same), same=[False], statuses=[1])
 rule("real files", [93], lambda it: it.statuses == [0, 0], statuses=[0, 1])

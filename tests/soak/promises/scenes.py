@@ -425,6 +425,40 @@ def a_script_is_resumed(it):
            statuses=[machine.run.status for machine in it.machines])
 
 
+@scene(jobs=2, machines=3)
+def one_machine_outlives_a_job(it):
+    def reach(job, alive):
+        return lambda: (status := it.status()).get("job") == job and status["state"] == "running" and (
+            len(it.alive()) == alive)
+
+    def restart(machines):
+        for machine in machines:
+            it.fault("kill")
+            machine.kill()
+            machine.run.wait(20)
+        it.start(machines)
+        it.wait(reach(2, 3))
+        time.sleep(3)
+
+    wanted, (*victims, survivor) = it.write_chunks(), it.machines
+    it.cluster.program = [sys.executable, HERE / "api_job.py", "two_readings", "--commit", "100000", "--json"]
+    it.start()
+    it.require(reach(1, 3))
+    for machine in victims:
+        machine.kill()
+    it.require(reach(1, 1))
+    (it.home / "go1").touch()
+    it.require(reach(2, 1))
+    time.sleep(3)
+    it.saw("one disk", saving=it.status()["saving"])
+    restart(victims)
+    restart([survivor])
+    (it.home / "go2").touch()
+    it.wait(lambda: not it.runs())
+    it.saw("a return to a later job", statuses=[machine.run.status for machine in it.machines], wanted=wanted,
+           sums=[*filter(None, (it.seen_by(one.run).get("sum") for one in it.machines if not one.is_running()))])
+
+
 @scene("once --commit 5", machines=2)
 def a_machine_starts_alone(it):
     it.fault("late_start")
