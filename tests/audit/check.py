@@ -36,6 +36,18 @@ def has_lost_the_result(run):
     return "no longer in a store" in run["stderr"]
 
 
+def is_a_stranger(record, run):
+    """With no trace of the run on its disk, a machine cannot tell it from an earlier one on a used ledger."""
+    members = {member["name"] for status in record.statuses() for member in status["machines"]}
+    has_no_trace = run["machine"] not in members or run["machine"] in machines_in(
+        faults_that_met_the_result(record), [ruin for ruin in RUINS if ruin != "corrupt_disk"])
+    return run["exit_status"] == 2 and "ended without this machine" in run["stderr"] and has_no_trace
+
+
+def waits_to_load(record, status):
+    return has_one_off_input(record) and not status["machines"] and "not re-readable" in status.get("reason", "")
+
+
 def has_one_off_input(record):
     return record.job["program"] in ["audit", "windows"] and record.job["arguments"][1] == "one-off"
 
@@ -154,7 +166,8 @@ def check_pauses(record):
     for status in record.statuses():
         if status["missing_blocks"] and status["state"] != "paused":
             yield f"blocks were missing, but the job was not paused: {status}"
-        if status["state"] == "paused" and status["running"] and not status["missing_blocks"]:
+        if status["state"] == "paused" and status["running"] and not (status["missing_blocks"]
+                                                                      or waits_to_load(record, status)):
             yield f"the job paused, and named no blocks: {status}"
     for fault in (fault for fault in record.faults() if fault["name"] == "hide_every_disk"):
         last = [status for status in record.statuses() if status["time"] < fault["until"]][-1]
@@ -176,7 +189,7 @@ def check_launchers(record):
         if run["exit_status"] == 0 and run not in succeeded:
             yield f"exit status 0 without an outcome: {run}"
         is_exempt = run["exit_status"] == 1 and run["machine"] in ruined and has_lost_the_result(run)
-        if run["exit_status"] > 0 and not is_exempt:
+        if run["exit_status"] > 0 and not is_exempt and not is_a_stranger(record, run):
             yield f"a fault made a launcher fail: {run}"
     if not any(status["state"] == "done" for status in record.statuses()):
         yield "the faults ended, but the job did not"

@@ -259,6 +259,16 @@ def result_is_lost_long_after_the_disk_was(record):
     add_launcher_without_the_result(record)
 
 
+@mutation(4, "made a launcher fail")
+def member_with_its_disk_is_called_a_stranger(record):
+    add_launcher(record, machine="m2", exit_status=2, stdout="", stderr="a run that ended without this machine")
+
+
+@mutation(4, "named no blocks")
+def job_waits_to_save_input_that_it_can_read_again(record):
+    add_status(record, state="paused", running=True, machines=[], reason="the input is not re-readable")
+
+
 @mutation(4, "nobody gave the answer")
 def each_leaves_the_answer_to_another(record):
     record.of("launcher")[0]["stdout"] = '{"state": "done", "delivered_by": "m0"}\n'
