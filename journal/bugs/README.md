@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 346 bugs, 328 are fixed and 18 are open.
+Of 347 bugs, 329 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -29,6 +29,7 @@ Of 346 bugs, 328 are fixed and 18 are open.
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
 | [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
 | [A failed read during a compaction dropped a live blob](failed-read-during-compaction-drops-a-blob.md) | lost data | 2 | fixed |
+| [A job on local machines accepted an older ledger after a loss of power](local-job-accepts-an-older-ledger-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [An etcd member whose disk had been rolled back voted, and commits were lost](old-etcd-disk-votes-and-loses-commits.md) | lost data | 2 | fixed |
 | [One damaged etcd member blocked every resume](one-damaged-etcd-member-blocks-the-resume.md) | lost data | 2 | fixed |
 | [A passing read error paused the job for good](passing-read-error-pauses-the-job-for-good.md) | hang | 2 | fixed |

@@ -84,6 +84,11 @@ class Watch {
     return self && self->value < max_pollers;
   }
 
+  // Otherwise it lies in the job's directory, and any backup has it together with the copies.
+  bool is_ledger_elsewhere() const {
+    return job_.file.node || (!job_.file.own_etcd && !job_.file.ledger.endpoints.empty());
+  }
+
   Status look(bool reads_ledger) {
     const bool answers = ledger_.latest().ended() || !reads_ledger || ledger_.refresh();
     const std::optional<Record>& record = ledger_.latest().record;
@@ -107,7 +112,7 @@ class Watch {
         // What is shown as committed must be known after a loss of power too, or an older state of
         // the ledger would be accepted.
         const Milestone milestone{record->view->epoch, record->lineage.saves};
-        if (job_.file.node && synced_ != milestone) {
+        if (is_ledger_elsewhere() && synced_ != milestone) {
           write_record_copy(job_.dir.epoch_record(), *record, Durable::yes);
           synced_ = milestone;
         }

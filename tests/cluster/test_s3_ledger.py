@@ -86,6 +86,22 @@ def test_nor_is_one_whose_commit_only_status_has_seen(jobs, s3, drill):
     assert resumed.wait() == 1 and "the ledger has gone back" in resumed.stderr
 
 
+def test_an_older_ledger_is_refused_without_the_files_that_were_never_synced(jobs, s3):
+    probe = Probe(jobs).set("slow").set("hold")
+    job = probe.start(LAYOUT, "--commit 10")
+    probe.wait_until_held()
+    backup = set(s3.list(LEDGER))
+    probe.clear("hold")
+    wait_until(lambda: ", committed" in job.stderr, "the launcher to see a commit")
+    job.kill()
+    for url in set(s3.list(LEDGER)) - backup:
+        s3.request("DELETE", url)
+    (job.dir / "last-record").write_bytes(b"")  # as XFS leaves it after a loss of power
+    probe.clear("slow")
+    resumed = jobs.resume(job)
+    assert resumed.wait() == 1 and "the ledger has gone back" in resumed.stderr
+
+
 def test_a_job_that_was_begun_again_is_not_held_to_what_status_showed_of_its_old_ledger(jobs, s3):
     probe = Probe(jobs, 500).set("slow")
     job = probe.start(LAYOUT, "--commit 2")
