@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 347 bugs, 329 are fixed and 18 are open.
+Of 348 bugs, 330 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -36,6 +36,7 @@ Of 347 bugs, 329 are fixed and 18 are open.
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [A ledger in a bucket whose path has `//` or `..` went back, or hung the job](bucket-ledger-with-an-untidy-path-goes-back.md) | broken promise | 3 | fixed |
 | [One damaged file made three sound etcd disks useless](damaged-list-of-etcd-members-loses-the-ledger.md) | lost data | 3 | fixed |
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
 | [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |

@@ -15,7 +15,7 @@ The reviewers of c3405da saw these once, or only by reading.
 | A later job of a script that is given one machine stages on its own disk. | [Fixed](../bugs/own-disk-is-taken-for-a-shared-folder.md): the number of machines no longer decides that. |
 | A holder that returns with an empty disk exits with 1 and recommends `--from-start`, while the other has delivered. | The status is true, as that machine cannot give the result. The message now points to the other holder first. |
 | Seed 5400053912 ends with one holder. | No bug: [the checker](../bugs/result-with-one-replica-after-congestion.md) counted the disk of a machine that had lost power. |
-| An S3 ledger whose key has `//` or `..` hangs or goes back on versitygw. | Unconfirmed. It was not tried again. |
+| An S3 ledger whose key has `//` or `..` hangs or goes back on versitygw. | Confirmed, and [fixed](../bugs/bucket-ledger-with-an-untidy-path-goes-back.md). |
 
 ## Tests that were replaced
 

@@ -153,6 +153,12 @@ def test_a_mistaken_place_is_refused(jobs, s3, ledger, says):
     assert job.wait() == 2 and says in job.stderr
 
 
+@pytest.mark.parametrize("ledger", ["s3://bucket/a//b", "s3://bucket/a/../b"])
+def test_a_place_that_the_server_knows_by_another_name_is_refused(jobs, s3, ledger):
+    job = jobs.start("drill --ledger", ledger)
+    assert job.wait() == 2 and "does not list" in job.stderr
+
+
 def test_wrong_keys_give_one_line(jobs, s3, monkeypatch):
     earlier = jobs.start("drill", LAYOUT)
     earlier.outcome()

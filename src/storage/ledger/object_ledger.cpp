@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <blockwork/serialize.hpp>
 #include <random>
@@ -182,7 +183,8 @@ class ObjectRegisters final : public Registers {
 // are refused now.
 void check_object_store(const LedgerPlace& place) {
   const objects::Client client;
-  const std::string trial = folder_of(place) + "blockwork/conditional-write-trial";
+  const std::string trial =
+      folder_of(place) + (place.key.empty() ? "blockwork" : place.key) + "/conditional-write-trial";
   const auto is_created = [&] { return client.put_if_absent(trial, "trial").has_value(); };
   if (is_created() && is_created()) {  // NOLINT(misc-redundant-expression): the second must fail
     throw BadInput(
@@ -191,7 +193,13 @@ void check_object_store(const LedgerPlace& place) {
                     place.endpoints.front()));
   }
   client.get(trial);
-  client.list(trial);
+  // Records are found by listing, and a server that keeps objects as files tidies their paths.
+  if (std::ranges::count(client.list(trial).objects, trial, &objects::Object::url) == 0) {
+    throw BadInput(fmt::format(
+        "cannot keep a ledger in {}: the server does not list {}, which it has just stored; leave "
+        "'//', '.' and '..' out of --ledger and --job",
+        place.endpoints.front(), trial));
+  }
 }
 
 std::shared_ptr<BlockingLedger> object_ledger(const LedgerPlace& place, OnRefusal on_refusal) {
