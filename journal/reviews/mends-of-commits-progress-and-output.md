@@ -26,4 +26,4 @@ A step that throws or crashes everywhere failed a job on twelve machines within 
   Confirmed, and [fixed](../bugs/restored-ledger-overtakes-the-right-one.md).
 - A job on local machines with a ledger elsewhere syncs no copy of the record. Confirmed, and [fixed](../bugs/local-job-accepts-an-older-ledger-after-a-loss-of-power.md).
 - An edited output that is still lent is kept only after the exchange of names. It is lost if the writer dies there, or if the link or the rename that keeps it fails. That is [fixed](../bugs/death-before-a-lent-output-is-kept.md).
-- On one machine no commit counts as replicated, so after a signal and a recovery the launcher may say that work is lost which it has saved.
+- On one machine no commit counts as replicated, so after a signal and a recovery the launcher may say that work is lost which it has saved. Confirmed, and [fixed](../bugs/one-machine-says-that-saved-work-is-lost.md).

@@ -141,7 +141,8 @@ class Watch {
     if (!saved && !cannot_save && StopSignals::count() == 1 && Clock::now() <= stopping_->deadline)
       return;
     // The signal itself may have ended workers, and the next commit then saves little or nothing.
-    const Round kept = status.committed_round.value_or(Round());
+    const Round kept =
+        status.record && status.record->commit ? status.record->commit->round : Round();
     if (status.counters.recoveries > before_signal_.recoveries && kept < before_signal_.round) {
       stop(fmt::format(
           "stopped by a signal, and a recovery has set it back: {}, and the work up to round {} "

@@ -131,3 +131,27 @@ def test_a_program_that_a_callback_has_started_ends_with_a_launcher_that_is_kill
         assert job.processes() == []
     finally:
         send_signal(job.processes(), signal.SIGKILL)
+
+
+def test_one_machine_that_has_caught_up_after_sigterm_says_that_it_has_saved(jobs, script):
+    dir = jobs.folder / "job"
+    job = jobs.spawn([sys.executable, script("""
+import os, subprocess
+import blockwork as bw
+def count(number):
+    if number == 3 and not os.path.exists("waiting"):
+        subprocess.run(["sh", "-c", "echo $$ > waiting; exec sleep 1000"])
+    return number + 1
+job = bw.Job(blocks=1)
+job.load(lambda: 0, rereadable=True)
+with job.repeat(10**6):
+    job.each(count)
+    job.merge(int, lambda a, b: a + b)
+job.run()
+"""), *"--machines 1 --processes 1 --commit every --dir".split(), dir], dir)
+    note = jobs.folder / "waiting"
+    child = int(wait_until(lambda: note.exists() and note.read_text(), "the child"))
+    job.wait_for(lambda status: status["commits"] == 3)
+    wait_until(lambda: re.search(r"round [1-9]", job.stderr), "the launcher to show a round")
+    send_signal([job.process.pid, *set(job.processes()) - {job.process.pid}, child], signal.SIGTERM)
+    assert job.wait() == 1 and "set it back" not in job.stderr, job.stderr
