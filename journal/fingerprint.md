@@ -48,7 +48,7 @@ Every search found new gaps, because what the walk could not see was taken to be
 NumPy's seeds from 2<sup>64</sup> up were once taken for the system's. Blockwork now wraps the function by which NumPy asks the system, and so knows. Python's seeding can be undone: a script's key is a few words that repeat, and the system's is 624 words.
 
 ## What it cannot see
-- [What another program or compiled code reads for a callback](bugs/resume-mixes-what-a-callback-looks-up.md).
+- [What a callback looks up by a route that is not watched](bugs/resume-mixes-what-a-callback-looks-up.md).
 - [What a C++ lambda captures, if no sample shows it](bugs/resume-mixes-two-values-captured-in-cpp.md).
 
 ## Warnings

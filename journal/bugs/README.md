@@ -157,7 +157,7 @@ Of 349 bugs, 331 are fixed and 18 are open.
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | open |
 | [A resume misses a setting that the script has put into an installed package](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
-| [A resume misses a change to a file that a callback reads through another program, or through compiled code](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
+| [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | open |
 | [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | open |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | open |

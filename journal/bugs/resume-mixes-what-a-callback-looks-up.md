@@ -1,4 +1,4 @@
-# A resume misses a change to a file that a callback reads through another program, or through compiled code
+# A resume can miss a change to what a callback looks up by a route that is not watched
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
@@ -8,16 +8,27 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 **Cause.** The fingerprint is made before any callback runs.
 
-**Attempts.** Most of it is fixed. Workers note the files that Python, netCDF4 and h5py open, the folders that are listed, and the variables that the analyst's code reads.
-Each host keeps them in the job's directory, and refuses a resume if one has changed. What is left is whatever a child process or other compiled code opens, which Python
-cannot see; and variables that only an installed package reads. A machine that is new to the job has nothing to compare.
-Nor are these seen: `os.path.exists`; `os.listdir` of the working directory, or a pattern for folders in it; a new file in a folder that callbacks also write into; and a file that the script keeps open for writing, such as a `NamedTemporaryFile`.
-Seeing the rest would need `ptrace` or a preloaded library.
+**Attempts.** Most of it is fixed. Workers note what callbacks look up, and each host refuses a resume if any of it has changed. That covers:
 
-**To avoid it.** Declare such files in `load(..., rereadable=)`.
+- The files that Python opens, and those that compiled code and other programs open. `python/open_log/` stands in for the C library's `open` and `fopen`: by `LD_PRELOAD` in a program, and by
+  redirecting the calls of the worker's own libraries. `ptrace` would have shut out debuggers, seccomp would have broken setuid programs, and fanotify needs root.
+- `os.path.exists`, `os.stat` and their like. A look only tells the job when to go on, and does not count, in a condition, in a merge's yes or no, or in the test of a `while`.
+- Listings and patterns, also in the working directory and beside output. There only a series of names counts, such as `day_1`, `day_2`, that is older than the script and that callbacks do not add to.
+- A file that the script has open for reading and writing, and its temporary files, which are known by their variables.
+- The variables of the environment that the analyst's code or an installed package reads, but for those that describe the login or the machine.
 
-**Test.** `test_resuming.py::test_a_file_that_a_callback_has_another_program_read_counts`, `test_what_a_callback_finds_by_another_route_counts`; for what is fixed, the other tests of that file.
+What is left:
+
+- A new name of no old series, in the working directory or beside output. A new `other.txt` that the callback reads and a new `notes.txt` that it passes over leave the same calls to the system. Refusing both would strand a job for every result or note.
+- A program that is static, setuid, on another host, or started with an environment of its own; a library that cffi loads in a callback, until the next save; and the listings, tests and variables of compiled code.
+- Whatever only a machine had noted that is absent from the resume.
+
+**To avoid it.** Declare such files and folders in `load(..., rereadable=)`.
+
+**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts`, which is expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
+`test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
 
 **Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
 
 **Cost.** A worker hashes each small file that it opens, once. One of over 1 MB counts by its size and times, so the resume needs `--unchanged` if it was only copied or touched. An audit hook adds a call to `id()` and the like. The job's directory has a new file, `noted-dependencies`.
+Each open in compiled code takes about six more calls to the system. A program that a callback starts has `LD_PRELOAD`, `ASAN_OPTIONS` and `BLOCKWORK_OPEN_LOG` in its environment; one for 32 bits, or in a container, prints that it ignores the library.

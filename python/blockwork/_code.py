@@ -18,6 +18,11 @@ from typing import Any
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep, os.path.dirname(os.__file__) + os.sep
 _INSTALLED = re.compile(r"(.*/(?:site|dist)-packages)/([^/.]+)")
+# Their objects are means of doing something, and hold no value that decides an answer.
+PACKAGES_OF_MEANS = {
+    "aiohttp", "asyncio", "botocore", "concurrent", "contextvars", "distributed", "fsspec", "icechunk", "ipykernel",
+    "locket", "logging", "multiprocessing", "obstore", "psutil", "queue", "requests", "s3fs", "selectors", "socket",
+    "ssl", "subprocess", "tempfile", "thread", "threading", "threadpoolctl", "tqdm", "urllib3"}
 
 
 def instructions(code: CodeType) -> Iterator[dis.Instruction]:

@@ -11,6 +11,7 @@ import contextvars
 import dataclasses
 import datetime
 import enum
+import fcntl
 import functools
 import hashlib
 import io
@@ -37,11 +38,7 @@ from ._model_grids import CurvilinearGrid, ModelGrid
 from ._stamps import is_remote, name_if_remote
 
 _ATOMS = {type(None), type(...), bool, int, float, complex, range}
-# The objects of these packages and classes are means of doing something, and hold no value that decides an answer.
-_PACKAGES_OF_MEANS = {
-    "aiohttp", "asyncio", "botocore", "concurrent", "contextvars", "distributed", "fsspec", "icechunk", "ipykernel",
-    "locket", "logging", "multiprocessing", "obstore", "psutil", "queue", "requests", "s3fs", "selectors", "socket",
-    "ssl", "subprocess", "tempfile", "thread", "threading", "threadpoolctl", "tqdm", "urllib3"}
+# These classes are means of doing something, like those of _code.PACKAGES_OF_MEANS.
 _MEANS = {
     "_abc._abc_data", "_weakrefset.WeakSet", "dask.SerializableLock", "matplotlib.CallbackRegistry",
     "matplotlib.FigureCanvasBase", "os._Environ", "weakref.WeakKeyDictionary", "weakref.WeakValueDictionary",
@@ -63,6 +60,7 @@ _NAME_OF_REMARK = re.compile(r"history|creat|modif|process|generat|host|machine|
 _TEXT_OF_REMARK = re.compile(r"\d\d:\d\d|^/")
 _ORDER_OF_STORE = "the order of the variables in a Dataset from Zarr (which is chance, unless you use ds[sorted(ds)])"
 _MAX_HASHED_FILE_BYTES = 64 << 20
+_WAYS_TO_READ = {"fileno", "read", "readinto", "readline", "readlines", "seek"}
 
 
 def is_gone(value: Any) -> bool:
@@ -151,6 +149,11 @@ def _any_array_in(file: Any) -> Any:
         return file.visititems(lambda _, one: one if hasattr(one, "shape") else None) if file else None
     arrays = [*file.variables.values(), *map(_any_array_in, file.groups.values())] if file.isopen() else []
     return next((one for one in arrays if one is not None), None)
+
+
+def _contents_of(path: Any) -> list[int]:
+    about = os.stat(path)
+    return [about.st_size, checksum_of_file(path) if about.st_size <= _MAX_HASHED_FILE_BYTES else about.st_mtime_ns]
 
 
 def _place_to_write(value: Any) -> str | None:
@@ -280,6 +283,7 @@ class Digest:
         imported: the modules that the analyst's functions import.
         unshared: by a name for messages, the digests of what a resume must match, but machines need not.
         uncompared: names the objects whose contents cannot be seen.
+        temporary: by the variable that holds it, the path of each temporary file or folder.
         left_out: the names of variables to pass over.
     """
 
@@ -289,7 +293,9 @@ class Digest:
         self.imported: set[str] = set()
         self.unshared: dict[str, str] = {}
         self.uncompared: dict[str, None] = {}
+        self.temporary: dict[str, str] = {}
         self.left_out = left_out
+        self._open_for_both: list[tuple[str, Any]] = []  # such files, each with its variable
         self._variable = ""  # the analyst's, in which the walk is
         self._words: set[str] = set()  # the names and texts that the analyst's code has at hand
         self._holders: dict[int, tuple[str, Mapping[str, Any]]] = {}  # their entries count if that code may name them
@@ -317,6 +323,7 @@ class Digest:
                 digest = self._joined(digest, self._unordered(entries))
             digest = self._joined(digest, self._arrays_read_by_rows())
             self._refuse_updates_in_place()
+            self._count_files_open_for_both()
             if self._listed and self._may_list:
                 self.unshared[_ORDER_OF_STORE] = self._joined("", self._unordered(self._listed))
             return digest
@@ -325,6 +332,16 @@ class Digest:
                            "inside the callback, or name it in job.leave_out_of_fingerprint") from None
         finally:
             sys.setrecursionlimit(limit)
+
+    def _count_files_open_for_both(self) -> None:
+        """A worker cannot write to such a file, so it is input if the analyst's code has a way to read it."""
+        for variable, file in self._open_for_both if self._words & _WAYS_TO_READ else ():
+            with contextlib.suppress(OSError, ValueError):
+                if os.path.isfile(path := f"/proc/self/fd/{file.fileno()}") and not (
+                        fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND):
+                    name = f"the file in `{variable}`"
+                    self.unshared[name] = self._joined(self.unshared.get(name, ""), _contents_of(path))
+        self._open_for_both = []
 
     def _entries_at_hand(self) -> list[Any]:
         """A module may be passed to a function that takes `.limit` from it, or `getattr(module, name)`."""
@@ -615,8 +632,11 @@ class Digest:
     def _parts_of_any(self, value: Any, kinds: frozenset[str]) -> Iterable[Any]:
         if "zarr.MemoryStore" in kinds or "zarr.Group" in kinds:
             return self._cannot_compare(value)
+        if kinds & {"tempfile.TemporaryDirectory", "tempfile._TemporaryFileWrapper"} and type(value.name) is str:
+            earlier = sum(name.rstrip("'") == self._variable for name in self.temporary)  # in the same variable
+            self.temporary[self._variable + "'" * earlier] = os.path.abspath(value.name)
         if "multiprocessing.SynchronizedBase" not in kinds and (
-                kinds & _MEANS or {kind.partition(".")[0].lstrip("_") for kind in kinds} & _PACKAGES_OF_MEANS):
+                kinds & _MEANS or {kind.partition(".")[0].lstrip("_") for kind in kinds} & _code.PACKAGES_OF_MEANS):
             return []
         if kinds & _COMPILED_FUNCTIONS or "ctypes.CDLL" in kinds:
             return [getattr(value, "__name__", None) if callable(value) else None]
@@ -638,14 +658,15 @@ class Digest:
         return []
 
     def _parts_of_file(self, file: Any) -> Iterable[Any]:
-        """One that can be written is a log."""
-        if file.closed or file.writable() or file is sys.stdin:
+        """One that can only be written is a log."""
+        if file.closed or file is sys.stdin:
+            return []
+        if file.writable():
+            self._open_for_both += [(self._variable, file)] if file.readable() else []
             return []
         if not isinstance(path := getattr(file, "name", None), (str, os.PathLike)) or not os.path.isfile(path):
             return self._cannot_compare(file)
-        about = os.stat(path)
-        is_small = about.st_size <= _MAX_HASHED_FILE_BYTES
-        return [about.st_size, checksum_of_file(path) if is_small else about.st_mtime_ns]
+        return _contents_of(path)
 
     def _parts_of_generator(self, generator: Any) -> Iterable[Any]:
         seeder, state = _seeds.state_of(generator)

@@ -13,7 +13,7 @@ from . import (_absent_chunks, _engine, _fields, _forking, _ghosts, _identity, _
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
-from ._dependencies import Dependencies
+from ._dependencies import Dependencies, may_vote
 from ._digest import Digest, as_input, digest_of
 from ._dimensions import joined_lessons, names_of
 from ._errors import BadInput, JobFailed, warn
@@ -269,7 +269,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         so it may build the result in one of them. `schedule` overrides --schedule for this merge.
         """
         call = self._callback(value_of, 1)
-        return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent, state),
+        return Merged(self.grid, self._plan.merge(may_vote(lambda state, lent: call(lent, state)),
                                                   self._combiner(combine),
                                                   _merging.hints(schedule)))
 
@@ -450,7 +450,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             dependencies = Dependencies(digest.unshared, digest.uncompared, rereadable.paths(), digest.imported,
-                                        self._left_out)
+                                        self._left_out, digest.temporary)
             if dependencies.uncompared:
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
                      "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")
@@ -580,7 +580,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
     def _condition(self, holds: Callable[[PlanContext], Any]) -> Callable[[Any], bool]:
         self._variables.check(holds)
-        return self._generators.seeded(lambda lent: bool(holds(PlanContext(self.grid, lent))))
+        return may_vote(self._generators.seeded(lambda lent: bool(holds(PlanContext(self.grid, lent)))))
 
     def _scope(self, kind: tuple[str, int], begin: Callable[[], int],
                close: Callable[[int], None]) -> contextlib.AbstractContextManager[None]:

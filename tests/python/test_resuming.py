@@ -302,7 +302,6 @@ def test_a_netcdf_file_that_a_callback_opens_counts(tmp_path, statement):
     assert job.answer() == 11
 
 
-@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
 def test_a_file_that_a_callback_has_another_program_read_counts(tmp_path):
     job = Stopped(tmp_path, "value = lambda: float(os.popen('cat gain.txt').read())", {"gain.txt": "1"})
     job.write({"gain.txt": "2"})
@@ -320,11 +319,72 @@ UNSEEN = {
 }
 
 
-@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
 @pytest.mark.parametrize("route", UNSEEN)
 def test_what_a_callback_finds_by_another_route_counts(tmp_path, route):
     job = Stopped(tmp_path, UNSEEN[route], {"day_1": "1", "days_1/1": ""})
     job.write({"day_1": "2", "day_2": "", "days_2/1": ""} | setting(2))
+    job.refusal()
+
+
+NATIVE = {
+    "a shell": "value = lambda: float(subprocess.check_output('cd days && read x < 1; echo $x', shell=True))",
+    "a program's program": "value = lambda: float(subprocess.check_output([sys.executable, '-c', "
+                           "'import os; os.system(\"cat days/1\")']))",
+    "a library": "library = ctypes.CDLL('./libgain.so')\nvalue = lambda: library.gain()",
+    "a late library": "value = lambda: ctypes.CDLL('./libgain.so').gain()",
+}
+
+
+@pytest.mark.parametrize("route", NATIVE)
+def test_a_file_that_compiled_code_opens_counts(tmp_path, route):
+    source = '#include <fstream>\nextern "C" int gain() { int n = 0; std::ifstream("days/1") >> n; return n; }'
+    if "library" in route:
+        subprocess.run("c++ -shared -fPIC -o libgain.so -xc++ -".split(), input=source, text=True, cwd=tmp_path,
+                       check=True)
+    job = Stopped(tmp_path, f"import ctypes, subprocess, sys\n{NATIVE[route]}", {"days/1": "1"})
+    job.write({"days/1": "2"})
+    assert "days/1 has changed" in job.refusal()
+    job.write({"days/1": "1"})
+    assert job.answer() == 11
+
+
+def test_a_variable_of_the_environment_that_a_package_reads_counts(tmp_path):
+    files = package("float(__import__('os').environ['GAIN']) + 0 * len(__import__('os').getenv('TERM'))")
+    job = Stopped(tmp_path, "import physics\nvalue = lambda: physics.gain()", files, GAIN="1", TERM="xterm")
+    job.environment |= {"GAIN": "2"}
+    assert "the environment variable GAIN has changed" in job.refusal()
+    job.environment |= {"GAIN": "1", "TERM": "dumb"}
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("route", UNSEEN)
+def test_an_unchanged_job_that_looks_things_up_is_resumed(tmp_path, route):
+    job = Stopped(tmp_path, UNSEEN[route], {"day_1": "1", "days_1/1": "", "slurm-1.out": ""})
+    job.write({"slurm-2.out": "", "notes": ""})
+    assert job.answer() == job.answer() == 11
+
+
+def test_what_other_programs_write_for_a_callback_is_no_change(tmp_path):
+    job = Stopped(tmp_path, """
+def value():
+    if not os.path.exists("made"):
+        os.system("mkdir -p made")
+    while os.path.exists("hold") and not os.path.exists("go"):
+        pass
+    os.system("date +%N >> log; cat log > /dev/null; date +%N > $$; mv $$ last; cat last > made/$$")
+    return len(os.listdir()) * 0 + 1
+""", {"log": "", "last": ""})
+    job.write({"hold": ""})
+    assert job.answer() == job.answer() == 11
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+@pytest.mark.parametrize("value", [
+    "sum(name.endswith('.txt') for name in os.listdir())",
+    "float(subprocess.check_output(['/bin/cat', 'gain.txt'], env={}))"], ids=["an unlike name", "no environment"])
+def test_what_a_callback_finds_by_a_route_that_is_not_watched_counts(tmp_path, value):
+    job = Stopped(tmp_path, f"import subprocess\nvalue = lambda: {value}", {"gain.txt": "1"})
+    job.write({"gain.txt": "2", "other.txt": ""})
     job.refusal()
 
 

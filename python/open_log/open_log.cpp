@@ -1,0 +1,213 @@
+// These would turn the functions that are defined here into others.
+#undef _FORTIFY_SOURCE
+#undef _FILE_OFFSET_BITS
+
+#include "open_log.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <link.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <initializer_list>
+
+namespace bw::open_log {
+namespace {
+
+// The first byte of an entry. An absolute path and a zero follow.
+enum class Use : char { read = 'r', write = 'w', either = 'e' };
+
+// A call may come before this library's constructors have run, so there are no strings here.
+char log_path[64];
+char log_name[64];
+
+// BLOCKWORK_OPEN_LOG is the worker's descriptor in /proc, a space, and what that links to.
+void find_log() {
+  const char* text = std::getenv("BLOCKWORK_OPEN_LOG");
+  const char* space = text != nullptr ? std::strchr(text, ' ') : nullptr;
+  if (space == nullptr) return;
+  std::snprintf(log_name, sizeof log_name, "%s", space + 1);
+  std::snprintf(log_path, sizeof log_path, "%.*s", static_cast<int>(space - text), text);
+}
+
+// The name is checked since mpirun takes the environment to hosts where the path is another file.
+void append(const char* entry, std::size_t bytes) {
+  char name[sizeof log_name] = {};
+  if (readlink(log_path, name, sizeof name - 1) < 0 || std::strcmp(name, log_name) != 0) return;
+  const long log = syscall(SYS_openat, AT_FDCWD, log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (log < 0) return;
+  rlimit limit{};  // a write beyond it would kill the program
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const auto size = static_cast<rlim_t>(syscall(SYS_lseek, log, 0, SEEK_END));
+  if (size <= limit.rlim_cur / 2 && limit.rlim_cur > 0) syscall(SYS_write, log, entry, bytes);
+  syscall(SYS_close, log);
+}
+
+bool describes_machine(const char* path) {
+  for (const char* folder : {"/proc/", "/sys/", "/etc/", "/lib/", "/usr/lib/", "/usr/share/"}) {
+    if (std::strncmp(path, folder, std::strlen(folder)) == 0) return true;
+  }
+  return false;
+}
+
+void note(Use use, int folder, const char* path) {
+  if (log_path[0] == 0 || describes_machine(path)) return;
+  const int error = errno;
+  char entry[PATH_MAX] = {static_cast<char>(use)};
+  ssize_t used = 0;
+  if (path[0] != '/') {
+    char link[32] = "/proc/self/cwd";
+    if (folder != AT_FDCWD) std::snprintf(link, sizeof link, "/proc/self/fd/%d", folder);
+    used = readlink(link, entry + 1, sizeof entry - 3);
+    if (used > 0) entry[++used] = '/';
+  }
+  if (const std::size_t bytes = std::strlen(path) + 1; used >= 0 && used + bytes < sizeof entry) {
+    std::memcpy(entry + 1 + used, path, bytes);
+    append(entry, 1 + used + bytes);
+  }
+  errno = error;
+}
+
+template <class Function>
+Function* real(const char* name) {
+  for (Hook& hook : hooks()) {
+    if (hook.real != nullptr && std::strcmp(hook.name, name) == 0) {
+      return reinterpret_cast<Function*>(hook.real);
+    }
+  }
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+int opened(int file, int folder, const char* path, int flags) {
+  if (file < 0 || (flags & (O_DIRECTORY | O_PATH)) != 0) return file;
+  const bool writes = (flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0;
+  note(writes ? Use::write : (flags & O_RDWR) != 0 ? Use::either : Use::read, folder, path);
+  return file;
+}
+
+std::FILE* open_stream(const char* name, const char* path, const char* mode) {
+  std::FILE* stream = real<decltype(fopen)>(name)(path, mode);
+  if (stream == nullptr) return stream;
+  const Use use = std::strchr(mode, '+') != nullptr ? Use::either : Use::read;
+  note(mode[0] == 'r' ? use : Use::write, AT_FDCWD, path);
+  return stream;
+}
+
+int changed(int result, int folder, const char* path) {
+  if (result == 0) note(Use::write, folder, path);
+  return result;
+}
+
+mode_t mode_in(std::va_list rest, int flags) {
+  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
+}
+
+// The program and its libraries count too. The loader has opened those by itself.
+__attribute__((constructor)) void start() {
+  const int error = errno;
+  find_log();
+  for (Hook& hook : hooks()) hook.real = dlsym(RTLD_NEXT, hook.name);
+  char program[PATH_MAX] = {};
+  if (programs_symbol("blockwork_redirect_opens") != nullptr &&  // it was preloaded
+      readlink("/proc/self/exe", program, sizeof program - 1) > 0) {
+    note(Use::read, AT_FDCWD, program);
+    const auto note_library = [](dl_phdr_info* library, std::size_t, void*) {
+      const char* path = library->dlpi_name;
+      if (std::strchr(path, '/') != nullptr) note(Use::read, AT_FDCWD, path);
+      return 0;
+    };
+    dl_iterate_phdr(note_library, nullptr);
+  }
+  dlerror();
+  errno = error;
+}
+
+}  // namespace
+}  // namespace bw::open_log
+
+using namespace bw::open_log;
+
+// `checked` is what a program calls in place of `name` if it was built with _FORTIFY_SOURCE.
+#define BW_HOOK_OPEN(name, checked)                                                       \
+  int name(const char* path, int flags, ...) {                                            \
+    std::va_list rest;                                                                    \
+    va_start(rest, flags);                                                                \
+    const mode_t mode = mode_in(rest, flags);                                             \
+    va_end(rest);                                                                         \
+    return opened(real<decltype(name)>(#name)(path, flags, mode), AT_FDCWD, path, flags); \
+  }                                                                                       \
+  int checked(const char* path, int flags) {                                              \
+    return opened(real<decltype(checked)>(#checked)(path, flags), AT_FDCWD, path, flags); \
+  }
+
+#define BW_HOOK_OPENAT(name, checked)                                                           \
+  int name(int folder, const char* path, int flags, ...) {                                      \
+    std::va_list rest;                                                                          \
+    va_start(rest, flags);                                                                      \
+    const mode_t mode = mode_in(rest, flags);                                                   \
+    va_end(rest);                                                                               \
+    return opened(real<decltype(name)>(#name)(folder, path, flags, mode), folder, path, flags); \
+  }                                                                                             \
+  int checked(int folder, const char* path, int flags) {                                        \
+    return opened(real<decltype(checked)>(#checked)(folder, path, flags), folder, path, flags); \
+  }
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+BW_HOOK_OPEN(open, __open_2)
+BW_HOOK_OPEN(open64, __open64_2)
+BW_HOOK_OPENAT(openat, __openat_2)
+BW_HOOK_OPENAT(openat64, __openat64_2)
+
+std::FILE* fopen(const char* path, const char* mode) { return open_stream("fopen", path, mode); }
+std::FILE* fopen64(const char* path, const char* mode) {
+  return open_stream("fopen64", path, mode);
+}
+
+int rename(const char* from, const char* to) noexcept {
+  return changed(real<decltype(rename)>("rename")(from, to), AT_FDCWD, to);
+}
+
+int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
+  return changed(real<decltype(renameat)>("renameat")(from_folder, from, folder, to), folder, to);
+}
+
+int renameat2(int from_folder, const char* from, int folder, const char* to,
+              unsigned flags) noexcept {
+  return changed(real<decltype(renameat2)>("renameat2")(from_folder, from, folder, to, flags),
+                 folder, to);
+}
+
+int unlink(const char* path) noexcept {
+  return changed(real<decltype(unlink)>("unlink")(path), AT_FDCWD, path);
+}
+
+int unlinkat(int folder, const char* path, int flags) noexcept {
+  return changed(real<decltype(unlinkat)>("unlinkat")(folder, path, flags), folder, path);
+}
+}
+#pragma GCC visibility pop
+
+void* bw::open_log::programs_symbol(const char* name) {
+  return dlsym(dlopen(nullptr, RTLD_LAZY), name);
+}
+
+std::span<Hook> bw::open_log::hooks() {
+#define BW_HOOK(name) \
+  Hook { #name, reinterpret_cast < void*>(&(name)) }
+  static Hook all[] = {BW_HOOK(open),       BW_HOOK(__open_2),     BW_HOOK(open64),
+                       BW_HOOK(__open64_2), BW_HOOK(openat),       BW_HOOK(__openat_2),
+                       BW_HOOK(openat64),   BW_HOOK(__openat64_2), BW_HOOK(fopen),
+                       BW_HOOK(fopen64),    BW_HOOK(rename),       BW_HOOK(renameat),
+                       BW_HOOK(renameat2),  BW_HOOK(unlink),       BW_HOOK(unlinkat)};
+  return all;
+}
