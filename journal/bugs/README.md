@@ -155,7 +155,7 @@ Of 349 bugs, 331 are fixed and 18 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | open |
-| [A resume misses a setting that the script has put into an installed package](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
+| [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | open |

@@ -1,4 +1,4 @@
-# A resume misses a setting that the script has put into an installed package
+# A resume can miss a setting that an installed package stores for the script
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
@@ -8,9 +8,13 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 **Cause.** The globals of an installed package's functions do not count. They are mostly caches and facts about the machine, and would have every resume refused.
 
-**Attempts.** A number, a text, or a plain table of them counts if the callback itself names it, as in `physics.GAINS["u"]`. Nothing was found that tells the rest from a cache,
-since Python keeps no record of who has assigned to a global or changed a dict.
+**Attempts.** Most of it is fixed. Python keeps no record of who has assigned to a global, but the analyst's source shows it. `_settings.py` finds what that source assigns to or updates in a package, such as `physics.GAIN` or `physics.TABLE["u"]`,
+and the globals into which a function that it calls as a statement puts its arguments, as `physics.set_gain(2)` does. Those that hold a number, a text, an array or a plain table are dependencies of the job.
+A setting that passes through further functions of the package, goes into an object of its own class, or is given by `setattr` under a computed name, is not found. For the last, we tried counting all of the module's plain globals:
+a table of start times then had the unchanged job refused. Dask and matplotlib keep such things beside their settings too.
 
 **To avoid it.** Pass such a setting to `add_to_fingerprint`, or take it from the command line. A package that was installed with `pip install -e` counts as your own code.
 
-**Test.** `test_resuming.py::test_a_setting_that_only_an_installed_package_names_counts`; for what is fixed, the case "a package's table" of `test_a_change_is_refused_and_the_commit_is_kept`.
+**Test.** `test_resuming.py::test_a_setting_that_a_package_passes_on_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
+
+**Cost.** The analyst's modules are parsed once more. A resume is refused for such a setting even if no callback uses it; `leave_out_of_fingerprint` takes its name.

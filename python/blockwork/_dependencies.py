@@ -143,16 +143,18 @@ class Dependencies:
         watched: the files and folders that the fingerprint covers already.
         imported: the modules that callbacks import.
         left_out: the names of files and variables to pass over.
+        settings: by their names, the digests of those that the analyst's code puts into packages.
         temporary: by the variable that holds it, the path of each temporary file or folder of the script.
     """
 
     def __init__(self, values: Mapping[str, str], uncompared: Iterable[str], watched: Iterable[str],
-                 imported: set[str], left_out: Container[str], temporary: Mapping[str, str]) -> None:
+                 imported: set[str], left_out: Container[str], settings: Mapping[str, str],
+                 temporary: Mapping[str, str]) -> None:
         self.uncompared = ", ".join(uncompared)
         self._values, self._watched, self._imported, self._left_out = values, set(watched), imported, left_out
         self._opened_in_c: set[Any] = set()
         self._opened_for_both: set[str] = set()
-        self._temporary = temporary
+        self._settings, self._temporary = settings, temporary
         self._first_looks: dict[str, bool] = {}  # whether each path was there
         self._open_log: OpenLog | None = None
         self._environment = dict(os.environ)  # a worker's own differs
@@ -165,6 +167,7 @@ class Dependencies:
         files = _code.loaded_files()
         self._packages = {found[1]: found[0] for found in map(_code.installed_package, files.values()) if found}
         self.at_start = dict([*(_entry("value", name, value) for name, value in values.items()),
+                              *(_entry("setting", name, value) for name, value in settings.items()),
                               *(_entry("package", name, [folder, _code.version_in(folder, name)])
                                 for name, folder in self._packages.items() if name != __package__)])
 
@@ -199,6 +202,8 @@ class Dependencies:
             return _hash_of(self._environment.get(key)) == value
         if kind == "absent file":
             return not os.path.exists(key)
+        if kind == "setting":  # its package may have been only for work that this launch has skipped
+            return self._settings.get(key, value) == value
         if kind == "entry":
             return os.path.lexists(key)
         if kind == "temporary file":

@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from . import (_absent_chunks, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook,
-               _options, _pickling, _remote, _seeds, _sources, _state)
+               _options, _pickling, _remote, _seeds, _settings, _sources, _state)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -450,7 +450,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
                              _identity.seed_of_hash(named)))
             dependencies = Dependencies(digest.unshared, digest.uncompared, rereadable.paths(), digest.imported,
-                                        self._left_out, digest.temporary)
+                                        self._left_out, _settings.digests(self._left_out), digest.temporary)
             if dependencies.uncompared:
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
                      "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")

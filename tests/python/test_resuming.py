@@ -388,9 +388,41 @@ def test_what_a_callback_finds_by_a_route_that_is_not_watched_counts(tmp_path, v
     job.refusal()
 
 
-@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
 def test_a_setting_that_only_an_installed_package_names_counts(tmp_path):
     job = Stopped(tmp_path, "import physics\nphysics.GAIN = setting\nvalue = lambda: physics.gain()", package("GAIN"))
+    job.write(setting(2))
+    job.refusal()
+
+
+PHYSICS = """
+import os, time
+GAIN, TABLE, STARTED, _process = 1, {"u": 1}, {}, os.getpid()
+class Model: gain = 1
+def set_gain(gain):
+    global GAIN
+    GAIN = float(gain)
+def configure(**gains): TABLE.update(gains)
+def tic(name): STARTED[name] = time.time()
+def gain(): return GAIN * TABLE["u"] * Model.gain + 0 * _process * len(STARTED)
+"""
+
+
+@pytest.mark.parametrize("statement", [
+    "physics.set_gain(setting)", "physics.configure(u=setting)", "from physics import TABLE\nTABLE['u'] = setting",
+    "physics.Model.gain = setting", "setattr(physics, 'GAIN', setting)"])
+def test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not(tmp_path, statement):
+    files = package(1) | {"site-packages/physics/__init__.py": PHYSICS}
+    job = Stopped(tmp_path, f"import physics\nphysics.tic('job')\n{statement}\nvalue = lambda: physics.gain()", files)
+    job.write(setting(2))
+    assert "the setting physics." in job.refusal()
+    job.write(setting(1))
+    assert job.answer() == 11
+
+
+@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
+def test_a_setting_that_a_package_passes_on_counts(tmp_path):
+    files = package(1) | {"site-packages/physics/__init__.py": PHYSICS + "def init(gain): set_gain(gain)"}
+    job = Stopped(tmp_path, "import physics\nphysics.init(setting)\nvalue = lambda: physics.gain()", files)
     job.write(setting(2))
     job.refusal()
 
