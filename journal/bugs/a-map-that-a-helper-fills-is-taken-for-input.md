@@ -1,6 +1,6 @@
 # A memory map that callbacks fill by way of a helper or a dict is taken for input
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the fingerprint's fixes, by writing results to a file that was mapped with `mode="r+"`.
 
@@ -8,8 +8,9 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** NumPy maps a file for writing unless told otherwise, so only what a function does with the variable tells input from output. That is not followed into calls and containers.
 
-**Attempts.** [More direct forms](an-array-that-is-only-written-is-refused.md) are now recognised, and the failure names its remedy. Taking the doubtful ones for output would bring back the wrong answer.
+**Fix.** A map is followed into a function that is called by its name, or is a lambda, and into a dict or a list that is indexed. If all that is done with it there is to assign to it, it is no input.
+Any other use, as through an object's attribute, still makes it input, since taking the doubtful ones for output would bring back the wrong answer. The failure then names `leave_out_of_fingerprint`.
 
-**To avoid it.** Name the variable in `leave_out_of_fingerprint`, or use `write_field`.
+**Test.** `test_fingerprint.py::test_a_map_that_is_filled_by_a_helper_or_in_a_table_is_no_input`, and the last case of `test_an_array_whose_cells_are_only_assigned_to_is_no_input`.
 
-**Test.** `test_fingerprint.py::test_an_array_whose_cells_are_only_assigned_to_is_no_input`, the last case.
+**Cost.** None.

@@ -29,7 +29,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _code, _engine, _identity, _seeds
+from . import _code, _engine, _helpers, _identity, _seeds
 from ._code import is_analysts, names_in_code, variables_of
 from ._datasets import Dataset, Variable
 from ._dependencies import checksum_of_file
@@ -176,6 +176,28 @@ def _effect(use: str, is_group: bool) -> str:
     if use.startswith(".attrs") and not is_group:
         return "writes" if re.search(r"\[\]=|\.(put|update)\b", use) else "attributes"
     return "reads, writes" if re.search(r"\[\]\+?=", use) and ".attrs" not in use else "reads"
+
+
+def _is_only_filled(array: Any, uses: list[str]) -> bool:
+    """Whether it is a memory map whose cells these uses assign to, and never read."""
+    effects = {"writes" if re.fullmatch(r"(\[\] )*\.fill", use) else _effect(use, is_group=False) for use in uses}
+    return isinstance(array, np.ndarray) and effects - {""} == {"writes"} and _place_to_write(array) is not None
+
+
+def _without_outputs(table: Any, uses: list[str], keys: list[Any]) -> Any:
+    """A dict or a list, in which each memory map that is only filled, as by `outs["u"][i] = x`, has lost its cells."""
+    def as_read(key: Any, member: Any) -> Any:
+        if not isinstance(member, np.memmap):
+            return member
+        own = [use.partition(" ")[2] if use.startswith("[] ") else "" for use, taken in zip(uses, keys)
+               if taken == key or type(taken) is not str]
+        return (member.shape, str(member.dtype)) if _is_only_filled(member, own) else member
+
+    members = dict(table) if isinstance(table, dict) else dict(enumerate(table))
+    read = {key: as_read(key, member) for key, member in members.items()}
+    if len(keys) != len(uses) or all(read[key] is member for key, member in members.items()):
+        return table
+    return type(table)(read if isinstance(table, dict) else read.values())
 
 
 def _only_looks_up(dataset: Any, uses: list[str], code: CodeType) -> bool:
@@ -533,6 +555,10 @@ class Digest:
                 used[name] = self._parts_of_xarray(value, is_ordered=False)
             elif place := _place_to_write(value):
                 used[name] = self._as_read(name, value, place, code)
+                if used[name] is value and _is_only_filled(value, _helpers.uses_of(name, code, variables)):
+                    used[name] = value.shape, str(value.dtype)
+            if type(value) in (dict, list, tuple) and any("=" in use or ".fill" in use for use in uses):
+                used[name] = _without_outputs(used[name], uses, _code.leading_keys(code, name))
         return used
 
     def _as_read(self, name: str, array: Any, place: str, code: CodeType) -> Any:

@@ -439,8 +439,7 @@ def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
     ("memmap", "cells[:][0] = 5"), ("memmap", "cells[len(cells) - 1] = cells.nbytes"),
     ("memmap", "np.add(2, 3, out=cells[:1])"), ("zarr", "cells[:] = cells.fill_value + 5"),
     ("zarr", "cells[:] = cells.attrs.get('gain', 5)"), ("zarr", "cells[:] = 5; cells.attrs['done'] = True"),
-    pytest.param("memmap", "(lambda out: out.fill(5))(cells)",
-                 marks=pytest.mark.known_issue("a-map-that-a-helper-fills-is-taken-for-input"))])
+    ("memmap", "(lambda out: out.fill(5))(cells)")])
 def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeypatch, kind, statement):
     monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
     exec(f"def store(_): {statement}", names := dict(np=np, cells=writable(kind, tmp_path / "cells")))
@@ -452,6 +451,28 @@ def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeyp
         return fingerprint_of(tmp_path / name, job)
 
     assert fingerprint("first") == fingerprint("again") and max(names["cells"][:]) >= 5
+
+
+@pytest.mark.parametrize("statement", [
+    "put(out, source)", "put(values=source, to=out)", "put(out, abs(source[:]))", "pass_on(source, out)",
+    "both['out'][:] = both['source'][:]", "outs[0][:] = source"])
+def test_a_map_that_is_filled_by_a_helper_or_in_a_table_is_no_input(tmp_path, monkeypatch, statement):
+    monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
+    source, out = (writable("memmap", tmp_path / name) for name in ("source", "out"))
+    exec(f"def put(to, values): to[:] = values\ndef pass_on(a, b): put(b, a)\ndef store(_): {statement}",
+         names := dict(source=source, out=out, outs=[out], both=dict(source=source, out=out)))
+
+    def fingerprint(name):
+        job = bw.Job(cells=1, blocks=1)
+        job.load(lambda: 0)
+        job.each(names["store"])
+        return fingerprint_of(tmp_path / name, job)
+
+    first, again = fingerprint("first"), fingerprint("again")
+    source[:] = 2
+    source.flush()
+    os.utime(source.filename, (0, 0))
+    assert first == again != fingerprint("changed") and list(out) == [2, 2]
 
 
 def test_a_group_may_be_read_and_written_under_different_names(tmp_path):
