@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 349 bugs, 332 are fixed and 17 are open.
+Of 349 bugs, 333 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -154,7 +154,6 @@ Of 349 bugs, 332 are fixed and 17 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | open |
 | [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
@@ -174,6 +173,7 @@ Of 349 bugs, 332 are fixed and 17 are open.
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
+| [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | fixed |
 | [A script that skipped a finished call could not be resumed](resume-fails-if-a-finished-call-is-skipped.md) | broken promise | 2 | fixed |
 | [A resume missed a change to a database that a callback opened by a URI](resume-misses-a-database-that-is-opened-by-a-uri.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |

@@ -1,6 +1,6 @@
 # A job that reads the labels of a census of a Dataset in memory cannot be resumed
 
-Group: identity. Kind: broken promise. Rank: 2. State: open.
+Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
 **Found by.** The developer of the fingerprint's fixes, by resuming every example.
 
@@ -8,8 +8,9 @@ Group: identity. Kind: broken promise. Rank: 2. State: open.
 
 **Cause.** A Dataset that is not just as it was opened is copied to a temporary folder for the census. The copy is new in each run, so the census counts as another job, and is done again.
 
-**Attempts.** None yet. The copy could be kept in the job's directory under a hash of its contents, and used again. That would leave a copy of the input behind every such call.
+**Fix.** A finished census of a copy leaves a note in its directory: a hash of the copy's contents, its options, the code and its outputs' stamps, with its outcome. A resume that finds the same does not run it again.
+One that was not finished, or whose outputs are in a bucket, is still run from the start.
 
-**To avoid it.** Write the Dataset to a file once, and give the census its path.
+**Test.** `test_examples.py::test_an_unchanged_example_is_the_same_job_in_another_process[eddy_composites.py]`, `test_resuming_scripts.py::test_a_census_of_a_copy_is_run_again_only_for_other_cells`
 
-**Test.** `test_examples.py::test_an_unchanged_example_is_the_same_job_in_another_process[eddy_composites.py]`
+**Cost.** The copy is read once more, to hash it. The job's directory has a new file, `.blockwork-census.json`.

@@ -102,11 +102,22 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             if not output and shared_name is None:  # a colleague may put his own directory in its place
                 cleanup.callback(os.close, held := os.open(held_dir(), os.O_PATH))
                 catalog = f"/proc/self/fd/{held}/{os.path.basename(catalog)}"
-            outcome.update(_run(words, os.fsdecode(handover), prints=command_line.json))
+            if not is_copy:
+                return outcome.update(_run(words, os.fsdecode(handover), prints=command_line.json))
+            told = json.loads(handover)
+            earlier = _EarlierCensus(held_dir(), paths, identity, [catalog, options.get("labels")])
+            if told["place"]["resumed"] and not told["place"]["from_start"] and (saved := earlier.outcome()):
+                if command_line.json:
+                    print(json.dumps(saved), flush=True)
+                return outcome.update(saved)
+            if told["place"]["resumed"]:  # the copy is another file in each run
+                told["place"] |= dict(from_start=True, may_differ=True)
+            outcome.update(_run(words, json.dumps(told), prints=command_line.json))
+            earlier.replace(outcome)
 
         is_copy = "copy_of" in options
         identity = repr(([] if is_copy else paths, _options.as_words(dict(options, output=output))))
-        _engine.run_command_job(run_options, identity, is_copy, run)
+        _engine.run_command_job(run_options, identity, run)
         if "delivered_by" in outcome:
             return None
         if output is None and shared_name:
@@ -118,6 +129,37 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             table["date"] = table["date"].to_numpy(str).astype("datetime64[s]")
     table.attrs.update({name: value for name, value in outcome.items() if name != "catalog"})
     return table
+
+
+class _EarlierCensus:
+    """A finished census of a copy. To run it again would replace the outputs that the script's later jobs have read."""
+
+    def __init__(self, job_dir: str, copies: list[str], options: str, outputs: list[Any]) -> None:
+        self._file = Path(job_dir, ".blockwork-census.json")
+        self._outputs = [_identity.absolute(path) for path in outputs if path]
+        self._identity = [_identity.hash_of_code(), options]
+        for path in copies:
+            with open(path, "rb") as copy:
+                self._identity.append(hashlib.file_digest(copy, "sha256").hexdigest())
+
+    def _state(self) -> str | None:
+        if not all(map(os.path.exists, self._outputs)):  # as in a bucket
+            return None
+        return hashlib.sha256(ascii([self._identity, _engine.stamps_of(self._outputs)]).encode()).hexdigest()
+
+    def outcome(self) -> dict[str, Any] | None:
+        """None unless it had the same cells, options and code, and its outputs are as it left them."""
+        with contextlib.suppress(OSError, ValueError):
+            state, outcome = json.loads(self._file.read_text())
+            if state is not None and state == self._state():
+                return outcome
+        return None
+
+    def replace(self, outcome: dict[str, Any]) -> None:
+        with contextlib.suppress(OSError):  # a resume then runs it again
+            self._file.unlink(missing_ok=True)
+            with open(self._file, "x") as file:
+                json.dump([self._state(), outcome], file)
 
 
 def _paths_of(files: Any, options: dict[str, Any], is_node: bool,

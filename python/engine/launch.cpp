@@ -114,9 +114,8 @@ std::optional<nb::bytes> take_turn(const std::string& identity, const Words& pat
 }
 
 // `run(handover, dir, held_dir)` takes bytes, since a path need not be UTF-8.
-void run_command_job(const bw::RunOptions& options, const std::string& identity, bool temporary,
-                     nb::handle run) {
-  bw::detail::run_command_job(options, identity, temporary, [run](const auto& job) {
+void run_command_job(const bw::RunOptions& options, const std::string& identity, nb::handle run) {
+  bw::detail::run_command_job(options, identity, [run](const auto& job) {
     run(nb::bytes(job.handover.c_str()), nb::bytes(job.dir.c_str()),
         nb::cpp_function([&job] { return job.held_dir(); }));
   });

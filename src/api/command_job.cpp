@@ -7,7 +7,7 @@
 
 namespace bw {
 
-void detail::run_command_job(const RunOptions& options, const std::string& identity, bool temporary,
+void detail::run_command_job(const RunOptions& options, const std::string& identity,
                              const std::function<void(const CommandJob&)>& run) {
   Handover handover = Handover::from_environment();
   if (options.command.empty()) {
@@ -20,7 +20,6 @@ void detail::run_command_job(const RunOptions& options, const std::string& ident
   Turn turn;
   JobPlace& place = handover.place.emplace(
       turn.begin(options, hash_of(Bytes::copy_of(identity)), static_cast<int>(next_serial())));
-  if (temporary && place.resumed) place.from_start = place.may_differ = true;
   HeldFolder held;
   const auto held_dir = [&] {
     held = storage::claim_directory(place.dir, options.share_with);

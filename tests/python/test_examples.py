@@ -22,9 +22,7 @@ def test_an_example_checks_itself(jobs, example, options):
     assert not options or re.search(r'"recoveries":[1-9]', job.stdout)
 
 
-@pytest.mark.parametrize("example", [
-    pytest.param(one, id=one.name, marks=[pytest.mark.known_issue("census-of-a-copy-strands-the-next-job")] * (
-        one.name == "eddy_composites.py")) for one in EXAMPLES])
+@pytest.mark.parametrize("example", EXAMPLES, ids=lambda path: path.name)
 def test_an_unchanged_example_is_the_same_job_in_another_process(jobs, example):
     """A resume compares as much if the job has finished."""
     program = [sys.executable, example] if example.suffix == ".py" else [BUILD / "bin" / example.stem]

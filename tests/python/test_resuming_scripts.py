@@ -574,3 +574,19 @@ def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs
     other, = set(nodes) - set(holders.groups())
     resumed = jobs.spawn([BLOCKWORK, "resume", nodes[other].dir], nodes[other].dir)
     assert resumed.wait() == 0, resumed.stderr
+
+
+def test_a_census_of_a_copy_is_run_again_only_for_other_cells(jobs):
+    assert blockwork("synth 2,1,64,64 -o", jobs.folder / "ocean.nc").returncode == 0
+    write(jobs, 'import xarray\nocean = xarray.open_dataset("ocean.nc")\n'
+                'ocean["u"].data = ocean["u"].values * float(open("gain").read())\n'
+                'bw.census(ocean, output="e.csv")\nprint(os.stat("e.csv").st_mtime_ns)')
+
+    def written_at(gain, *options):
+        (jobs.folder / "gain").write_text(gain)
+        return printed(jobs, ["resume", "job", *options])
+
+    (jobs.folder / "gain").write_text("2")
+    assert (first := start(jobs, "--dir job")).wait() == 0, first.stderr
+    assert first.stdout == written_at("2") != (other := written_at("3")) == written_at("3")
+    assert written_at("3", "--from-start") != other

@@ -17,10 +17,9 @@ struct CommandJob {
   std::function<std::string()> held_dir{};
 };
 
-// Calls `run`, which starts the command and waits for it. A resume knows the job by `identity`. If
-// its input is `temporary`, a resume runs it from the start. On separate machines, call this inside
-// take_turn().
-void run_command_job(const RunOptions& options, const std::string& identity, bool temporary,
+// Calls `run`, which starts the command and waits for it. A resume knows the job by `identity`. On
+// separate machines, call this inside take_turn().
+void run_command_job(const RunOptions& options, const std::string& identity,
                      const std::function<void(const CommandJob&)>& run);
 
 // The program has caught a signal to stop, so it is to begin no other job.
