@@ -78,13 +78,18 @@ def run_job(words, meanwhile=None, program=BLOCKWORK):
 
 
 def children(pid):
-    """Those of the main thread first, in the order in which they were forked."""
+    """Those of the main thread first, in the order in which they were forked. A launcher's trials are no node."""
     found = []
     with contextlib.suppress(OSError):
         for thread in sorted(os.listdir(f"/proc/{pid}/task"), key=lambda thread: thread != str(pid)):
             with contextlib.suppress(OSError):
                 found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-    return found
+    return [child for child in found if not _tries_samples(child)]
+
+
+def _tries_samples(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/comm").read_bytes() == b"blockwork-trial\n"
 
 
 def family(pid):

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 349 bugs, 333 are fixed and 16 are open.
+Of 349 bugs, 335 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -157,8 +157,6 @@ Of 349 bugs, 333 are fixed and 16 are open.
 | [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
-| [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | open |
-| [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the earlier quantile, bins or units](resume-ignores-the-arguments-of-statistics.md) | wrong answer | 1 | fixed |
@@ -182,6 +180,8 @@ Of 349 bugs, 333 are fixed and 16 are open.
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
 | [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
+| [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
+| [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
 | [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |

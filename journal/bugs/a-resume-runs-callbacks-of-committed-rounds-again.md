@@ -1,6 +1,6 @@
 # A resume of a C++ job runs callbacks of committed rounds again
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who checked the promises, with `tests/audit/trials.py`. [The samples of C++ callbacks](resume-mixes-two-values-captured-in-cpp.md) brought it.
 
@@ -10,8 +10,10 @@ In the five that were examined, each such process ran at most two pairs of a rou
 **Cause.** A resume, and a machine that returns, tries each sampled step in a process of its own (`runtime/step_samples.cpp`), to see whether a captured value has changed. The trial's states are dropped, and it may not overwrite a file.
 But it may append to one, or send to a server, so what a callback does outside the job can happen again. With `--unchanged`, which drops the samples untried, the test below passes.
 
-**Attempts.** None yet. Without the trial, a resume would mix two captured values again, which is a wrong answer, and worse.
+**Fix.** A trial now has no effect outside its process (`runtime/file_guard.cpp`). What it appends, or writes to a pipe, goes to `/dev/null`. It is ended before it signals a process or sends to a server.
+The callbacks' code does still run there, in a process that is no member of the job. Without that, a resume would mix two captured values again, which is a wrong answer.
+A trial may still make an empty folder, and on a resume it may use the network if the job's declared input is remote.
 
-**To avoid it.** Let callbacks do nothing outside the job that must not be repeated. If nothing has changed, use `blockwork resume --unchanged DIR`, or set `BLOCKWORK_UNCHANGED=1` for `blockwork node`.
+**Test.** `test_identity.py::test_a_resume_runs_no_callback_of_a_committed_round`, `test_trying_the_callbacks_appends_to_no_file`
 
-**Test.** `test_identity.py::test_a_resume_runs_no_callback_of_a_committed_round`, which is expected to fail.
+**Cost.** A step that talks to a server, in a job without remote input, is no longer compared, like one that overwrites a file. Nor is one that opens a file to both read and append.

@@ -1,6 +1,6 @@
 # A machine that returns to a C++ job that is not deterministic is refused
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who checked the promises, with `tests/audit/trials.py`. [The samples of C++ callbacks](resume-mixes-two-values-captured-in-cpp.md) brought it.
 
@@ -10,9 +10,10 @@ It struck all three such jobs of `trials.py`, and two jobs of `local_series.py`,
 **Cause.** By reading: `find_changed_step` in `runtime/step_samples.cpp` takes a step for changed if two trials agree with each other and not with the sample. That also happens if the sample caught a rare value,
 or if the callback depends on what its process did before.
 
-**Attempts.** None yet. More trials would not help, since it is the sample that is rare. Trying a sample as it is taken, and dropping it unless it repeats, would leave fewer such cases.
+**Fix.** A trial was compared with a worker, which is another kind of process. Now each launcher has a process that tries the samples as they are taken, just as a resume would, and notes what that gives (`SampleTrials`).
+A resume accepts either outcome. It also tries up to eight times before it refuses, for callbacks that draw one of a few values, and each trial seeds `rand` afresh, as a worker does.
+A sample is left as it was if its steps read the job's input, which is not read twice, or if the machine dies within the moment before its trial. For those the refusal names `--unchanged`.
 
-**To avoid it.** Make callbacks deterministic, which `--check` tests. If nothing has changed, use `blockwork resume --unchanged DIR`, or set `BLOCKWORK_UNCHANGED=1` for `blockwork node`.
+**Test.** `test_identity.py::test_an_unchanged_job_that_is_not_deterministic_is_not_refused`. So that chance plays no part, its callback counts its calls.
 
-**Test.** `test_identity.py::test_an_unchanged_job_that_is_not_deterministic_is_not_refused`, which is expected to fail. So that chance plays no part, its callback counts its calls, and it resumes a finished job, which meets the same
-comparison and the same message. The return to a running job, with a rare value, has no test in CI.
+**Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for each of its machines, three times if they end in a merge, beside the job and without effects. Once it has delivered, a launcher waits up to 10 s for the last of them.

@@ -9,13 +9,14 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 **Cause.** A closure holds pointers and padding, so its bytes cannot be hashed, and C++ cannot list its members.
 
 **Attempts.** Callbacks are now compared by what they do (`runtime/step_samples.hpp`). For each round's local steps, a machine keeps one block's state and a digest of what the steps and the
-merge's value made of it. A resume runs them again, and is refused if they give something else twice alike. That catches the case above. It cannot see a value that makes no difference to the sampled
-blocks, or that only `send`, `receive`, `combine`, a condition or an output uses. States above 4 MB are sampled only in the first round, from re-readable input, and those above 64 MB not at all.
-No sample can show that two functions are equal.
+merge's value made of it. A resume runs them again, and is refused if they give something else twice alike. That catches the case above.
+A merge's `combine` and a scan's `receive` are tried too, with the sampled value, both when the sample is taken and on a resume; but not after steps that read the job's input. It cannot see a value that makes no difference to the sampled
+blocks, or that only an exchange, a condition or an output uses. Steps that overwrite a file or talk to a server are passed over. States above 4 MB are sampled only in the first round, from re-readable input, and those above 64 MB not at all.
+No sample can show that two functions are equal: `x > limit` gives the same for two limits on every block that lies outside them. Nor can a closure's bytes, since one that captures by reference holds only an address.
 
 **To avoid it.** Pass every setting that does not come from the command line to `add_to_fingerprint`.
 
-**Test.** `test_identity.py::test_a_captured_value_that_no_sample_shows_is_refused`; for what is fixed, `test_another_captured_value_is_refused`.
+**Test.** `test_identity.py::test_a_captured_value_that_no_sample_shows_is_refused`; for what is fixed, `test_another_captured_value_is_refused` and `test_a_captured_value_that_only_a_scan_receives_is_refused`.
 
 **Review.** A tester gave the callbacks a file to write, and [the trial overwrote it](trying-the-callbacks-overwrites-their-files.md).
 

@@ -12,6 +12,7 @@
 #include "launcher/watch.hpp"
 #include "runtime/descendants.hpp"
 #include "runtime/machine/input_host.hpp"
+#include "runtime/step_samples.hpp"
 #include "runtime/thread_pools.hpp"
 #include "runtime/words.hpp"
 
@@ -38,6 +39,9 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
       first && before.record && first->version < before.record->version) {
     first = before.record;
   }
+  std::optional<SampleTrials> trials;
+  if (!job.setup.plan.dependencies && !before.ended())
+    trials.emplace(job.setup.plan, job.dir.dependencies());
   OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
@@ -86,6 +90,7 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   });
   note_delivery(job, record);
   if (!has_printed) point_elsewhere(record, delivery.machine, options);
+  if (trials) trials->finish();
   return std::move(delivery.result);
 }
 

@@ -6,8 +6,8 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -24,10 +24,25 @@ namespace bw {
 namespace {
 
 pid_t guarded = 0;  // its own children inherit the filter and the handler
+int nowhere = -1;
+
+constexpr std::uint32_t mark_of_append = 1;  // the filter passes it to the handler
 
 void on_forbidden_call(int /*signal*/) {
   kill(guarded, SIGKILL);
   _exit(1);
+}
+
+// A callback that keeps a log must still be tried, so it is given /dev/null in place of the file.
+void on_trapped_call(int signal, siginfo_t* about, [[maybe_unused]] void* context) {
+  if (about->si_errno != mark_of_append) on_forbidden_call(signal);
+#if defined(__x86_64__)
+  static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] = dup(nowhere);
+#elif defined(__aarch64__)
+  static_cast<ucontext_t*>(context)->uc_mcontext.regs[0] = dup(nowhere);
+#else
+  on_forbidden_call(signal);
+#endif
 }
 
 // The first rule that matches a call decides. This is no defence against hostile code.
@@ -38,6 +53,10 @@ class Rules {
   // If that argument, counted from 0, has any of these bits.
   void if_any(long call, std::size_t argument, std::uint32_t bits, std::uint32_t verdict) {
     add(call, argument, {BPF_JMP | BPF_JSET | BPF_K, 0, 1, bits}, verdict);
+  }
+
+  void if_equal(long call, std::size_t argument, std::uint32_t value, std::uint32_t verdict) {
+    add(call, argument, {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, value}, verdict);
   }
 
   void install() {
@@ -64,21 +83,21 @@ class Rules {
   std::vector<sock_filter> code_;
 };
 
-// Those that are open for reading too have been opened again without leave to write.
+// A file that is open for reading too has been opened again without leave to write, unless it
+// appends. The program's connections are dead already.
 void divert_files_for_writing() {
-  const int nowhere = open("/dev/null", O_WRONLY);
+  nowhere = open("/dev/null", O_WRONLY);
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
     const int fd = std::stoi(entry.path().filename());
-    struct stat about {};
-    const bool overwrites = (fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_WRONLY;
-    if (overwrites && fstat(fd, &about) == 0 && S_ISREG(about.st_mode)) dup2(nowhere, fd);
+    const int flags = fcntl(fd, F_GETFL);
+    if (flags >= 0 && ((flags & O_ACCMODE) == O_WRONLY || (flags & O_APPEND) != 0))
+      dup2(nowhere, fd);
   }
-  close(nowhere);
 }
 
 // Shared memory that is in no file is listed as deleted.
-void protect_mapped_files() {
+void protect_shared_mappings(bool spares_memory) {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     void* begin = nullptr;
@@ -86,7 +105,7 @@ void protect_mapped_files() {
     char dash = 0;
     std::string access;
     std::istringstream(line) >> begin >> dash >> end >> access;
-    if (access != "rw-s" || line.ends_with("(deleted)")) continue;
+    if (access != "rw-s" || (spares_memory && line.ends_with("(deleted)"))) continue;
     mprotect(begin, static_cast<char*>(end) - static_cast<char*>(begin), PROT_READ);
     std::signal(SIGSEGV, on_forbidden_call);
   }
@@ -94,15 +113,24 @@ void protect_mapped_files() {
 
 }  // namespace
 
-void end_before_changing_files() {
+void end_before_any_effect(const Leeway& leeway) {
   guarded = getpid();
-  std::signal(SIGSYS, on_forbidden_call);
+  struct sigaction action {};
+  action.sa_sigaction = on_trapped_call;
+  action.sa_flags = SA_SIGINFO;
+  sigaction(SIGSYS, &action, nullptr);
   divert_files_for_writing();
-  protect_mapped_files();
+  protect_shared_mappings(leeway.may_change_shared_memory);
   Rules rules;
-  rules.if_any(SYS_openat, 2, O_TRUNC, SECCOMP_RET_TRAP);  // the C library opens with no other call
-  rules.if_any(SYS_openat, 2, O_APPEND, SECCOMP_RET_ALLOW);
+  // The C library opens with no other call.
+  rules.if_any(SYS_openat, 2, O_TRUNC | O_RDWR, SECCOMP_RET_TRAP);
+  rules.if_any(SYS_openat, 2, O_APPEND, SECCOMP_RET_TRAP | mark_of_append);
   rules.if_any(SYS_openat, 2, O_ACCMODE | O_CREAT, SECCOMP_RET_TRAP);
+  rules.if_equal(SYS_kill, 0, guarded, SECCOMP_RET_ALLOW);
+  rules.always(SYS_kill, SECCOMP_RET_TRAP);
+  for (const long call : {SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg}) {
+    if (!leeway.may_use_network) rules.always(call, SECCOMP_RET_TRAP);
+  }
   for (const long call : {SYS_pwrite64, SYS_pwritev, SYS_truncate, SYS_ftruncate, SYS_unlinkat,
                           SYS_renameat2, SYS_execve}) {
     rules.always(call, SECCOMP_RET_TRAP);

@@ -3,18 +3,22 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <set>
+#include <utility>
 
 #include "core/hash.hpp"
+#include "objects/url.hpp"
 #include "protocol/plan/round_sequence.hpp"
 #include "runtime/dependency_file.hpp"
 #include "runtime/file_guard.hpp"
 #include "runtime/thread_pools.hpp"
+#include "transport/secret.hpp"
 
 namespace bw {
 namespace {
@@ -23,7 +27,11 @@ constexpr std::string_view name_of_sample = "sample";
 constexpr std::size_t max_samples_by_worker = 16;
 constexpr std::uint64_t max_sample_bytes = 4 << 20;
 constexpr std::uint64_t max_bytes_on_host = 32 << 20;
+constexpr std::string_view name_of_finding = "finding of a trial";
 constexpr int max_replays_of_step = 3;
+constexpr std::size_t max_trials_of_sample = 8;
+constexpr Clock::duration max_time_for_further_trials = 30s;
+constexpr int max_wait_for_last_trials_ms = 10'000;
 
 struct Sample {
   BlockId block;
@@ -33,6 +41,17 @@ struct Sample {
   std::uint64_t outcome = 0;
   double seconds = 0;
   int threads = 1;  // sums depend on it, and a resume may have another number of cores
+};
+
+// What a trial runs of a sample. The second goes on to call its merge's `combine` and its scan's
+// `receive` with the values at hand, which a worker could not do without changing the answer.
+enum class Reach : std::uint8_t { local_steps, merge };
+
+// What a trial has given in the launch that took the sample, and so with the same captured values.
+struct Finding {
+  Hash sample;
+  Reach reach = Reach::local_steps;
+  std::uint64_t outcome = 0;
 };
 
 // It is taken as by --check, so that the order of an unordered container does not count.
@@ -103,11 +122,22 @@ struct NoSink final : detail::PieceSink {
             Bytes /*piece*/) override {}
 };
 
-std::uint64_t run_sample(const detail::Plan& plan, const Sample& sample) {
-  const BlockOrder order(plan);
-  const Schedules none;
-  const RoundSequence sequence(plan, order, none, sample.round - 1, sample.start);
-  const RoundSpec& spec = sequence.at(sample.round);
+// The round in which a sample was taken.
+struct SampledRound {
+  SampledRound(const detail::Plan& plan, const Sample& sample)
+      : order(plan),
+        sequence(plan, order, none, sample.round - 1, sample.start),
+        spec(sequence.at(sample.round)) {}
+
+  const BlockOrder order;
+  const Schedules none{};
+  const RoundSequence sequence;
+  const RoundSpec& spec;
+};
+
+std::uint64_t run_sample(const detail::Plan& plan, const Sample& sample, Reach reach) {
+  const SampledRound round(plan, sample);
+  const RoundSpec& spec = round.spec;
   NoSink sink;
   const auto block_in = [&](const RoundSpec::LocalStep* step) {
     Block block = spec.block_in(plan, sample.block, sample.round, step);
@@ -127,11 +157,16 @@ std::uint64_t run_sample(const detail::Plan& plan, const Sample& sample) {
   }
   const detail::Merge* merge = spec.opens_merge() ? spec.merge : nullptr;
   const Bytes value = merge != nullptr ? merge->value_of(state.get(), block_in(nullptr)) : Bytes();
-  return outcome_of(plan, merge, state.get(), value);
+  if (reach == Reach::local_steps || merge == nullptr)
+    return outcome_of(plan, merge, state.get(), value);
+  if (merge->scan) merge->scan->receive(state.get(), merge->scan->initial, block_in(nullptr));
+  const Bytes twice[] = {value, value};
+  return outcome_of(plan, merge, state.get(), merge->fold(twice));
 }
 
-// Nothing if the callbacks write a file, fail or hang. The job's workers will report a failure.
-std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& sample) {
+// Nothing if the callbacks would have an effect, fail or hang. The workers will report a failure.
+std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& sample, Reach reach,
+                                       const Leeway& leeway) {
   const auto [ours, theirs] = socket_pair(SOCK_STREAM);
   const ThreadLimits as_in_worker(sample.threads);
   const NoOpenMpPool no_pool;
@@ -139,9 +174,10 @@ std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& s
     const Fd nowhere(open("/dev/null", O_WRONLY));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere.get(), stream);
     unshare_file_offsets();
-    end_before_changing_files();  // they would be left as they were in that round
-    const std::uint64_t outcome = run_sample(plan, sample);
-    send(to, &outcome, sizeof outcome, MSG_NOSIGNAL);
+    reseed_c_generators();
+    end_before_any_effect(leeway);
+    const std::uint64_t outcome = run_sample(plan, sample, reach);
+    std::ignore = write(to, &outcome, sizeof outcome);
   });
   const auto deadline = Clock::now() + 30s + Seconds(10 * sample.seconds);
   pollfd answer{ours.get(), POLLIN, 0};
@@ -158,7 +194,103 @@ std::optional<std::uint64_t> run_apart(const detail::Plan& plan, const Sample& s
   return outcome;
 }
 
+std::vector<std::string> declared_input(const detail::Plan& plan) {
+  if (!plan.rereadable) return {};
+  std::vector<std::string> paths = plan.rereadable->files;
+  for (const auto& [path, stamp] : plan.rereadable->inspected) paths.push_back(path);
+  return paths;
+}
+
+Hash name_of(const detail::Dependency& sample) { return hash_of(Bytes::copy_of(sample.value)); }
+
+// Steps that do not even agree with themselves, as if they note a time, show nothing. Those that
+// draw one of a few values will give a known one sooner or later.
+bool gives_something_else(const std::function<std::optional<std::uint64_t>()>& try_once,
+                          const std::set<std::uint64_t>& known) {
+  const Clock::time_point deadline = Clock::now() + max_time_for_further_trials;
+  std::vector<std::uint64_t> outcomes;
+  while (outcomes.size() < 2 ||
+         (outcomes.size() < max_trials_of_sample && Clock::now() < deadline)) {
+    const std::optional<std::uint64_t> outcome = try_once();
+    if (!outcome || known.contains(*outcome)) return false;
+    outcomes.push_back(*outcome);
+    if (outcomes.size() == 2 && outcomes[0] != outcomes[1]) return false;
+  }
+  return true;
+}
+
+// The job's input is not read twice for this.
+std::vector<detail::Dependency> findings_for(const detail::Plan& plan,
+                                             const detail::Dependency& noted) {
+  const auto sample = from_bytes<Sample>(Bytes::copy_of(noted.value));
+  const SampledRound round(plan, sample);
+  const auto reads = [](const RoundSpec::LocalStep& step) { return step.work->reads; };
+  if ((!sample.state && !declared_input(plan).empty()) ||
+      std::ranges::any_of(round.spec.local_steps, reads))
+    return {};
+
+  std::vector<detail::Dependency> findings;
+  const auto add = [&](Reach reach, std::uint64_t outcome) {
+    findings.push_back({std::string(name_of_finding),
+                        std::string(to_bytes(Finding{name_of(noted), reach, outcome}).text())});
+  };
+  const std::optional<std::uint64_t> local = run_apart(plan, sample, Reach::local_steps, {});
+  if (local && local != sample.outcome) add(Reach::local_steps, *local);
+  if (local != sample.outcome || !round.spec.opens_merge() || round.spec.merge->internal)
+    return findings;
+  const std::optional<std::uint64_t> merged = run_apart(plan, sample, Reach::merge, {});
+  if (merged && run_apart(plan, sample, Reach::merge, {}) == merged) add(Reach::merge, *merged);
+  return findings;
+}
+
+// Until the launcher has shut its end of the socket, and then once more.
+void try_new_samples(const detail::Plan& plan, DependencyFile file, std::set<Hash> tried,
+                     int launcher) {
+  std::uint64_t bytes_seen = 0;
+  for (bool is_last = false; !is_last;) {
+    pollfd end{launcher, POLLIN, 0};
+    is_last = poll(&end, 1, 100) > 0;
+    if (const std::uint64_t bytes = file.bytes(); std::exchange(bytes_seen, bytes) == bytes)
+      continue;
+    for (const detail::Dependency& one : file.read()) {
+      if (one.name == name_of_sample && tried.insert(name_of(one)).second)
+        file.append(findings_for(plan, one));
+    }
+  }
+}
+
 }  // namespace
+
+void reseed_c_generators() {
+  std::srand(static_cast<unsigned>(random_number()));
+  srand48(static_cast<long>(random_number()));
+}
+
+SampleTrials::SampleTrials(const detail::Plan& plan, const fs::path& dependencies) {
+  const DependencyFile file(dependencies);
+  std::set<Hash> earlier;  // those may be of other captured values
+  for (const detail::Dependency& one : file.read()) earlier.insert(name_of(one));
+  Fd theirs;
+  std::tie(socket_, theirs) = socket_pair(SOCK_STREAM);
+  const NoOpenMpPool no_pool;
+  // It inherits this name, so that it is never mistaken for a node.
+  char own_name[16] = {};
+  prctl(PR_GET_NAME, own_name);
+  prctl(PR_SET_NAME, "blockwork-trial");
+  process_ = spawn({theirs.get()}, [&] { try_new_samples(plan, file, earlier, theirs.get()); });
+  prctl(PR_SET_NAME, own_name);
+}
+
+SampleTrials::~SampleTrials() {
+  kill(process_, SIGKILL);
+  while (waitpid(process_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+void SampleTrials::finish() {
+  shutdown(socket_.get(), SHUT_WR);
+  pollfd end{socket_.get(), POLLIN, 0};
+  poll(&end, 1, max_wait_for_last_trials_ms);
+}
 
 std::unique_ptr<StepSampler> make_step_sampler(const detail::Plan& plan, int threads) {
   return std::make_unique<Sampler>(plan, threads);
@@ -166,17 +298,27 @@ std::unique_ptr<StepSampler> make_step_sampler(const detail::Plan& plan, int thr
 
 std::string find_changed_step(const detail::Plan& plan,
                               const std::vector<detail::Dependency>& earlier) {
-  std::map<std::uint32_t, int> replays;  // by step
+  std::map<std::pair<Hash, Reach>, std::set<std::uint64_t>> known;
   for (const auto& [name, value] : earlier) {
-    if (name != name_of_sample) continue;
-    const auto sample = from_bytes<Sample>(Bytes::copy_of(value));
-    const std::uint32_t step = sample.start.cursor.step;
-    if (++replays[step] > max_replays_of_step) continue;
-    const std::optional<std::uint64_t> outcome = run_apart(plan, sample);
-    // Steps that do not even agree with themselves, as if they note a time, show nothing.
-    if (!outcome || outcome == sample.outcome || run_apart(plan, sample) != outcome) continue;
-    return fmt::format("what the callbacks make of block {} in round {}", sample.block.value,
-                       sample.round.value);
+    if (name != name_of_finding) continue;
+    const auto finding = from_bytes<Finding>(Bytes::copy_of(value));
+    known[{finding.sample, finding.reach}].insert(finding.outcome);
+  }
+  const Leeway leeway{.may_use_network = std::ranges::any_of(declared_input(plan), objects::is_url),
+                      .may_change_shared_memory = true};  // no worker has it yet
+  std::map<std::uint32_t, int> replays;                   // by step
+  for (const detail::Dependency& one : earlier) {
+    if (one.name != name_of_sample) continue;
+    const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
+    if (++replays[sample.start.cursor.step] > max_replays_of_step) continue;
+    known[{name_of(one), Reach::local_steps}].insert(sample.outcome);
+    for (const Reach reach : {Reach::local_steps, Reach::merge}) {
+      const std::set<std::uint64_t>& outcomes = known[{name_of(one), reach}];
+      const auto try_once = [&] { return run_apart(plan, sample, reach, leeway); };
+      if (outcomes.empty() || !gives_something_else(try_once, outcomes)) continue;
+      return fmt::format("what the callbacks make of block {} in round {}", sample.block.value,
+                         sample.round.value);
+    }
   }
   return "";
 }

@@ -23,11 +23,15 @@ int main(int argc, char** argv) {
   int first = 0;
   int second = 0;
   int received = 0;
-  std::ifstream("settings") >> loaded >> first >> second >> received;
+  std::size_t least = 0;
+  std::ifstream("settings") >> loaded >> first >> second >> received >> least;
   bw::Job<Tile> job(argc, argv, {.blocks = 4});
   const auto count = [](Tile& tile) { return tile.gains.size(); };
   job.load([loaded] { return Tile{{{0, loaded}}}; }, bw::Rereadable{});
-  job.each([first](Tile& tile) { tile.gains[1] = first; });
+  job.each([first](Tile& tile) {
+    std::ofstream("log", std::ios::app) << "first\n";
+    tile.gains[1] = first;
+  });
   job.merge(count, std::plus());
   job.each([second](Tile& tile) { tile.gains[2] = second; });
   job.scan(count, 0, std::plus(),
@@ -44,9 +48,9 @@ int main(int argc, char** argv) {
     job.each([mapped](Tile&) { *mapped = '1'; });
   }
   job.repeat_while([&] { return job.merge(count, std::plus()); },
-                   [](std::size_t) {
+                   [least](std::size_t total) {
                      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-                     return !std::filesystem::exists("go");
+                     return total < least || !std::filesystem::exists("go");
                    });
   job.each([](Tile&) { std::ofstream("stage") << "last"; });
   job.merge(count, std::plus());

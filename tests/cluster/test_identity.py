@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import BLOCKWORK
+from harness import BLOCKWORK, wait_until
 
 SETTING_JOB = BLOCKWORK.parent / "setting_job"
 AUDIT_JOB = BLOCKWORK.parent / "audit_job"
@@ -45,13 +45,34 @@ def test_trying_the_callbacks_changes_no_file_that_the_program_has_open(jobs):
     assert jobs.resume(job).wait() == 0 and [file.read_text() for file in files] == ["2", "2"]
 
 
+def test_a_captured_value_that_only_a_scan_receives_is_refused(jobs):
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
+    job.wait_for_commit(12)
+    # The samples are tried in turn, and the scan's come after one from each machine.
+    wait_until(lambda: (job.dir / "noted-dependencies").read_bytes().count(b"finding of a trial") >= 3,
+               lambda: job.stderr)
+    job.kill()
+    (jobs.folder / "go").touch()
+    (jobs.folder / "settings").write_text("1 1 1 2")
+    assert jobs.resume(job).wait() == 2
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
 @pytest.mark.known_issue("resume-mixes-two-values-captured-in-cpp")
 def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
-    (jobs.folder / "settings").write_text("1 1 1 2")
+    (jobs.folder / "settings").write_text("1 1 1 1 2")  # only a condition uses the last
     assert jobs.resume(stopped).wait() == 2
 
 
-@pytest.mark.known_issue("a-sample-refuses-a-job-that-is-not-deterministic")
+def test_trying_the_callbacks_appends_to_no_file(jobs):
+    (jobs.folder / "go").touch()
+    job = jobs.start("--machines 1 --processes 1", program=SETTING_JOB)
+    assert job.wait() == 0 and jobs.resume(job).wait() == 0
+    assert (jobs.folder / "log").read_text() == "first\n" * 4
+
+
 def test_an_unchanged_job_that_is_not_deterministic_is_not_refused(jobs):
     # Its callback counts its calls. So every trial gives the same, and not what the worker gave.
     job = jobs.start("static --machines 1 --processes 1", program=BLOCKWORK.parent / "flawed_job")
@@ -59,7 +80,6 @@ def test_an_unchanged_job_that_is_not_deterministic_is_not_refused(jobs):
     assert jobs.resume(job).wait() == 0, jobs.latest.stderr
 
 
-@pytest.mark.known_issue("a-resume-runs-callbacks-of-committed-rounds-again")
 def test_a_resume_runs_no_callback_of_a_committed_round(jobs):
     record = jobs.folder / "record"
     record.mkdir()
