@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 349 bugs, 335 are fixed and 14 are open.
+Of 350 bugs, 336 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -158,6 +158,7 @@ Of 349 bugs, 335 are fixed and 14 are open.
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
+| [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the earlier quantile, bins or units](resume-ignores-the-arguments-of-statistics.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the array that was loaded before](resume-ignores-the-loaded-array.md) | wrong answer | 1 | fixed |

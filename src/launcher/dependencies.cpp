@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "launcher/objections.hpp"
 #include "runtime/dependency_file.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/step_samples.hpp"
@@ -52,6 +53,18 @@ std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dep
   return kept;
 }
 
+// What is there at the start, such as a library, each machine notes and compares for itself.
+std::string change_that_others_may_miss(const detail::Plan& plan, const std::string& changed,
+                                        std::vector<Dependency> earlier,
+                                        const std::vector<Dependency>& present) {
+  if (!plan.dependencies) return changed.starts_with(library_prefix) ? "" : changed;
+  std::set<std::string> names;
+  for (const Dependency& one : present) names.insert(one.name);
+  std::erase_if(earlier, [&](const Dependency& one) { return names.contains(one.name); });
+  earlier.insert(earlier.end(), present.begin(), present.end());
+  return find_change(plan, earlier, present);
+}
+
 [[noreturn]] void refuse(const EarlierLaunch& launch, const std::string& reason,
                          std::string_view condition) {
   throw BadInput(
@@ -69,6 +82,8 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   const EarlierWork work = launch.find_work();
   if (work == EarlierWork::none) return false;
   if (!changed.empty()) {
+    if (launch.tell_others)
+      launch.tell_others(change_that_others_may_miss(plan, changed, earlier, present));
     refuse(launch, changed + " has changed since the job began, and a resume would mix old and new",
            "Restore it; or if it does not bear on the answer");
   }
@@ -100,9 +115,12 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
 
 void check_dependencies(const PreparedJob& job) {
   if (job.was_here_before && !job.from_start) {
-    return check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(),
-                                               job.resume_command(/*drops_commit=*/true),
-                                               [&] { return find_earlier_work(job); }});
+    EarlierLaunch launch{job.dir.dependencies(), job.resume_command(),
+                         job.resume_command(/*drops_commit=*/true),
+                         [&] { return find_earlier_work(job); }};
+    if (job.file.node)
+      launch.tell_others = [&](const std::string& change) { report_change(job, change); };
+    return check_dependencies(job.setup.plan, launch);
   }
   DependencyFile file(job.dir.dependencies());
   file.remove();

@@ -14,6 +14,7 @@ struct EarlierLaunch {
   std::string resume_command;
   std::string from_start_command;
   std::function<EarlierWork()> find_work;  // it may take seconds
+  std::function<void(const std::string& change)> tell_others{};
 };
 
 // Throws BadInput if the job has saved work, and one of its dependencies (detail/plan.hpp) has

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "launcher/dependencies.hpp"
 #include "runtime/fingerprint.hpp"
 #include "storage/ledger/registers.hpp"
 
@@ -50,7 +51,65 @@ std::unique_ptr<Registers> registers_of(const PreparedJob& job) {
   return storage::open_registers(job.setup.ledger, job.file.node->share_with);
 }
 
+// One with no change withdraws the machine's earlier one, or if it has no machine, all of them.
+struct ChangeReport {
+  std::string machine;
+  std::string change;
+};
+
+std::string name_of_report(std::size_t number) { return fmt::format("change-{}", number); }
+
+// Applies the reports from number `count` on. Returns false if the ledger does not answer.
+bool read_reports(Registers& registers, std::size_t& count,
+                  std::map<std::string, std::string>& changes) {
+  for (;; ++count) {
+    const std::optional<Bytes> bytes = registers.read(name_of_report(count));
+    if (!bytes || bytes->empty()) return bytes.has_value();
+    const auto [machine, change] = from_bytes<ChangeReport>(*bytes);
+    if (machine.empty()) changes.clear();
+    changes.erase(machine);
+    if (!change.empty()) changes[machine] = change;
+  }
+}
+
+bool is_said_to_be_unchanged() { return std::getenv(unchanged_variable) != nullptr; }
+
 }  // namespace
+
+void report_change(const PreparedJob& job, const std::string& change) {
+  const bool withdraws_all = job.from_start || is_said_to_be_unchanged();
+  const ChangeReport report{withdraws_all ? "" : job.file.node->name, change};
+  const std::unique_ptr<Registers> registers = registers_of(job);
+  std::map<std::string, std::string> changes;
+  for (std::size_t count = 0; read_reports(*registers, count, changes);) {
+    const auto own = changes.find(report.machine);
+    if (withdraws_all ? changes.empty() : (own == changes.end() ? "" : own->second) == change)
+      return;
+    if (!registers->propose(name_of_report(count), to_bytes(report), Durable::yes)) return;
+  }
+}
+
+bool ChangeReports::check(const Record& record) {
+  // After a start from the start, a machine that was away has notes of the work that was dropped.
+  if (!job_.file.node || job_.from_start || is_said_to_be_unchanged()) return true;
+  if (!registers_) registers_ = registers_of(job_);
+  if (!read_reports(*registers_, count_, changes_)) return false;
+  if (!at_start_) at_start_ = changes_;
+  for (const auto& [machine, change] : changes_) {
+    // After an earlier launch's report, the file may have been restored, and the machine be on its
+    // way.
+    const std::optional<MachineId> id = record.view->find(machine);
+    if (id && record.view->member(*id).alive && at_start_->contains(machine)) continue;
+    throw BadInput(fmt::format(
+        "{0} has found that {1} has changed since the job began, and going on would mix old and "
+        "new. "
+        "The saved work is kept. Restore it, and resume {0} too; or if it does not bear on the "
+        "answer: {2} "
+        "--unchanged. To compute it all again: {3}",
+        machine, change, job_.resume_command(), job_.resume_command(/*drops_commit=*/true)));
+  }
+  return true;
+}
 
 void object_to_input(const PreparedJob& job) {
   const Bytes own = to_bytes(own_view(job));
@@ -62,6 +121,8 @@ void object_to_input(const PreparedJob& job) {
 }
 
 void check_objections(const PreparedJob& job, const Record& record) {
+  ChangeReports reports(job);
+  answer_to([&] { return reports.check(record) ? std::optional(Bytes()) : std::nullopt; });
   const std::size_t members = record.view->members.size();
   if (!job.file.node || std::cmp_greater_equal(members, job.file.machines)) return;
   const Objection own = own_view(job);

@@ -5,6 +5,7 @@
 // objection beside the ledger.
 
 #include "launcher/prepare.hpp"
+#include "protocol/registers.hpp"
 
 namespace bw {
 
@@ -12,7 +13,29 @@ namespace bw {
 void object_to_input(const PreparedJob& job);
 
 // Throws BadInput if machines that never joined the job have more of its input, or have other input
-// and are as many as its members.
+// and are as many as its members. It checks the ChangeReports too.
 void check_objections(const PreparedJob& job, const Record& record);
+
+// A machine notes only what its own blocks have used, so it may be the only one to see that a file
+// has changed. The others must not then take over its blocks. It says so beside the ledger, and
+// withdraws that with an empty `change`. Neither call waits for a ledger that does not answer.
+void report_change(const PreparedJob& job, const std::string& change);
+
+// Follows those reports for one launch.
+class ChangeReports {
+ public:
+  explicit ChangeReports(const PreparedJob& job) : job_(job) {}
+
+  // Throws BadInput if a machine has reported a change during this launch, or earlier and is now
+  // left out of the job. Returns false if the ledger does not answer.
+  bool check(const Record& record);
+
+ private:
+  const PreparedJob& job_;
+  std::unique_ptr<Registers> registers_;
+  std::map<std::string, std::string> changes_;  // by machine
+  std::size_t count_ = 0;                       // of the reports that have been read
+  std::optional<std::map<std::string, std::string>> at_start_;
+};
 
 }  // namespace bw

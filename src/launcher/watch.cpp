@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
+#include "launcher/objections.hpp"
 #include "launcher/progress_display.hpp"
 #include "launcher/resumption.hpp"
 #include "launcher/stop_signals.hpp"
@@ -58,6 +61,7 @@ class Watch {
       if (const std::optional<Record>& record = ledger_.latest().record; record && record->view)
         machines_.note_evictions(*record->view);
       if (ledger_.latest().ended()) return;
+      check_reports(status);
       if (Clock::now() >= next_profile) {
         machines_.write_profile();
         next_profile = Clock::now() + profile_interval;
@@ -87,6 +91,20 @@ class Watch {
   // Otherwise it lies in the job's directory, and any backup has it together with the copies.
   bool is_ledger_elsewhere() const {
     return job_.file.node || (!job_.file.own_etcd && !job_.file.ledger.endpoints.empty());
+  }
+
+  // A machine that refuses to go on does so as the job is resumed, or while it is left out.
+  void check_reports(const Status& status) {
+    if (!job_.file.node || !status.ledger_answers || !polls_ledger() || StopSignals::count() > 0)
+      return;
+    const std::optional<Record>& record = ledger_.latest().record;
+    if (!record) return;
+    if (!commits_at_start_) commits_at_start_ = record->counters.commits;
+    if (!record->commit || record->start_over) return;
+    if (record->counters.commits == commits_at_start_ ||
+        std::cmp_less(record->view->count_alive(), job_.file.machines)) {
+      reports_.check(*record);
+    }
   }
 
   Status look(bool reads_ledger) {
@@ -182,6 +200,8 @@ class Watch {
   const StopSignals signals_;
   ProgressDisplay display_;
   DependencyFile dependencies_;
+  ChangeReports reports_{job_};
+  std::optional<std::uint64_t> commits_at_start_;
   std::optional<Milestone> synced_;
   std::optional<Record> seen_;
   Reached before_signal_;

@@ -590,3 +590,39 @@ def test_a_census_of_a_copy_is_run_again_only_for_other_cells(jobs):
     assert (first := start(jobs, "--dir job")).wait() == 0, first.stderr
     assert first.stdout == written_at("2") != (other := written_at("3")) == written_at("3")
     assert written_at("3", "--from-start") != other
+
+
+OWN_FILES = """
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda: set(), rereadable=True)
+
+def note(seen, block):
+    time.sleep(0.02)
+    seen.add(pathlib.Path(f"weights/{block.id}").read_text())
+    if block.round > 20:
+        pathlib.Path("hold-reached").touch()
+    return os.path.exists("hold")
+
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(note, max)
+seen = job.merge(lambda seen: seen, set.union)
+print(*sorted(job.run().get(seen)))
+"""
+
+
+@pytest.mark.parametrize("options, weight, answer", [([], "1", "1\n"), (["--unchanged"], "2", "1 2\n")])
+def test_a_change_that_only_one_machine_can_see_stops_them_all(jobs, options, weight, answer):
+    write(jobs, OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "weights/1").write_text("2")
+    (jobs.folder / "hold").unlink()
+    nodes = [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name) for name in "ab"]
+    assert [(node.wait(), "weights/1 has changed" in node.stderr) for node in nodes] == [(2, True)] * 2
+    (jobs.folder / "weights/1").write_text(weight)
+    assert printed(jobs, *(["resume", name, *options] for name in "ab")) == answer

@@ -1,0 +1,17 @@
+# One machine refused a resume, and the others mixed old and new
+
+Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
+
+**Found by.** A tester, by correcting one block's own file between a stop and a resume on separate machines.
+
+**How it showed.** Only the machine that had that block refused. The others took it for dead, moved its blocks, read the new file, and gave an answer from both versions with status 0.
+
+**Cause.** Each host notes only what its own workers have read, and its refusal told nobody.
+
+**Fix.** It now reports the change beside the ledger (`launcher/objections.cpp`). The other launchers read the reports until their first commit, while a machine is missing, and before they write an output, and stop with status 2.
+The machine withdraws its report when it finds the file restored; `--unchanged` and `--from-start` withdraw all. A library or a package is not reported, since each machine compares its own.
+A machine that is [absent from the resume](resume-mixes-what-a-callback-looks-up.md) still compares nothing.
+
+**Test.** `test_resuming_scripts.py::test_a_change_that_only_one_machine_can_see_stops_them_all`
+
+**Cost.** The ledger has new registers, `change-N`. Up to 32 launchers read one twice a second at those times. A machine that returns to a running job and finds such a file changed now stops the job.
