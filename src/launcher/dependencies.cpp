@@ -92,6 +92,16 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   refuse(launch, "a resume cannot tell whether this has changed: " + uncompared, "If it has not");
 }
 
+bool may_ignore_from_start(const PreparedJob& job) {
+  return job.from_start && job.was_here_before && job.file.node && job.file.node->jobs_dir.empty();
+}
+
+void begin_dependencies(const PreparedJob& job) {
+  DependencyFile file(job.dir.dependencies());
+  file.remove();
+  file.append(dependencies_at_start(job.setup.plan));
+}
+
 }  // namespace
 
 void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
@@ -114,6 +124,7 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
 }
 
 void check_dependencies(const PreparedJob& job) {
+  if (may_ignore_from_start(job)) return;
   if (job.was_here_before && !job.from_start) {
     EarlierLaunch launch{job.dir.dependencies(), job.resume_command(),
                          job.resume_command(/*drops_commit=*/true),
@@ -122,9 +133,21 @@ void check_dependencies(const PreparedJob& job) {
       launch.tell_others = [&](const std::string& change) { report_change(job, change); };
     return check_dependencies(job.setup.plan, launch);
   }
-  DependencyFile file(job.dir.dependencies());
-  file.remove();
-  file.append(dependencies_at_start(job.setup.plan));
+  begin_dependencies(job);
+}
+
+void check_dependencies_after_from_start(const PreparedJob& job,
+                                         const std::optional<Record>& record) {
+  if (!may_ignore_from_start(job)) return;
+  // Machines that are at work have either started again, or compared their own notes.
+  if (!record || !record->commit || record->start_over || record->is_done() ||
+      find_earlier_work(job) != EarlierWork::saved) {
+    return begin_dependencies(job);
+  }
+  const std::string from_start = job.resume_command(/*drops_commit=*/true) +
+                                 ", once a machine that took part last has been given that";
+  check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(), from_start,
+                                      [] { return EarlierWork::saved; }});
 }
 
 }  // namespace bw

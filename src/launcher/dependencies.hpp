@@ -23,4 +23,10 @@ struct EarlierLaunch {
 void check_dependencies(const PreparedJob& job);
 void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch);
 
+// A machine that was away ignores --from-start, and must not then set a stopped job going
+// unchecked. So the first call leaves such a launch to this one, which follows
+// read_earlier_launches().
+void check_dependencies_after_from_start(const PreparedJob& job,
+                                         const std::optional<Record>& record);
+
 }  // namespace bw

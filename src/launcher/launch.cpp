@@ -33,6 +33,7 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   log.write(goes_on ? Event::resumed : Event::launched, "");
   if (!job.runs_again) check_dependencies(job);
   const LedgerReading before = read_earlier_launches(job);
+  check_dependencies_after_from_start(job, before.record);
   if (job.file.node && before.record) report_change(job, "");
   // The node must not start from an older record than this, which may have the outcome that a
   // resume has just removed.

@@ -626,3 +626,24 @@ def test_a_change_that_only_one_machine_can_see_stops_them_all(jobs, options, we
     assert [(node.wait(), "weights/1 has changed" in node.stderr) for node in nodes] == [(2, True)] * 2
     (jobs.folder / "weights/1").write_text(weight)
     assert printed(jobs, *(["resume", name, *options] for name in "ab")) == answer
+
+
+def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
+    write(jobs, OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    weights = [jobs.folder / "weights" / block for block in "01"]
+    for weight in weights:
+        weight.write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold-reached").unlink()
+    wait_until_reached(jobs, alone := jobs.spawn([BLOCKWORK, "resume", "b"], jobs.folder / "b"))
+    alone.kill()
+    for weight in weights:
+        weight.write_text("2")
+    (jobs.folder / "hold").unlink()
+    away = jobs.spawn([BLOCKWORK, "resume", "--from-start", "a"], jobs.folder / "a")
+    assert away.wait() == 2 and "has changed" in away.stderr, away.stdout + away.stderr
+    assert printed(jobs, ["resume", "--from-start", "b"]) == "2\n"
