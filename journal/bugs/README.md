@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 351 bugs, 337 are fixed and 14 are open.
+Of 352 bugs, 338 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -171,6 +171,7 @@ Of 351 bugs, 337 are fixed and 14 are open.
 | [A resume mixed the numbers of two seeds](resume-mixes-two-seeds.md) | wrong answer | 1 | fixed |
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
+| [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
 | [A `--from-start` that was ignored mixed old and new](an-ignored-from-start-mixes-old-and-new.md) | wrong answer | 2 | fixed |
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | fixed |

@@ -456,6 +456,9 @@ class Digest:
         if isinstance(array, np.ma.MaskedArray):
             cells = np.asarray(array.filled()) if array.dtype.names else array.compressed()  # which fails on records
             return [np.ma.getmask(array), cells, array.shape, array.fill_value]
+        if isinstance(array, np.str_):  # which is no path
+            self._words.add(str(array))
+            return [str(array)]
         about = [str(array.dtype), array.shape]
         if not isinstance(array, (np.memmap, np.generic)) and _package(array) != "numpy":  # as with a unit
             about += [type(array), Lookup(getattr(array, "__dict__", {}))]

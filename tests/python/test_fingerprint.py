@@ -387,6 +387,11 @@ def test_the_seed_of_a_global_generator_counts(seed, callback):
     assert digest_of(callback) == (callback(), digest_of(callback))[1]
 
 
+def test_a_string_from_an_array_counts():
+    first, again, other = (digest_of({"basin": name}) for name in np.array(["Pacific", "Pacific", "Indian"]))
+    assert first == again != other
+
+
 def writable(kind, path):
     if kind == "zarr":
         return zarr.open(path, shape=2, dtype=float)

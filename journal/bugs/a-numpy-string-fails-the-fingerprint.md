@@ -1,0 +1,15 @@
+# A job failed if a callback or an argument held a string from a NumPy array
+
+Group: identity. Kind: crash. Rank: 2. State: fixed.
+
+**Found by.** A tester, with `for basin in sst.basin.values:`.
+
+**How it showed.** `run` raised `AttributeError: 'numpy.str_' object has no attribute 'ctypes'`.
+
+**Cause.** The fingerprint asked each array for its files, and a string answered with itself, so it was taken for a memory map.
+
+**Fix.** Such a string counts by its text.
+
+**Test.** `test_fingerprint.py::test_a_string_from_an_array_counts`
+
+**Cost.** None.
