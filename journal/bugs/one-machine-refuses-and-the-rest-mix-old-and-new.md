@@ -8,10 +8,11 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** Each host notes only what its own workers have read, and its refusal told nobody.
 
-**Fix.** It now reports the change beside the ledger (`launcher/objections.cpp`). The other launchers read the reports until their first commit, while a machine is missing, and before they write an output, and stop with status 2.
+**Fix.** It now reports the change beside the ledger (`launcher/objections.cpp`). The other launchers read the reports before they start, until their first commit, while a machine is missing, and before they write an output, and stop with status 2.
 The machine withdraws its report when it finds the file restored; `--unchanged` and `--from-start` withdraw all. A library or a package is not reported, since each machine compares its own.
-A machine that is [absent from the resume](resume-mixes-what-a-callback-looks-up.md) still compares nothing.
+A machine that is [absent from the resume](resume-mixes-what-a-callback-looks-up.md) still compares nothing. One that reports late may find that the others have
+committed work on the new file. They then refuse the restored one, and the job must start from the start.
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_only_one_machine_can_see_stops_them_all`
 
-**Cost.** The ledger has new registers, `change-N`. Up to 32 launchers read one twice a second at those times. A machine that returns to a running job and finds such a file changed now stops the job.
+**Cost.** The ledger has new registers, `change-N`. Up to 32 launchers read one twice a second at those times. A resume waits up to 10 s for a report to be withdrawn. A machine that returns to a running job and finds such a file changed now stops the job.

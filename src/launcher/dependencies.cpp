@@ -79,11 +79,21 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   const std::string uncompared = plan.dependencies ? plan.dependencies->uncompared : "";
   if (changed.empty() && uncompared.empty()) return true;
 
+  // The others may be about to take over this machine's blocks, so they are told at once.
+  const std::string unseen = launch.tell_others && !changed.empty()
+                                 ? change_that_others_may_miss(plan, changed, earlier, present)
+                                 : "";
+  const auto tell_others = [&] {
+    if (!unseen.empty()) launch.tell_others(unseen);
+  };
+  tell_others();
   const EarlierWork work = launch.find_work();
-  if (work == EarlierWork::none) return false;
+  if (work == EarlierWork::none) {
+    if (!unseen.empty()) launch.tell_others("");
+    return false;
+  }
   if (!changed.empty()) {
-    if (launch.tell_others)
-      launch.tell_others(change_that_others_may_miss(plan, changed, earlier, present));
+    tell_others();  // the ledger may not have answered before
     refuse(launch, changed + " has changed since the job began, and a resume would mix old and new",
            "Restore it; or if it does not bear on the answer");
   }

@@ -34,7 +34,10 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   if (!job.runs_again) check_dependencies(job);
   const LedgerReading before = read_earlier_launches(job);
   check_dependencies_after_from_start(job, before.record);
-  if (job.file.node && before.record) report_change(job, "");
+  if (job.file.node && before.record) {
+    report_change(job, "");
+    ChangeReports(job).check_before_start(*before.record);
+  }
   // The node must not start from an older record than this, which may have the outcome that a
   // resume has just removed.
   if (std::optional<Record>& first = job.setup.joining.record;

@@ -13,6 +13,8 @@
 namespace bw {
 namespace {
 
+constexpr Clock::duration max_wait_for_withdrawal = 10s;
+
 struct Objection {
   std::string machine;
   Hash program;  // with the secret
@@ -89,26 +91,41 @@ void report_change(const PreparedJob& job, const std::string& change) {
   }
 }
 
-bool ChangeReports::check(const Record& record) {
+bool ChangeReports::read() {
   // After a start from the start, a machine that was away has notes of the work that was dropped.
   if (!job_.file.node || job_.from_start || is_said_to_be_unchanged()) return true;
   if (!registers_) registers_ = registers_of(job_);
-  if (!read_reports(*registers_, count_, changes_)) return false;
+  return read_reports(*registers_, count_, changes_);
+}
+
+void ChangeReports::refuse(const std::string& machine) const {
+  throw BadInput(fmt::format(
+      "{0} has found that {1} has changed since the job began, and going on would mix old and "
+      "new. The saved work is kept. Restore it, and resume {0} first; or if it does not bear on "
+      "the answer: {2} --unchanged. To compute it all again: {3}",
+      machine, changes_.at(machine), job_.resume_command(),
+      job_.resume_command(/*drops_commit=*/true)));
+}
+
+bool ChangeReports::check(const Record& record) {
+  if (!read()) return false;
   if (!at_start_) at_start_ = changes_;
   for (const auto& [machine, change] : changes_) {
     // After an earlier launch's report, the file may have been restored, and the machine be on its
     // way.
     const std::optional<MachineId> id = record.view->find(machine);
-    if (id && record.view->member(*id).alive && at_start_->contains(machine)) continue;
-    throw BadInput(fmt::format(
-        "{0} has found that {1} has changed since the job began, and going on would mix old and "
-        "new. "
-        "The saved work is kept. Restore it, and resume {0} too; or if it does not bear on the "
-        "answer: {2} "
-        "--unchanged. To compute it all again: {3}",
-        machine, change, job_.resume_command(), job_.resume_command(/*drops_commit=*/true)));
+    if (!id || !record.view->member(*id).alive || !at_start_->contains(machine)) refuse(machine);
   }
   return true;
+}
+
+void ChangeReports::check_before_start(const Record& record) {
+  if (!record.commit || record.start_over || record.is_done()) return;
+  const Clock::time_point deadline = Clock::now() + max_wait_for_withdrawal;
+  while (read() && !changes_.empty()) {
+    if (Clock::now() > deadline) refuse(changes_.begin()->first);
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
+  }
 }
 
 void object_to_input(const PreparedJob& job) {

@@ -30,7 +30,13 @@ class ChangeReports {
   // left out of the job. Returns false if the ledger does not answer.
   bool check(const Record& record);
 
+  // Throws BadInput for any report that is not withdrawn soon, before a block has run again.
+  void check_before_start(const Record& record);
+
  private:
+  bool read();
+  [[noreturn]] void refuse(const std::string& machine) const;
+
   const PreparedJob& job_;
   std::unique_ptr<Registers> registers_;
   std::map<std::string, std::string> changes_;  // by machine

@@ -622,10 +622,12 @@ def test_a_change_that_only_one_machine_can_see_stops_them_all(jobs, options, we
         node.kill()
     (jobs.folder / "weights/1").write_text("2")
     (jobs.folder / "hold").unlink()
-    nodes = [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name) for name in "ab"]
-    assert [(node.wait(), "weights/1 has changed" in node.stderr) for node in nodes] == [(2, True)] * 2
+    names = sorted("ab", key=lambda name: b"weights/1" not in (jobs.folder / name / "noted-dependencies").read_bytes())
+    for name in names:  # first the one that has read the file
+        node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+        assert node.wait() == 2 and "weights/1 has changed" in node.stderr, node.stdout + node.stderr
     (jobs.folder / "weights/1").write_text(weight)
-    assert printed(jobs, *(["resume", name, *options] for name in "ab")) == answer
+    assert printed(jobs, ["resume", names[0], *options]) == answer
 
 
 def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
