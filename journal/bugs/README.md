@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 352 bugs, 338 are fixed and 14 are open.
+Of 353 bugs, 339 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -137,6 +137,7 @@ Of 352 bugs, 338 are fixed and 14 are open.
 | [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
+| [On NFS, a death between two renames lost the earlier output](death-while-the-name-is-vacant-loses-the-earlier-output.md) | lost data | 3 | fixed |
 | [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | fixed |
 | [A field was cut into chunks of one cell](field-is-cut-into-chunks-of-one-cell.md) | hang | 3 | fixed |
 | [A file that was saved between the last check and the rename was replaced](file-saved-just-before-the-rename-is-replaced.md) | lost data | 3 | fixed |

@@ -8,6 +8,7 @@
 //   DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", the swap waits for a
 //                             call that will give the draft the name
 //   DRAFT_NO_LINKS=1          there are no hard links to a draft
+//   DRAFT_DIE_IF_VACANT=1     the process is killed as soon as it has moved an output away
 //   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
 
 #include <fcntl.h>
@@ -72,7 +73,12 @@ int renameat2(int from_folder, const char* from, int to_folder, const char* to, 
 
 int rename(const char* from, const char* to) {
   if (std::filesystem::path(to).stem() == "out") return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0);
-  return static_cast<int>(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0));
+  const auto result = static_cast<int>(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0));
+  if (std::getenv("DRAFT_DIE_IF_VACANT") != nullptr &&
+      std::filesystem::path(from).stem() == "out") {
+    raise(SIGKILL);
+  }
+  return result;
 }
 
 int link(const char* from, const char* to) {

@@ -173,6 +173,25 @@ def test_a_file_is_replaced_where_a_rename_takes_no_flags(tmp_path, poor_disk, h
     assert not [*tmp_path.glob("displaced-*"), *tmp_path.glob(".blockwork-*")]
 
 
+@pytest.mark.parametrize("name, has_links", [("out.csv", True), ("out.csv", False), ("out.zarr", True)])
+def test_the_earlier_output_outlasts_a_death_while_its_name_is_vacant(tmp_path, poor_disk, name, has_links):
+    def contents():
+        return {path: path.read_bytes() for path in [tmp_path / name, *(tmp_path / name).rglob("*")] if path.is_file()}
+
+    poor_disk.setenv("DRAFT_NO_EXCHANGE", "last")
+    if not has_links:
+        poor_disk.setenv("DRAFT_NO_LINKS", "1")
+    census = f"{CENSUS} -o {name} --labels labels.nc"
+    blockwork(census, cwd=tmp_path).check_returncode()
+    earlier = contents()
+    died = blockwork(census, "--seed 5 --dir job", cwd=tmp_path, env=os.environ | {"DRAFT_DIE_IF_VACANT": "1"})
+    assert died.returncode == -9 and not contents()
+    assert blockwork("resume job", cwd=tmp_path, env=os.environ | {"DRAFT_FULL_AT_SYNC": "HDF"}).returncode == 1
+    assert contents() == earlier
+    assert blockwork("resume job", cwd=tmp_path).returncode == 0 and contents() not in ({}, earlier)
+    assert not [*tmp_path.glob("displaced-*"), *tmp_path.glob(".blockwork-*")]
+
+
 def test_a_job_may_have_more_outputs_than_the_soft_limit_of_open_files_allows(tmp_path, script):
     subprocess.run([sys.executable, script(MANY_FILES)], cwd=tmp_path, check=True)
     assert len(list(tmp_path.glob("day*.nc"))) == 60

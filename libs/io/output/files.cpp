@@ -123,6 +123,16 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
          first.st_dev == second.st_dev && first.st_ino == second.st_ino;
 }
 
+// A link fails if the name is taken, and says that first even where there are no hard links. NFS
+// also says it if the request was repeated.
+bool take_vacant_name(const fs::path& file, const fs::path& name) {
+  if (::link(file.c_str(), name.c_str()) == 0) return true;
+  if (errno != EEXIST) return ::rename(file.c_str(), name.c_str()) == 0;
+  const bool is_own = is_same_file(file, name);
+  errno = EEXIST;
+  return is_own;
+}
+
 std::vector<std::string> names_in(const fs::path& dir) {
   std::error_code ignored;
   return names_in(dir, ignored);

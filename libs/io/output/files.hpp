@@ -71,4 +71,8 @@ std::vector<std::string> names_in(const fs::path& dir);
 bool is_same_file(const fs::path& one, const fs::path& other);  // follows no link
 void remove_tree(const fs::path& path);                         // follows no link
 
+// Gives a file or folder that name, unless it is taken. A file may keep its old name as well. On
+// failure errno says why.
+bool take_vacant_name(const fs::path& file, const fs::path& name);
+
 }  // namespace bw::io

@@ -24,6 +24,26 @@ bool is_expendable(const Destination& destination, const fs::path& path, const s
          (!note.ends_with(changed_suffix) && found.is_intact(Scrutiny::in_full));
 }
 
+void sync_folder_of(const fs::path& target) {
+  const Fd around(::open(target.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (around) ::fsync(around.get());
+}
+
+// Returns false if an earlier output is still in the attempt, and nothing has its name.
+bool put_back(const fs::path& attempt, const fs::path& target) {
+  const std::vector<std::string> names = names_in(attempt);
+  // Without the note the attempt has been released, and half of a store may have been deleted.
+  if (std::ranges::none_of(names, is_note)) return true;
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    if (!name.starts_with(aside_prefix)) return true;
+    if (!take_vacant_name(attempt / name, target)) {
+      return errno == EEXIST || errno == ENOTEMPTY || errno == ENOENT;
+    }
+    sync_folder_of(target);
+    return true;
+  });
+}
+
 }  // namespace
 
 void note_expendable(const Destination& destination, const fs::path& attempt,
@@ -54,8 +74,7 @@ Spared spare_displaced(const Destination& destination, const fs::path& attempt,
       continue;
     }
     spared.kept.push_back(kept);
-    const Fd around(::open(target.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (around) ::fsync(around.get());
+    sync_folder_of(target);
   }
   return spared;
 }
@@ -69,7 +88,7 @@ bool release_attempt(const Destination& destination, const fs::path& attempt,
         destination.path(), kept.native());
     std::fputs(line.c_str(), stderr);
   }
-  if (spared.error) return false;
+  if (spared.error || !put_back(attempt, target)) return false;
   for (const std::string& name : names_in(attempt)) {
     if (is_note(name)) ::unlink((attempt / name).c_str());
   }

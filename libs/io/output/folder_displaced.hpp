@@ -3,12 +3,16 @@
 // A rename has no condition, so what a draft displaces from the output's name may be somebody's
 // work. It lands in the writer's attempt, and the writer may die or be fenced just then. So the
 // writer first leaves a note there of what may be deleted, and whoever empties an attempt keeps all
-// else beside the output, as "displaced-*". Nothing is put back, since a fenced writer must not
-// touch the name.
+// else beside the output, as "displaced-*". Where names cannot be exchanged, the writer may
+// also die with the name vacant. Only then is the earlier output put back: it replaces nothing, so
+// even a fenced writer may do that.
 
 #include "io/output/replacing.hpp"
 
 namespace bw::io {
+
+// How the names begin under which a writer moves an earlier output into its attempt.
+inline constexpr std::string_view aside_prefix = "earlier";
 
 // Call it before the draft, which has that stamp, takes the name.
 void note_expendable(const Destination& destination, const fs::path& attempt,

@@ -183,25 +183,15 @@ class FolderDraft final : public Draft {
     // the check, so the name is vacated first.
     constexpr int max_tries = 10;
     fs::path aside;
-    for (int tries = 1; !take_vacant_name(); ++tries) {
+    for (int tries = 1; !take_vacant_name(output_, target_); ++tries) {
       if (errno == EEXIST && tries < max_tries && ::access(output_.c_str(), F_OK) == 0) {
-        aside = folder_ / fmt::format("earlier-{}", tries);
+        aside = folder_ / fmt::format("{}-{}", aside_prefix, tries);
         if (::rename(target_.c_str(), aside.c_str()) == 0 || errno == ENOENT) continue;
       }
       const int reason = errno;
       std::ignore = ::link(aside.c_str(), target_.c_str());
       destination_.fail(std::generic_category().message(reason));
     }
-  }
-
-  // A link fails if the name is taken, and says that first even where there are no hard links. NFS
-  // also says it if the request was repeated.
-  bool take_vacant_name() const {
-    if (::link(output_.c_str(), target_.c_str()) == 0) return true;
-    if (errno != EEXIST) return ::rename(output_.c_str(), target_.c_str()) == 0;
-    const bool is_own = is_same_file(output_, target_);
-    errno = EEXIST;
-    return is_own;
   }
 
   void take_name_of_store() const {
@@ -211,7 +201,7 @@ class FolderDraft final : public Draft {
       return;
     }
     // The file system cannot exchange two names.
-    const fs::path aside = folder_ / "earlier";
+    const fs::path aside = folder_ / aside_prefix;
     destination_.check(::access(output_.c_str(), F_OK) == 0 &&
                        ::rename(target_.c_str(), aside.c_str()) == 0);
     if (::rename(output_.c_str(), target_.c_str()) == 0) return;
