@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 353 bugs, 339 are fixed and 14 are open.
+Of 355 bugs, 341 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -136,6 +136,7 @@ Of 353 bugs, 339 are fixed and 14 are open.
 | [A stalled writer put a small result over a later job's](stalled-writer-of-a-small-result-is-not-fenced.md) | lost data | 2 | fixed |
 | [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
+| [A store that `finish` had changed showed wrong cells after a job failed to replace it](changed-store-shows-wrong-cells-after-a-failed-job.md) | wrong answer | 3 | fixed |
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
 | [On NFS, a death between two renames lost the earlier output](death-while-the-name-is-vacant-loses-the-earlier-output.md) | lost data | 3 | fixed |
 | [A census that cannot write its map has already replaced its catalog](failed-map-lies-beside-a-new-catalog.md) | broken promise | 3 | fixed |
@@ -149,6 +150,7 @@ Of 353 bugs, 339 are fixed and 14 are open.
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
+| [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal

@@ -556,6 +556,46 @@ def test_an_array_that_is_added_in_a_bucket_after_a_death_in_finish_is_kept(s3, 
     assert list(later) == ["cells"] and (later.cells == 1).all() and later.finishes == 1
 
 
+ADDS_AN_ARRAY = FIELD.replace("job.run(processes=1)", f"""
+def finish(result):
+    import zarr
+    mine = zarr.open_group("{URL}", use_consolidated=False).create_array(
+        "mine", shape=(2,), chunks=(2,), dtype="i8", dimension_names=["y"])
+    mine[0] = mine[1] = value  # for each, Zarr reads the chunk and writes it back
+    zarr.consolidate_metadata("{URL}")
+
+job.run(finish, processes=1)
+""")
+
+
+@pytest.fixture
+def add_an_array(script, tmp_path):
+    return lambda value: subprocess.run([sys.executable, script(ADDS_AN_ARRAY), "2", str(value)],
+                                        cwd=tmp_path).returncode
+
+
+def test_an_array_that_finish_adds_in_a_bucket_meets_no_tombstones(s3, tmp_path, add_an_array):
+    assert [add_an_array(value) for value in (1, 2, 3)] == [0, 0, 0]
+    assert xr.load_dataset(s3.download(URL, tmp_path / "copy.zarr")).mine.values.tolist() == [3, 3]
+
+
+@pytest.mark.parametrize("earlier_runs", [1, 2])
+def test_a_changed_store_shows_no_wrong_cells_after_jobs_that_fail_to_replace_it(s3, monkeypatch, tmp_path,
+                                                                                 add_an_array, earlier_runs):
+    def refuse_the_root(request):
+        is_root = changes_the_store(request) and request.target.endswith("/out.zarr/zarr.json")
+        return refusal(403, "AccessDenied") if is_root else request.send()
+
+    assert [add_an_array(1) for _ in range(earlier_runs)] == [0] * earlier_runs
+    with hooked(s3, monkeypatch, refuse_the_root):
+        assert add_an_array(2) == add_an_array(2) == 1
+    store = xr.open_zarr(s3.download(URL, tmp_path / "copy.zarr"), chunks=None)
+    assert (store.cells == 1).all()
+    with pytest.raises(RuntimeError, match="decompression"):
+        store.mine.load()
+    assert add_an_array(3) == 0
+
+
 @pytest.mark.parametrize("adds", [False, True])
 def test_a_file_in_a_bucket_is_kept_only_if_finish_has_changed_it(s3, jobs, script, adds):
     command = [sys.executable, script(f"""

@@ -9,9 +9,25 @@ namespace {
 
 constexpr std::string_view tombstone_start = "Blockwork has removed this object: ";
 
+// As "sst/c/0/1", which is what Zarr itself writes when `finish` adds an array. No store of ours
+// has such keys, so they take no turns: they are buried with the earlier metadata, and then
+// removed.
+bool is_foreign_chunk(std::string_view key) {
+  const std::size_t start = key.rfind("/c/");
+  return start != key.npos && key.find_first_not_of("0123456789/", start + 2) == key.npos;
+}
+
+// Zarr drops the seal when it writes the root again, but its copy of the arrays' metadata still
+// says where readers look for the chunks.
+bool names_bare_keys(std::string root) {
+  std::erase_if(root, [](char letter) { return letter == ' ' || letter == '\n'; });
+  return root.find(R"("chunk_key_encoding":{"name":"v2")") != std::string::npos;
+}
+
 }  // namespace
 
 std::optional<ChunkKeys> keys_of_chunk(std::string_view key) {
+  if (is_foreign_chunk(key)) return {};
   key.remove_prefix(key.rfind('/') + 1);
   const bool is_usual = key == "c" || key.starts_with("c.");
   if (key.empty() || key.find_first_not_of("0123456789.", is_usual ? 1 : 0) != key.npos) return {};
@@ -61,7 +77,7 @@ StoreListing::StoreListing(const Destination& destination) : destination_(destin
   if (!objects.contains(root_metadata)) return;
   std::string root = client.get(prefix + root_metadata).value_or(objects::Contents()).bytes;
   seal = take_seal(root);
-  if (seal && seal->low % 2 == 1) keys = ChunkKeys::bare;
+  if (seal ? seal->low % 2 == 1 : names_bare_keys(root)) keys = ChunkKeys::bare;
   root_ = md5_of(Bytes::copy_of(root));
 }
 
@@ -109,7 +125,8 @@ std::string StoreListing::version() const {
 bool StoreListing::is_intact(Scrutiny scrutiny) const {
   if (is_being_switched()) {
     return std::ranges::all_of(objects, [](const auto& entry) {
-      return keys_of_chunk(entry.first) || is_metadata(entry.first);
+      return keys_of_chunk(entry.first) || is_foreign_chunk(entry.first) ||
+             is_metadata(entry.first);
     });
   }
   if (!seal) return false;

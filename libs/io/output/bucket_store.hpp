@@ -13,7 +13,7 @@ namespace bw::io {
 
 enum class ChunkKeys : std::uint8_t { usual, bare };
 
-// Which of the two a key within a store is of, if it is a chunk's.
+// Which of the two a key within a store is of, if it is that of a chunk which a job may write.
 std::optional<ChunkKeys> keys_of_chunk(std::string_view key);
 bool is_metadata(const std::string& key);
 

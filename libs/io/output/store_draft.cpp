@@ -6,9 +6,8 @@
 //      The root has a copy of it, by which xarray still reads the earlier store.
 //   3. The new arrays' metadata is copied, and last of all the root.
 //   4. The earlier chunks are buried, and the claim is removed. Their tombstones stay until the
-//   next
-//      store: Zarr takes a missing chunk for fill values, so a reader that still has the earlier
-//      metadata must find something there, which it fails to decode.
+//      next store: Zarr takes a missing chunk for fill values, so a reader that still has the
+//      earlier metadata must find something there, which it fails to decode.
 //
 // A store that `finish` has changed may have keys of both kinds. So the first step only keeps a
 // copy of it, and the chunks follow the second.
