@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 355 bugs, 341 are fixed and 14 are open.
+Of 356 bugs, 342 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -146,6 +146,7 @@ Of 355 bugs, 341 are fixed and 14 are open.
 | [A file that is uploaded to an output's key in the last moment was replaced](file-uploaded-just-before-the-output-is-replaced.md) | lost data | 3 | fixed |
 | [A job whose `finish` adds to its output in a bucket cannot run twice](finish-that-adds-to-a-store-in-a-bucket.md) | broken promise | 3 | fixed |
 | [A folder that took a store's name at the last moment was deleted](folder-that-takes-a-stores-name-is-deleted.md) | lost data | 3 | fixed |
+| [A version that was kept beside an output matched the patterns of later jobs](kept-version-matches-the-pattern-of-the-outputs.md) | wrong answer | 3 | fixed |
 | [Keys that may not list uploads failed a job only at its end](keys-that-cannot-list-uploads-fail-late.md) | broken promise | 3 | fixed |
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |

@@ -156,7 +156,7 @@ def test_so_is_a_file_that_is_saved_in_that_moment(tmp_path, poor_disk, on_nfs, 
         poor_disk.setenv("DRAFT_NO_EXCHANGE", on_nfs)
     done = blockwork(CENSUS, "-o out.csv", cwd=tmp_path)
     assert done.returncode == 1
-    [kept] = tmp_path.glob("displaced-*.csv")
+    [kept] = tmp_path.glob("displaced-*.csv.kept")
     assert kept.name in done.stderr and kept.read_text() == "precious"
 
 
@@ -517,8 +517,12 @@ def amending(script, jobs):
     return prepare
 
 
+def loaded(path):
+    return xr.load_dataset(path, engine="zarr" if path.is_dir() else None)
+
+
 def finishes_in(path):
-    return xr.load_dataset(path).finishes
+    return loaded(path).finishes
 
 
 @pytest.mark.parametrize("name, has_attributes", [("out.nc", True), ("out.nc", False), ("out.zarr", True)])
@@ -536,7 +540,7 @@ def test_a_job_whose_finish_adds_to_its_output_can_run_again(jobs, amending, req
 def test_so_can_one_that_writes_to_a_bucket(s3, jobs, amending):
     run = amending(URL)
     assert run() == run() == run() == 0
-    kept = [url for url in s3.list() if re.fullmatch(r"s3://bucket/displaced-\w+\.zarr/zarr.json", url)]
+    kept = [url for url in s3.list() if re.fullmatch(r"s3://bucket/displaced-\w+\.zarr\.kept/zarr.json", url)]
     for number, root in enumerate([f"{URL}/zarr.json", *kept]):
         store = xr.load_dataset(s3.download(root.removesuffix("/zarr.json"), jobs.folder / f"{number}.zarr"))
         assert store.finishes == 1 and (store.cells == 1).all()
@@ -550,8 +554,9 @@ def test_an_array_that_is_added_in_a_bucket_after_a_death_in_finish_is_kept(s3, 
     xr.Dataset({"mine": ("y", [7, 8])}).to_zarr(URL, mode="a", storage_options={"skip_instance_cache": True})
     resumed = blockwork("resume job", cwd=jobs.folder)
     assert resumed.returncode == 0
-    [kept] = re.findall(r"s3://bucket/displaced-\w+\.zarr", resumed.stderr)
-    earlier, later = (xr.load_dataset(s3.download(url, jobs.folder / url[-12:])) for url in (kept, URL))
+    [kept] = re.findall(r"s3://bucket/displaced-\w+\.zarr\.kept", resumed.stderr)
+    earlier, later = (xr.load_dataset(s3.download(url, jobs.folder / url[-12:].removesuffix(".kept")))
+                      for url in (kept, URL))
     assert earlier.mine.values.tolist() == [7, 8] and (earlier.cells == 1).all()
     assert list(later) == ["cells"] and (later.cells == 1).all() and later.finishes == 1
 
@@ -596,6 +601,13 @@ def test_a_changed_store_shows_no_wrong_cells_after_jobs_that_fail_to_replace_it
     assert add_an_array(3) == 0
 
 
+@pytest.mark.parametrize("name", ["out.nc", URL])
+def test_a_pattern_for_the_outputs_does_not_match_a_version_that_is_kept(s3, jobs, amending, name):
+    run = amending(name)
+    assert run() == run() == 0
+    assert bw.open("s3://bucket/*.zarr" if name == URL else str(jobs.folder / "*.nc"), "cells").shape == (20,)
+
+
 @pytest.mark.parametrize("adds", [False, True])
 def test_a_file_in_a_bucket_is_kept_only_if_finish_has_changed_it(s3, jobs, script, adds):
     command = [sys.executable, script(f"""
@@ -632,7 +644,7 @@ def test_a_resume_does_so_too_and_keeps_what_the_user_may_have_added(jobs, amend
     assert resumed.returncode == 0
     [kept] = jobs.folder.glob("displaced-*")
     assert kept.name in resumed.stderr
-    assert xr.load_dataset(kept).mine == 7 and finishes_in(jobs.folder / name) == 1
+    assert loaded(kept).mine == 7 and finishes_in(jobs.folder / name) == 1
 
 
 # The launcher's log becomes a pipe that is full.
@@ -702,7 +714,7 @@ def test_what_a_user_adds_while_finish_runs_is_not_replaced_by_a_later_job(jobs,
         (jobs.folder / "edited").touch()
         first.join()
     run()
-    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc"))
+    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("*.nc*"))
 
 
 # The kernel kills the launcher as soon as a name leaves its folder, which first happens when two are exchanged.
@@ -728,4 +740,4 @@ def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(
     assert jobs.resume(first).wait() == -9
     assert "mine" not in xr.load_dataset(jobs.folder / name), "it died too early"
     assert jobs.resume(first).wait() == 0
-    assert any("mine" in xr.load_dataset(path) for path in jobs.folder.glob("displaced-*"))
+    assert any("mine" in loaded(path) for path in jobs.folder.glob("displaced-*"))

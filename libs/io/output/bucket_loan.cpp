@@ -5,6 +5,7 @@
 #include <blockwork/errors.hpp>
 
 #include "base/threads.hpp"
+#include "io/output/replacing.hpp"
 #include "io/output/seal.hpp"
 
 namespace bw::io {
@@ -61,8 +62,7 @@ bool is_lent_in_bucket(const Destination& destination, const std::string& stamp)
 
 KeptCopy::KeptCopy(const Destination& destination)
     : destination_(destination),
-      url_(beside(destination, "displaced-" + random_word() +
-                                   fs::path(destination.path()).extension().native())) {}
+      url_(beside(destination, name_for_displaced(destination.path()))) {}
 
 // The root of a store comes last, so that half a copy cannot be opened.
 void KeptCopy::update(const std::vector<objects::Object>& found) {

@@ -67,8 +67,7 @@ Spared spare_displaced(const Destination& destination, const fs::path& attempt,
     }
     // Another launcher may have released the attempt, and deleted half of an earlier store.
     if (::access((attempt / *note).c_str(), F_OK) != 0 && errno == ENOENT) break;
-    const fs::path kept =
-        target.parent_path() / ("displaced-" + random_word() + target.extension().native());
+    const fs::path kept = target.parent_path() / name_for_displaced(target);
     if (::rename(path.c_str(), kept.c_str()) != 0) {
       spared.error.assign(errno, std::generic_category());
       continue;

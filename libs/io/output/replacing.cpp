@@ -39,6 +39,10 @@ std::string objection_to_replacing(const Destination& destination, Scrutiny scru
   return objection(destination, scrutiny, passed);
 }
 
+std::string name_for_displaced(const fs::path& output) {
+  return "displaced-" + random_word() + output.extension().native() + ".kept";
+}
+
 void Replacement::check() {
   const std::string reason = objection(destination_, Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);

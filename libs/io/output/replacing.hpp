@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/output/destination.hpp"
+#include "io/output/files.hpp"
 
 namespace bw::io {
 
@@ -8,6 +9,10 @@ namespace bw::io {
 // that name, and never its own input. Returns why what now has the output's name must stay, and the
 // remedy; or nothing.
 std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny);
+
+// A new name for a version of that output which is kept beside it. It has an ending of its own, or
+// a pattern such as "*.nc" would give a later job both versions as its input.
+std::string name_for_displaced(const fs::path& output);
 
 // A writer asks the same when it seals its draft, and again just before that takes its name.
 class Replacement {
