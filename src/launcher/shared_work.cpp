@@ -126,9 +126,11 @@ std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const Compu
   }));
 }
 
+// A later job waits only for those that survived the one before, but the others may return. How
+// files are stamped depends on the answer, so it must be one for the whole program.
 bool has_several_hosts() {
-  const std::optional<NodeOptions> node = Handover::from_environment().node;
-  return node && node->machines > 1;
+  const Handover handover = Handover::from_environment();
+  return handover.node && handover.first_node.value_or(*handover.node).machines > 1;
 }
 
 }  // namespace bw

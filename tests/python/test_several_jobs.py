@@ -527,3 +527,29 @@ def test_a_script_may_remove_its_jobs_directories_before_it_ends(script, tmp_pat
     """)
     checked_heap = {"LD_PRELOAD": "libc_malloc_debug.so.0", "MALLOC_CHECK_": "3"}
     assert subprocess.run([sys.executable, path], cwd=tmp_path, env=os.environ | checked_heap).returncode == 0
+
+
+def test_a_job_that_one_survivor_begins_still_stamps_files_by_their_contents(jobs):
+    """The others may return with stamps of their own copies, and would take the input for changed."""
+    (jobs.folder / "input").write_text("cells")
+    shutil.copy2(jobs.folder / "input", jobs.folder / "copy")
+    (jobs.folder / "analysis.py").write_text("""if True:
+        import os, time, blockwork as bw
+
+        job = bw.Job(blocks=2)
+        job.load(lambda: 0, rereadable=True)
+        with job.repeat_while(lambda now: not os.path.exists("go")):
+            job.merge(lambda state: time.sleep(0.01) or 1, max)
+        job.run()
+
+        job = bw.Job(blocks=1)
+        job.load(lambda: bw._engine.stamps_of(["input"]) == bw._engine.stamps_of(["copy"]), rereadable=True)
+        are_alike = job.merge(bool, min)
+        print(job.run().get(are_alike))
+        """)
+    victim, survivor = start_nodes(jobs, "ab")
+    survivor.wait_for(lambda status: sum(machine["alive"] for machine in status["machines"]) == 2)
+    victim.kill()
+    survivor.wait_for(lambda status: sum(machine["alive"] for machine in status["machines"]) == 1)
+    (jobs.folder / "go").touch()
+    assert survivor.wait() == 0 and survivor.stdout == "True\n", survivor.stderr
