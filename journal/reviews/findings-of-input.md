@@ -19,4 +19,4 @@ The search of c3405da listed these beside the bugs that it proved. This is what 
 | Six degenerate grids gave status 1 for 2 | Unconfirmed: the search did not say which. One [without levels](../bugs/field-without-levels-crashes-the-census.md) is refused now |
 
 The fixes led to three more: [chunks that Zarr itself reads](../bugs/chunk-that-zarr-reads-is-back-before-the-last-check.md) and [variables of netCDF4](../bugs/resume-publishes-what-netcdf4-read-from-another-version.md), which are fixed, and
-[a rolling forecast under Dask](../bugs/moved-dates-escape-a-graph-that-dask-computes.md), which is open.
+[a rolling forecast under Dask](../bugs/moved-dates-escape-a-graph-that-dask-computes.md), which was fixed later.

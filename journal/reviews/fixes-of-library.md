@@ -25,5 +25,5 @@ I agree that 0 is right, as [the library's page](../../docs/library.md) says. Fi
 **Leads.**
 
 - Those two jobs therefore put no faults on a gather that waits for the last merge, which is now the usual plan.
-- A DataArray in a state is matched by its names, but by reading not by its coordinates, so one that a callback has sorted may be written reversed.
+- A DataArray in a state is matched by its names, but by reading not by its coordinates, so one that a callback has sorted may be written reversed. It was, and [is fixed](../bugs/a-sorted-tile-is-written-upside-down.md).
 - The types that C++ refuses to save, and the units of `advect`, were only read. One `advect` on real altimetry was unchanged.
