@@ -319,8 +319,8 @@ def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
     wait_until(lambda: advance() and temporaries_in(writer.home) and advance() and advance(), "a commit with rows")
     coordinator = cluster.coordinator()
     replicas = [machine for machine in cluster if machine is not coordinator]
-    for machine in replicas:
-        machine.signal(signal.SIGSTOP)
+    # Both at once: finding one's processes can take a second, in which the other's copies would be made anew.
+    send_signal([pid for machine in replicas for pid in machine.node.processes()], signal.SIGSTOP)
     for machine in replicas:
         machine.kill()
     status = cluster.wait_for(lambda status: status["missing_blocks"])
