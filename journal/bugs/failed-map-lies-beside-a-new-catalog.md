@@ -12,5 +12,7 @@ Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_a_census_that_cannot_write_its_map_replaces_no_output`
 
+**Review.** The map had the pixels of the earlier build's from a NetCDF catalog, also with 480,586 eddies in 40 windows. It was drawn under `--check`, to a bucket, and for grids of land alone, of one column, and with missing coordinates.
+
 **Cost.** Those rows go through the log, at 48 bytes each. A long series with very few eddies shows shorter tracks. If matplotlib fails, the catalog too waits for a resume.
 Like any output, the map has a staging area while the job runs, and a script that draws two maps to one path cannot be resumed past the first.

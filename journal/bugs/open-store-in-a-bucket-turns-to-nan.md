@@ -12,4 +12,6 @@ Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_xarray_reads_no_fill_values_from_a_store_that_has_been_replaced`
 
+**Review.** Zarr, xarray, `bw.open` and a job gave the right cells from a store with tombstones, and an append worked. A copy by `aws s3 sync` could be read, and replaced once it was in a bucket again. Without consolidated metadata, Zarr warns of the folder of an array that is gone. Tombstones [spoiled an array that `finish` added](tombstones-spoil-an-array-that-finish-adds.md), which was mended.
+
 **Cost.** A store that has replaced another has an object of 52 bytes for each of that one's chunks. A reader that stays open across two replacements sees the latest store's chunks, as it would in a folder.

@@ -17,4 +17,6 @@ It stays open for a server that ignores or refuses the condition, as the tests' 
 
 **Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`, which is expected to fail only for such a server.
 
+**Review.** A tester had the proxy answer conditions with 304, 403, 404 and 405, and with 412 for `If-Match` alone. Three stores in a row were published each time.
+
 **Cost.** None.
