@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 357 bugs, 343 are fixed and 14 are open.
+Of 357 bugs, 344 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -199,7 +199,6 @@ Of 357 bugs, 343 are fixed and 14 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A job whose input has been restored from a backup cannot be resumed](restored-backup-cannot-be-resumed.md) | lost data | 2 | open |
 | [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | open |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
@@ -237,6 +236,7 @@ Of 357 bugs, 343 are fixed and 14 are open.
 | [A machine that was refused between two jobs ended the program for all](refused-machine-ends-the-program-for-all.md) | broken promise | 2 | fixed |
 | [A resume that was refused after an upgrade left a Slurm job that no version could resume](refused-upgrade-makes-a-slurm-job-unresumable.md) | lost data | 2 | fixed |
 | [A requeued batch script that skipped its finished calls was refused](requeue-gives-a-call-another-calls-directory.md) | broken promise | 2 | fixed |
+| [A job whose input has been restored from a backup cannot be resumed](restored-backup-cannot-be-resumed.md) | lost data | 2 | fixed |
 | [A sweep that skipped its finished cases gave the commit to a later case](resume-gives-a-commit-to-another-job-of-the-program.md) | wrong answer | 2 | fixed |
 | [A resumed script took a later job's output for an earlier one's, or wrote over it](resume-of-a-script-confuses-two-jobs-outputs.md) | wrong answer | 2 | fixed |
 | [A resume was refused for a finished job's output that had lost its seal](resume-refuses-an-output-that-lost-its-seal.md) | lost data | 2 | fixed |

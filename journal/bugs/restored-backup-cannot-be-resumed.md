@@ -1,6 +1,6 @@
 # A job whose input has been restored from a backup cannot be resumed
 
-Group: scripts. Kind: lost data. Rank: 2. State: open.
+Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,8 +8,12 @@ Group: scripts. Kind: lost data. Rank: 2. State: open.
 
 **Cause.** Input is now compared by inode and time of change too, since a size and a time can be put back over other contents. No copy keeps those two.
 
-**Attempts.** [The refusal that came first](resume-refuses-an-output-that-lost-its-seal.md) is fixed, and this one was behind it. To drop the two would bring back wrong answers. A job could instead keep a hash of its input's contents, and compare that when only those two differ. That has not been tried.
+**Fix.** A job notes its input's stamps in `noted-input`. When a job on local machines is stopped or done, it hashes its smallest inputs, up to 64 MB, if they still have those stamps.
+A resume that finds the same size, time and hash goes on under the old fingerprint. Each launch drops the hashes first, since a job that is killed may have read other contents than those that are put back.
+Without a hash, the refusal names the file and `resume --unchanged`, which now vouches for a file with its old size and time. It never overrules a hash that differs.
+A seal was not used: it says what was written, and not what the job has read.
 
-**To avoid it.** Do not copy or restore the input of a stopped job, which includes the outputs of a script's earlier jobs. Otherwise use `resume --from-start`.
+**Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
 
-**Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, which is expected to fail.
+**Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed and separate machines need `--unchanged`.
+Two cases are still refused, and keep their commit: a Python job that is not re-readable, and on separate machines a script in which a finished job has read the restored file.

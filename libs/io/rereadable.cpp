@@ -82,7 +82,9 @@ Rereadable InputList::rereadable() const {
     std::vector<std::size_t> used = coordinates_of(array);
     used.push_back(array.variable);
     for (const std::size_t variable : used) {
-      stamp.version = digest_of(to_bytes(stamp.version, digest_of_meaning(*array.file, variable)));
+      // Not into the version, which a resume may overlook (launcher/input_note.hpp).
+      stamp.modified_ns = static_cast<std::int64_t>(
+          digest_of(to_bytes(stamp.modified_ns, digest_of_meaning(*array.file, variable))));
       for (const auto& file : array.file->storage[variable].metadata) {
         if (!is_listed || !file.first.starts_with(directory + "/")) metadata.push_back(file);
       }

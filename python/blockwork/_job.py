@@ -73,6 +73,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._left_out: set[str] = set()  # the variables that the fingerprint does not cover
         self._options: dict[str, Any] = {}  # the defaults of `run`
         self._inputs: Sequence[Any] = []  # those that are re-readable
+        self._is_rereadable = False
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
@@ -202,6 +203,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self.grid._dimensions.declare(variable)
         # A state that is a view of the script's own array would change the input of a replay.
         self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), is_rereadable)
+        self._is_rereadable = is_rereadable
         return source
 
     def each(self, work: Callback) -> Callback:
@@ -440,6 +442,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         if state is not None and "np.random" not in self._left_out:  # libraries draw from it unseen
             digest.unshared["the state of NumPy's global generator"] = digest_of(state)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
+        if self._is_rereadable:  # the engine then compares the files' versions, and can tell a restored one
+            stamps = [(numbers[0::3], numbers[1::3]) for numbers in stamps]
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, set(rereadable.paths()), self.grid._input.etag_of)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])

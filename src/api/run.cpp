@@ -84,7 +84,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     };
     result = run_job(plan, options, finish_and_share, check_outputs(plan, options));
   };
-  const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamp_of_input(plan)));
+  const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamps_of_input(plan)));
   const std::optional<Bytes> saved = take_turn(identity.text(), plan.outputs, run, &plan);
   if (result) return std::move(*result);
 

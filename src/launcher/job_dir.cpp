@@ -113,7 +113,8 @@ bool is_local_store(const std::string& name) {
 bool is_reserved(const std::string& name) {
   static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
                                               "last-record",   "shown-record", "noted-dependencies",
-                                              "last-delivery", "epoch-record", from_start_mark};
+                                              "last-delivery", "epoch-record", "noted-input",
+                                              from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 

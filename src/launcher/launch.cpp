@@ -9,6 +9,7 @@
 #include "launcher/objections.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
+#include "launcher/stop_signals.hpp"
 #include "launcher/watch.hpp"
 #include "runtime/descendants.hpp"
 #include "runtime/machine/input_host.hpp"
@@ -164,7 +165,17 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
     return place;
   });
   refuse_unless_published(job, protected_outputs);
-  std::optional<Result> result = run(job, options, finish);
+  // One of several hosts cannot know that the others have ended.
+  const bool may_hash_input = !job.file.node && !options.command.empty();
+  std::optional<Result> result;
+  try {
+    result = run(job, options, finish);
+  } catch (
+      const JobFailed&) {  // The input may be what has failed, or what a second Ctrl-C is about.
+    if (may_hash_input && StopSignals::count() == 1) job.input_note.add_hashes(job.dir);
+    throw;
+  }
+  if (may_hash_input) job.input_note.add_hashes(job.dir);  // a later job may be stopped
   turn.finish();
   return result;
 }

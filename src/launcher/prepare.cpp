@@ -151,18 +151,45 @@ void check_memory(const detail::Plan& plan, const RunOptions& options, const Job
       blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
 }
 
-void check_same_job(const JobDir& dir, const JobFile& file) {
+// Gives the job the fingerprint that it had, if only the versions of its input's files are new and
+// their contents are not. Returns an input of which that cannot be told, if any.
+std::string recall_input(
+    InputNote& note, const JobDir& dir, JobFile& file,
+    const std::function<Hash(const std::vector<FileStamp>&)>& fingerprint_with) {
+  Hash earlier;
+  try {
+    earlier = dir.read().fingerprint;
+  } catch (const BadInput&) {
+    return "";
+  }
+  if (earlier == file.fingerprint) return "";
+  InputNote recalled = note;
+  std::string in_doubt = recalled.recall(dir);
+  if (fingerprint_with(recalled.first_stamps()) != earlier) return in_doubt;
+  note = std::move(recalled);
+  file.fingerprint = earlier;
+  return "";
+}
+
+void check_same_job(const JobDir& dir, const JobFile& file, const std::string& in_doubt) {
   if (dir.read().fingerprint == file.fingerprint) return;
+  const std::string remedy =
+      in_doubt.empty()
+          ? ""
+          : fmt::format(
+                ". {} has its old size and time, but has been copied or touched. If it has "
+                "had the same contents ever since the job began: {} --unchanged",
+                in_doubt, resume_command(dir, file));
   throw BadInput(fmt::format(
       "{} holds a job with another program, plan, arguments, input or secret; restore them, or "
-      "start a new job in another directory",
-      dir.path().string()));
+      "start a new job in another directory{}",
+      dir.path().string(), remedy));
 }
 
 // Under `blockwork node` the ledger decides which job this is, and job.json only protects the
 // replicas of another job from being deleted. So a damaged job.json does not keep the machine from
 // joining. But where no machine has ever been, such a file is the user's own.
-void check_store(const JobDir& dir, const JobFile& file) {
+void check_store(const JobDir& dir, const JobFile& file, const std::string& in_doubt) {
   std::optional<JobFile> earlier;
   try {
     earlier = dir.read();
@@ -176,7 +203,7 @@ void check_store(const JobDir& dir, const JobFile& file) {
   if (earlier->ledger.key != file.node->ledger.key) {
     throw BadInput(fmt::format("{} holds another job; use another --store", dir.path().string()));
   }
-  check_same_job(dir, file);
+  check_same_job(dir, file, in_doubt);
 }
 
 // As job.json has it, and whether or not a resume has added --json.
@@ -187,7 +214,8 @@ std::vector<std::string> comparable(std::vector<std::string> command) {
 }
 
 // Returns whether the directory already has this job.
-bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file) {
+bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file,
+               const std::string& in_doubt) {
   if (place.may_differ && dir.holds_job()) {
     const JobFile earlier = dir.read();  // a directory that the code names may be another's by now
     const bool is_ours = comparable(earlier.command) == comparable(file.command);
@@ -195,9 +223,9 @@ bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file) {
   }
   const bool holds_job = dir.holds_job();
   if (file.node) {
-    check_store(dir, file);
+    check_store(dir, file, in_doubt);
   } else if (place.resumed && holds_job) {
-    check_same_job(dir, file);
+    check_same_job(dir, file, in_doubt);
   } else {
     dir.check_unused();
   }
@@ -215,9 +243,11 @@ std::vector<std::uint64_t> earlier_node_instances(const JobDir& dir) {
 
 // A real machine goes on even if its disk is full, which may hold the very replicas that a paused
 // job is waiting for.
-void write_job_file(const JobDir& dir, const JobFile& file) {
+void write_job_file(const JobDir& dir, const JobFile& file, const InputNote& input,
+                    bool was_here_before) {
   try {
     dir.write(file);
+    input.write(dir, was_here_before && !file.node ? Durable::yes : Durable::no);
   } catch (const JobFailed& error) {
     if (!file.node) throw;
     say(fmt::format("{}; going on without it", error.what()));
@@ -286,17 +316,22 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   check_plan(plan, settings);
   check_limits(file);
   check_memory(plan, options, file);
-  const Hash input = stamp_of_input(plan);
+  const std::vector<FileStamp> stamps = stamps_of_input(plan);
   note_job_identified();
-  settings.fingerprint = file.fingerprint =
-      with_secret(fingerprint_of_job(plan, without_own_dir(options, handover), input), file);
+  const auto fingerprint_with = [&](const std::vector<FileStamp>& input) {
+    return with_secret(fingerprint_of_job(plan, without_own_dir(options, handover), input), file);
+  };
+  file.fingerprint = fingerprint_with(stamps);
 
   const JobPlace place = find_place(file.fingerprint);
   file.position = place.position;
   JobDir dir(place.dir);
   const std::string& group = file.node ? file.node->share_with : options.share_with;
   dir.lock(group);
-  const bool was_here_before = check_dir(dir, place, file);
+  InputNote input_note(plan, stamps);
+  const std::string in_doubt = recall_input(input_note, dir, file, fingerprint_with);
+  settings.fingerprint = file.fingerprint;
+  const bool was_here_before = check_dir(dir, place, file, in_doubt);
 
   // The ledger is checked before job.json is written, so that a mistake in its options leaves
   // nothing in the way of the next try.
@@ -314,7 +349,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
     file.node_instances = earlier_node_instances(dir);
     file.node_instances.push_back(instance.value);
   }
-  write_job_file(dir, file);
+  write_job_file(dir, file, input_note, was_here_before);
 
   return {.dir = std::move(dir),
           .file = file,
@@ -322,7 +357,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
                     settings,
                     secret,
                     file.ledger,
-                    input,
+                    hash_of(to_bytes(stamps)),
                     static_cast<std::uint16_t>(file.processes),
                     static_cast<double>(workers_on_host(file)) / usable_cores(),
                     read_cache_bytes(options, file),
@@ -331,6 +366,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
                     file.node ? join(*file.node) : Joining(),
                     instance},
           .etcd = std::move(etcd),
+          .input_note = std::move(input_note),
           .dir_is_new = place.is_new,
           .resumed = place.resumed,
           .from_start = place.from_start,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
+#include "launcher/input_note.hpp"
 #include "launcher/program_dir.hpp"
 
 namespace bw {
@@ -11,6 +12,7 @@ struct PreparedJob {
   JobFile file;
   JobSetup setup;
   std::unique_ptr<EtcdCluster> etcd;
+  InputNote input_note;
   bool dir_is_new = false;  // we chose it
   bool resumed = false;
   bool from_start = false;

@@ -129,20 +129,21 @@ std::map<std::string, std::string> loaded_libraries() {
   return libraries;
 }
 
-Hash stamp_of_input(const detail::Plan& plan) {
-  if (!plan.rereadable) return hash_of(to_bytes(std::vector<FileStamp>()));
-  return hash_of(to_bytes(FileStamp::of(plan.rereadable->files)));
+std::vector<FileStamp> stamps_of_input(const detail::Plan& plan) {
+  if (!plan.rereadable) return {};
+  std::vector<FileStamp> stamps = FileStamp::of(plan.rereadable->files);
+  for (const auto& [path, stamp] : plan.rereadable->inspected) stamps.push_back(stamp);
+  return stamps;
 }
 
-Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Hash input) {
-  std::vector<FileStamp> inspected;
-  if (plan.rereadable) {
-    for (const auto& [path, stamp] : plan.rereadable->inspected) inspected.push_back(stamp);
-  }
+Hash stamp_of_input(const detail::Plan& plan) { return hash_of(to_bytes(stamps_of_input(plan))); }
+
+Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options,
+                        const std::vector<FileStamp>& input) {
   std::vector<std::string> arguments = options.arguments;  // a resume may have new signatures
   for (std::string& word : arguments) word = objects::without_signatures(word);
-  return hash_of(to_bytes(fingerprint_of(plan), program_contents(), arguments, options.schedule,
-                          input, inspected));
+  return hash_of(
+      to_bytes(fingerprint_of(plan), program_contents(), arguments, options.schedule, input));
 }
 
 }  // namespace bw

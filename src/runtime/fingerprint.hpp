@@ -12,12 +12,14 @@ std::string program_contents();
 // By path, a hash of each library outside the system's folders that this process has loaded.
 std::map<std::string, std::string> loaded_libraries();
 
-// The sizes and times of the re-readable files, and of all in re-readable folders. Throws BadInput
-// if one is missing.
-Hash stamp_of_input(const detail::Plan& plan);
+// Those that the re-readable files and folders have now, and then those that were inspected. Throws
+// BadInput if one is missing.
+std::vector<FileStamp> stamps_of_input(const detail::Plan& plan);
+Hash stamp_of_input(const detail::Plan& plan);  // a hash of them
 
 // All that decides a job's answer: the program, its arguments, the plan, the schedule and the
 // input.
-Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options, Hash input);
+Hash fingerprint_of_job(const detail::Plan& plan, const RunOptions& options,
+                        const std::vector<FileStamp>& input);
 
 }  // namespace bw

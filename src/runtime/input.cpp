@@ -158,8 +158,13 @@ detail::Listing detail::list_files(const std::string& directory) {
 }
 
 FileStamp detail::stamp_of_listing(const Listing& listing) {
-  FileStamp stamp{.modified_ns = static_cast<std::int64_t>(digest_of(to_bytes(listing)))};
-  for (const auto& [name, of_file] : listing) stamp.bytes += of_file.bytes;
+  FileStamp stamp{.version = digest_of(to_bytes(listing))};
+  std::uint64_t kept_by_a_copy = 0;
+  for (const auto& [name, of_file] : listing) {
+    stamp.bytes += of_file.bytes;
+    kept_by_a_copy = digest_of(to_bytes(kept_by_a_copy, name, of_file.bytes, of_file.modified_ns));
+  }
+  stamp.modified_ns = static_cast<std::int64_t>(kept_by_a_copy);
   return stamp;
 }
 

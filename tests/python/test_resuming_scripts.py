@@ -548,11 +548,62 @@ def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor
     assert leader.stdout + other.stdout == "the end\n"
 
 
-@pytest.mark.known_issue("restored-backup-cannot-be-resumed")
 def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
     write(jobs, CHAIN)
     advice = stop(jobs, start(jobs))
     subprocess.run("cp -a ones.nc copy && mv copy ones.nc", shell=True, cwd=jobs.folder, check=True)
+    assert printed(jobs, advice) == "was held\n"
+
+
+READS = """
+import xarray as xr
+ones("{0}")
+cells = xr.open_dataset("{0}").ones
+job = bw.Job.like(cells)
+print(float(bw.reduce(cells, "sum", cells.dims[0])), held("hold", cells, job), held("again", "{0}"))"""
+
+
+@pytest.mark.parametrize("name, change", [
+    ("ones.nc", "chmod a-w ones.nc"), ("ones.zarr", "cp -a ones.zarr copy && rm -r ones.zarr && mv copy ones.zarr")])
+def test_finished_jobs_pass_it_too_and_again_after_another_stop(jobs, name, change):
+    write(jobs, READS.format(name))
+    (jobs.folder / "again").touch()
+    launcher = start(jobs)
+    for hold in "hold", "again":
+        advice = stop(jobs, launcher, hold)
+        subprocess.run(change, shell=True, cwd=jobs.folder, check=True)
+        launcher = jobs.spawn([BLOCKWORK, *advice], jobs.folder)
+    assert (launcher.wait(), launcher.stdout) == (0, "64.0 was held was held\n"), launcher.stderr
+
+
+def test_other_contents_with_the_same_size_and_time_are_refused_whatever_the_user_says(jobs):
+    write(jobs, 'print(held("hold", "input"))')
+    (jobs.folder / "input").write_text("old")
+    advice = stop(jobs, start(jobs))
+    subprocess.run("printf new > copy && touch -r input copy && mv copy input", shell=True, cwd=jobs.folder)
+    assert [blockwork(*advice, *more).returncode for more in ([], ["--unchanged"])] == [2, 2]
+
+
+@pytest.mark.parametrize("history", ["large", "killed", "changed while it ran"])
+def test_restored_input_that_cannot_be_vouched_for_needs_the_users_word(jobs, history):
+    write(jobs, 'print(held("hold", "input"))')
+    with open(jobs.folder / "input", "w") as file:
+        file.truncate(1 << 27 if history == "large" else 8)
+    restore = ["sh", "-c", "cp -a input copy && mv copy input"]
+    launcher = start(jobs, "--dir job")
+    if history == "changed while it ran":
+        launcher.wait_for_commit(6)
+        subprocess.run(restore, cwd=jobs.folder, check=True)
+    advice = stop(jobs, launcher)
+    if history == "killed":  # the hash of the launch before says nothing of this one
+        (jobs.folder / "hold").touch()
+        wait_until_reached(jobs, launcher := jobs.spawn([BLOCKWORK, *advice], launcher.dir))
+        launcher.kill()
+        (jobs.folder / "hold").unlink()
+    subprocess.run(restore, cwd=jobs.folder, check=True)
+    refusal = blockwork(*advice)
+    assert refusal.returncode == 2 and "--unchanged" in refusal.stderr, refusal.stderr
+    assert printed(jobs, [*advice, "--unchanged"]) == "was held\n"
     assert printed(jobs, advice) == "was held\n"
 
 

@@ -1,0 +1,119 @@
+#include "launcher/input_note.hpp"
+
+#include <fcntl.h>
+
+#include <blockwork/detail/file_stamps.hpp>
+#include <numeric>
+
+#include "base/deadline.hpp"
+#include "launcher/dependencies.hpp"
+#include "objects/client.hpp"
+#include "storage/ledger/checked_value.hpp"
+
+namespace bw {
+namespace {
+
+// A job that is stopped has little time, and its input may be terabytes.
+constexpr std::int64_t max_hashed_bytes = 64 << 20;
+constexpr std::size_t max_hashed_files = 4096;
+
+// Then another version means other contents.
+bool is_versioned_by_contents(const std::string& path) {
+  if (objects::is_url(path)) return true;
+  const Fd file(open(path.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status {};
+  return !file || fstat(file.get(), &status) != 0 ||
+         detail::may_be_a_copy(path, detail::file_system_of(file.get(), status));
+}
+
+std::optional<std::uint64_t> hash_of_contents(const std::string& path, FileStamp stamp) {
+  if (fs::is_regular_file(path)) return detail::stamp_of_contents(path, stamp).version;
+  if (!fs::is_directory(path)) return std::nullopt;
+  detail::Listing listing = detail::list_files(path);
+  if (listing.size() > max_hashed_files) return std::nullopt;
+  for (auto& [name, of_file] : listing) {
+    if (of_file.bytes > 0) of_file = detail::stamp_of_contents(path + "/" + name, of_file);
+    if (of_file.bytes == 0) of_file.version = 0;  // it may be a pipe or a device
+  }
+  return detail::stamp_of_listing(listing).version;
+}
+
+}  // namespace
+
+InputNote::InputNote(const detail::Plan& plan, const std::vector<FileStamp>& present)
+    : input_(plan.rereadable.value_or(Rereadable())) {
+  for (const FileStamp& stamp : present) entries_.push_back({stamp, stamp});
+}
+
+const std::string& InputNote::path_of(std::size_t index) const {
+  const std::size_t files = input_.files.size();
+  return index < files ? input_.files[index] : input_.inspected.at(index - files).first;
+}
+
+std::vector<FileStamp> InputNote::first_stamps() const {
+  std::vector<FileStamp> stamps;
+  for (const Entry& entry : entries_) stamps.push_back(entry.first);
+  return stamps;
+}
+
+std::optional<std::uint64_t> InputNote::hash_if_unchanged(std::size_t index) const try {
+  const std::string& path = path_of(index);
+  Rereadable one{.inspected = {{path, entries_[index].last}}};
+  if (index >= input_.files.size() && input_.checks.contains(path)) {
+    one.checks.emplace(path, input_.checks.at(path));
+  }
+  const auto hash = std::make_shared<std::optional<std::uint64_t>>();
+  wait_for_storage<JobFailed>(path, [one, hash] {
+    *hash = hash_of_contents(one.inspected[0].first, one.inspected[0].second);
+    if (*hash) detail::check_unchanged(one);
+  });
+  return *hash;
+} catch (const BadInput&) {
+  return std::nullopt;
+}
+
+std::string InputNote::recall(const JobDir& dir) {
+  std::vector<Entry> earlier;
+  try {
+    const Bytes checked = Bytes::copy_of(read_file(dir.input_note()).value_or(""));
+    earlier = from_bytes<decltype(earlier)>(storage::unwrap_checked(0, checked).value_or(Bytes()));
+  } catch (const Malformed&) {
+    return "";
+  }
+  const auto may_be_same = [](const Entry& then, const Entry& now) {
+    return then.last.bytes == now.last.bytes && then.last.modified_ns == now.last.modified_ns;
+  };
+  if (!std::ranges::equal(earlier, entries_, may_be_same)) return "";
+  std::string in_doubt;
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    if (entries_[i].last == earlier[i].last) continue;
+    if (is_versioned_by_contents(path_of(i))) return "";
+    if (!earlier[i].contents) in_doubt = path_of(i);
+    if (earlier[i].contents && earlier[i].contents != hash_if_unchanged(i)) return "";
+  }
+  if (!in_doubt.empty() && std::getenv(unchanged_variable) == nullptr) return in_doubt;
+  for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].first = earlier[i].first;
+  return "";
+}
+
+void InputNote::write(const JobDir& dir, Durable durable) const {
+  if (entries_.empty()) return;
+  replace_file(dir.input_note(), storage::wrap_checked(0, to_bytes(entries_)).text(), durable);
+}
+
+void InputNote::add_hashes(const JobDir& dir) try {
+  std::vector<std::size_t> by_size(entries_.size());
+  std::iota(by_size.begin(), by_size.end(), 0);
+  std::ranges::stable_sort(by_size, {}, [&](std::size_t i) { return entries_[i].last.bytes; });
+  by_size.resize(std::min(by_size.size(), max_hashed_files));
+  std::int64_t bytes = 0;
+  for (const std::size_t i : by_size) {
+    if (objects::is_url(path_of(i))) continue;
+    if ((bytes += entries_[i].last.bytes) > max_hashed_bytes) break;
+    entries_[i].contents = hash_if_unchanged(i);
+  }
+  write(dir, Durable::no);
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a resume then needs --unchanged
+}
+
+}  // namespace bw
