@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 357 bugs, 344 are fixed and 13 are open.
+Of 357 bugs, 345 are fixed and 12 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -199,7 +199,6 @@ Of 357 bugs, 344 are fixed and 13 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | open |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
@@ -256,6 +255,7 @@ Of 357 bugs, 344 are fixed and 13 are open.
 | [One Ctrl-C sometimes counted as two, so a census in Python saved nothing](one-ctrl-c-counts-twice.md) | broken promise | 3 | fixed |
 | [The printed command failed below a folder with a space in its name](printed-resume-command-breaks-on-a-space.md) | broken promise | 3 | fixed |
 | [A `blockwork` command that a resumed script ran was refused](resume-is-inherited-by-a-child-process.md) | broken promise | 3 | fixed |
+| [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | fixed |
 | [A resume whose ledger was absent went on with another run's output](resume-without-its-ledger-reads-another-runs-output.md) | wrong answer | 3 | fixed |
 | [The resume ran a mistyped command that had first been given with that `--dir`](slurm-resume-runs-an-earlier-mistaken-command.md) | broken promise | 3 | fixed |
 | [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |

@@ -1,6 +1,6 @@
 # A resumed script takes an output on another machine's disk for gone
 
-Group: scripts. Kind: hang. Rank: 3. State: open.
+Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who checked the promises, by stopping and resuming scripts whose machines each write to a disk of their own. [The check of a finished job's outputs](resume-between-jobs-reads-another-runs-output.md) brought it.
 
@@ -9,8 +9,9 @@ They had exited with status 1 after 30 s: "is gone, and no machine that holds th
 
 **Cause.** By reading: in `JobSequence::see_to_outputs`, a machine that sees the output goes on without telling anyone. One that does not see it takes it for gone, unless the latest job is running or has a leader.
 
-**Attempts.** None yet. A machine that sees the output could finish the writer's lease, as one that writes it again does. Or only the machine that published it could count it as gone.
+**Fix.** Each machine notes in the shared directory whether it could see a job's outputs once they were published. One that could not, and holds no result, follows the program to the next job, as it did the first time.
+One that has no note, since it was killed first or is new, waits 30 s for a holder to write them, and then follows with a warning.
 
-**To avoid it.** Write a script's outputs to a file system or bucket that all its machines see.
+**Test.** `test_resuming_scripts.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`
 
-**Test.** `test_resuming_scripts.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`, which is expected to fail. It shows the machine that is resumed alone; the hang took 90 s to make, and has no test.
+**Cost.** A small file for each machine and each job with outputs.

@@ -11,6 +11,7 @@
 #include "launcher/program_dir.hpp"
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
+#include "objects/client.hpp"
 #include "protocol/publishing/publisher.hpp"
 #include "protocol/timeouts.hpp"
 #include "storage/ledger/registers.hpp"
@@ -42,6 +43,14 @@ std::optional<int> machines_alive(const LedgerPlace& place) {
   LedgerClient ledger(place);
   if (!ledger.refresh() || !ledger.latest().record) return std::nullopt;
   return static_cast<int>(ledger.latest().record->view->count_alive());
+}
+
+// Opening the folder makes an NFS client forget that the name was absent.
+bool is_in_sight(const std::shared_ptr<Output>& output) {
+  if (objects::is_url(output->path())) return true;
+  std::error_code ignored;
+  const fs::directory_iterator opened((fs::path(".") / output->path()).parent_path(), ignored);
+  return fs::exists(output->path(), ignored);
 }
 
 }  // namespace
@@ -144,6 +153,9 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   const bool must_run = !is_settled();
   if (must_run) {
     run_job(identity, run);
+    if (!outputs.empty()) {
+      dir_.note_saw_outputs(job_, first_.node->name, std::ranges::all_of(outputs, is_in_sight));
+    }
   } else if (!dir_.has(job_, Fate::ended) && dir_.has_result(job_)) {
     read_result(identity);  // a machine that is refused must write nothing, and take no role
     if (plan != nullptr) check_dependencies(*plan);
@@ -342,6 +354,7 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
 
 // A saved result is not enough to go past a job: its outputs must still be what it wrote. One of
 // the result's holders writes those that are gone, unless other machines are past the job already.
+// But what a machine has never seen may lie on another's disk, so it cannot call that gone.
 void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& run) {
   if (outputs.empty()) return;
   constexpr Duration wait_for_a_holder = 3 * Timeouts::role_stall_timeout;
@@ -349,6 +362,7 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& 
                   random_number());
   std::optional<std::size_t> known;
   std::optional<bool> is_holder;
+  const std::optional<bool> saw = dir_.saw_outputs(job_, first_.node->name);
   for (Time busy_at = lease_clock();;) {
     while (lease.refresh(lease_clock()) == RoleLease::Answer::yes && lease.is_done()) {
     }
@@ -370,6 +384,7 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& 
       if (*is_holder && lease.try_take(lease_clock()) == RoleLease::Answer::yes) {
         return write_again(lease, run);
       }
+      if (!*is_holder && saw == false && dir_.has(job_, Fate::continued)) return;
     }
     const StopSignals signals;  // Python's own handler would not run until the wait was over
     std::this_thread::sleep_for(Timeouts::role_poll(machines_));
@@ -377,6 +392,10 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& 
     if (gone == nullptr || lease_clock() - busy_at < wait_for_a_holder || is_holder == true)
       continue;
     if (is_running()) return;
+    if (!saw && dir_.has(job_, Fate::continued)) {
+      return say(fmt::format(
+          "warning: {} is not on this machine; it is taken to be on another's disk", gone->path()));
+    }
     throw JobFailed(fmt::format(
         "{} is gone, and no machine that holds the result of job {} has written it again; resume "
         "on those too, or compute all jobs again with: {}",

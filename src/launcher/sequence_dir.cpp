@@ -105,6 +105,16 @@ void SequenceDir::note_ending_seen(int job, const std::string& machine) const tr
   say(error.what());
 }
 
+std::optional<bool> SequenceDir::saw_outputs(int job, const std::string& machine) const {
+  const std::string note = read_file(folder_of(job) / ("outputs-on-" + machine)).value_or("");
+  return note.empty() ? std::nullopt : std::optional(note == "seen");
+}
+
+void SequenceDir::note_saw_outputs(int job, const std::string& machine, bool saw) const {
+  storage::try_replace_file(folder_of(job) / ("outputs-on-" + machine), saw ? "seen" : "unseen",
+                            Durable::no);
+}
+
 void SequenceDir::clear(int job, Fate fate) const {
   std::error_code ignored;
   fs::remove(through_held(file_of(job, fate)), ignored);

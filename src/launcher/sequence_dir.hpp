@@ -12,6 +12,7 @@
 //   continued    the program has gone on to the next job
 //   ended        or it has ended instead; it holds a random number
 //   seen-by-NAME the number of the last ending that this machine has seen
+//   outputs-on-NAME   whether this machine could see the job's outputs once they were published
 
 #include "launcher/job_dir.hpp"
 #include "protocol/role_lease.hpp"
@@ -57,6 +58,10 @@ class SequenceDir {
   // is only late.
   bool has_seen_ending(int job, const std::string& machine) const;
   void note_ending_seen(int job, const std::string& machine) const;  // as far as it can
+
+  // Outputs may lie on the writer's own disk. Nothing if the machine has not said.
+  std::optional<bool> saw_outputs(int job, const std::string& machine) const;
+  void note_saw_outputs(int job, const std::string& machine, bool saw) const;  // as far as it can
 
   // The timeout is long, because a shared file system may stall, and the program would then go on
   // twice.

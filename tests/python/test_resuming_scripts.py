@@ -607,7 +607,6 @@ def test_restored_input_that_cannot_be_vouched_for_needs_the_users_word(jobs, hi
     assert printed(jobs, advice) == "was held\n"
 
 
-@pytest.mark.known_issue("resume-takes-an-output-on-another-disk-for-gone")
 def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs):
     write(jobs, 'HOME = os.path.dirname(HOME)\nones("ones.nc")\nheld("never")')
     blockwork("secret", jobs.folder / "secret").check_returncode()
