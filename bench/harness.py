@@ -84,12 +84,12 @@ def children(pid):
         for thread in sorted(os.listdir(f"/proc/{pid}/task"), key=lambda thread: thread != str(pid)):
             with contextlib.suppress(OSError):
                 found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-    return [child for child in found if not _tries_samples(child)]
+    return [child for child in found if not _is_auxiliary(child)]
 
 
-def _tries_samples(pid):
+def _is_auxiliary(pid):
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/comm").read_bytes() == b"blockwork-trial\n"
+        return Path(f"/proc/{pid}/comm").read_bytes() in (b"blockwork-trial\n", b"bw-sweeper\n")
 
 
 def family(pid):

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 357 bugs, 345 are fixed and 12 are open.
+Of 357 bugs, 346 are fixed and 11 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -296,7 +296,6 @@ Of 357 bugs, 345 are fixed and 12 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | open |
 | [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
@@ -330,6 +329,7 @@ Of 357 bugs, 345 are fixed and 12 are open.
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
+| [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | fixed |
 | [A repair chose the same broken link for ever](repair-keeps-choosing-a-broken-link.md) | hang | 3 | fixed |
 | [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
 | [A program with a static OpenMP hung in round 0](static-openmp-hangs-the-job.md) | hang | 3 | fixed |

@@ -8,7 +8,7 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Cause.** Only the workers were killed, and their children inherited an ignored SIGTERM.
 
-**Fix.** Workers handle SIGTERM, so their children obey it. They mark their descendants, and the launcher kills those that it adopts from a worker that has ended. If the launcher itself is killed by SIGKILL, only forks of a worker's main thread follow it.
+**Fix.** Workers handle SIGTERM, so their children obey it. They mark their descendants, and the launcher kills those that it adopts from a worker that has ended. If the launcher itself is killed by SIGKILL, another process does so.
 
 **Test.** `test_child_processes.py::test_what_a_callback_starts_obeys_sigterm_and_ends_with_the_job`, `test_no_callback_goes_on_whose_child_a_batch_system_has_ended`, `test_a_job_that_reads_remote_data_still_saves_when_every_process_gets_sigterm`
 

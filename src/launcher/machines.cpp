@@ -85,6 +85,7 @@ Machines::~Machines() {
   const Clock::time_point deadline = Clock::now() + Timeouts::role_timeout;
   while (end_strays([](pid_t) { return false; }) && Clock::now() < deadline)
     std::this_thread::sleep_for(Timeouts::lock_poll);
+  if (sweeper_ != 0 && kill(sweeper_, SIGKILL) == 0) wait_for(sweeper_);
   prctl(PR_SET_CHILD_SUBREAPER, was_reaper_);
 }
 
@@ -122,6 +123,7 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     for (Machine& machine : machines_) {
       machine.node = spawn(kept, [&] { run_node(job, machine.setup, theirs.get()); });
     }
+    sweeper_ = start_sweeper(pids_.all());
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
   sampler_.emplace(profiles_, machines_.size(), job.plan.steps.size());

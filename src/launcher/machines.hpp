@@ -67,6 +67,7 @@ class Machines {
   Fd events_;
   Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
   int was_reaper_ = 0;
+  pid_t sweeper_ = 0;  // see start_sweeper
 };
 
 }  // namespace bw

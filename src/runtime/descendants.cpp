@@ -9,9 +9,12 @@
 
 #include <atomic>
 #include <csignal>
+#include <set>
 #include <sstream>
+#include <thread>
 
 #include "core/linux.hpp"
+#include "protocol/timeouts.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
@@ -70,7 +73,44 @@ void after_fork_in_child() {
   if (forking_thread == this_worker) prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
+// Returns whether there were any, since they may have forked meanwhile. A worker in a container may
+// have the same id as one of ours.
+bool kill_descendants_of(const std::set<pid_t>& workers) {
+  std::error_code ignored;
+  const fs::path own_ids = fs::read_symlink("/proc/self/ns/pid", ignored);
+  bool has_killed = false;
+  for (const auto& entry : fs::directory_iterator("/proc", ignored)) {
+    const auto process =
+        static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    if (process <= 0 || process == getpid() || !workers.contains(worker_of(process).value_or(-1)))
+      continue;
+    if (fs::read_symlink(entry.path() / "ns/pid", ignored) != own_ids) continue;
+    has_killed |= thread_state(process, process) != 'Z' && kill(process, SIGKILL) == 0;
+  }
+  return has_killed;
+}
+
 }  // namespace
+
+pid_t start_sweeper(std::span<const std::atomic<pid_t>> pids) {
+  const pid_t launcher = getpid();
+  return spawn({}, [&] {
+    prctl(PR_SET_NAME, "bw-sweeper");  // so that it is not killed by the launcher's name
+    sigset_t all;
+    sigfillset(&all);
+    sigprocmask(SIG_SETMASK, &all, nullptr);
+    prctl(PR_SET_PDEATHSIG, SIGCONT);  // which also wakes it if the job has been stopped
+    close_descriptors(0);              // nobody must wait for it to close a pipe or a file
+    // The signal comes when the thread that forked ends, which may be before its process does.
+    const timespec patience{.tv_sec = 1, .tv_nsec = 0};
+    while (getppid() == launcher) sigtimedwait(&all, nullptr, &patience);
+    const std::set<pid_t> workers(pids.begin(), pids.end());
+    const Clock::time_point deadline = Clock::now() + Timeouts::role_stall_timeout;
+    while (kill_descendants_of(workers) && Clock::now() < deadline)
+      std::this_thread::sleep_for(Timeouts::lock_poll);
+    _exit(0);
+  });
+}
 
 void take_charge_of_descendants() {
   this_worker = getpid();

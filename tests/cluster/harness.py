@@ -64,16 +64,16 @@ def live_processes(session):
     return [pid for pid, _, its_session in process_table() if its_session == session]
 
 
-def _tries_samples(pid):
+def _is_auxiliary(pid):
     try:
-        return Path(f"/proc/{pid}/comm").read_bytes() == b"blockwork-trial\n"
+        return Path(f"/proc/{pid}/comm").read_bytes() in (b"blockwork-trial\n", b"bw-sweeper\n")
     except OSError:
         return False
 
 
 def children(*parents):
-    """A launcher's are its nodes: the process in which it tries its samples is left out."""
-    return sorted(pid for pid, parent, _ in process_table() if parent in parents and not _tries_samples(pid))
+    """A launcher's are its nodes: its sweeper, and the process in which it tries its samples, are left out."""
+    return sorted(pid for pid, parent, _ in process_table() if parent in parents and not _is_auxiliary(pid))
 
 
 def send_signal(pids, number):

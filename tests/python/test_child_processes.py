@@ -119,7 +119,6 @@ def test_a_callback_cannot_run_a_job(start):
     assert job.wait() != 0 and "a callback cannot run a job" in job.stderr
 
 
-@pytest.mark.known_issue("program-of-a-callback-outlives-a-killed-launcher")
 def test_a_program_that_a_callback_has_started_ends_with_a_launcher_that_is_killed(jobs, start):
     job = start("subprocess.run(['sh', '-c', f'echo $$ > child{number}; exec sleep 1000'])")
     notes = [jobs.folder / f"child{number}" for number in range(2)]
