@@ -1,7 +1,10 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "commands.hpp"
+#include "core/linux.hpp"
 #include "launcher/dependencies.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/status.hpp"
@@ -46,6 +49,51 @@ void refuse_if_running(const bw::JobDir& program_dir) {
   }
 }
 
+struct Report {
+  std::string text;  // or why there is none
+  int exit_status = 0;
+  bool ledger_answers = true;
+};
+
+Report report_on(const std::string& dir, bool json) try {
+  const bw::Status status = bw::look_up_status(latest_job_in(dir));
+  return {json ? as_json(status) : as_text(status), 0, status.ledger_answers};
+} catch (const bw::BadInput& error) {
+  return {error.what(), 2};
+} catch (const std::exception& error) {
+  return {error.what(), 1};
+}
+
+// A process cannot exit while one of its threads waits for a hung disk. So the ledger is read in a
+// child, which lets go of our output and can be left behind.
+Report report_from_a_child(const std::string& dir, bool json) {
+  std::array<int, 2> ends{};
+  bw::checked(pipe2(ends.data(), O_CLOEXEC), "make a pipe");
+  const bw::Fd ours(ends[0]);
+  const int theirs = ends[1];
+  const pid_t child = bw::spawn({theirs}, [&] {
+    const bw::Bytes report = bw::to_bytes(report_on(dir, json));
+    for (std::string_view rest = report.text(); !rest.empty();) {
+      const ssize_t count = write(theirs, rest.data(), rest.size());
+      if (count < 0 && errno != EINTR) break;
+      rest.remove_prefix(std::max<ssize_t>(count, 0));
+    }
+    bw::close_descriptors(0);
+    _exit(0);
+  });
+  close(theirs);
+  std::string received;
+  std::array<char, 4096> buffer{};
+  for (ssize_t count = 0; (count = read(ours.get(), buffer.data(), buffer.size())) != 0;) {
+    if (count < 0 && errno != EINTR) break;
+    received.append(buffer.data(), std::max<ssize_t>(count, 0));
+  }
+  if (received.empty()) throw bw::JobFailed("the process that reads the job's status was killed");
+  auto report = bw::from_bytes<Report>(bw::Bytes::copy_of(received));
+  if (report.ledger_answers) waitpid(child, nullptr, 0);
+  return report;
+}
+
 }  // namespace
 
 int status(const Words& words) {
@@ -57,9 +105,9 @@ int status(const Words& words) {
   app.add_flag("--json", json, "as one JSON object");
   parse(app, words);
 
-  const bw::Status status = bw::look_up_status(latest_job_in(dir));
-  fmt::print("{}", json ? as_json(status) : as_text(status));
-  return 0;
+  const Report report = report_from_a_child(dir, json);
+  report.exit_status == 0 ? fmt::print("{}", report.text) : bw::say(report.text);
+  return report.exit_status;
 }
 
 int resume(const Words& words) {

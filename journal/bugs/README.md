@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 357 bugs, 346 are fixed and 11 are open.
+Of 357 bugs, 347 are fixed and 10 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -296,7 +296,6 @@ Of 357 bugs, 346 are fixed and 11 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -333,6 +332,7 @@ Of 357 bugs, 346 are fixed and 11 are open.
 | [A repair chose the same broken link for ever](repair-keeps-choosing-a-broken-link.md) | hang | 3 | fixed |
 | [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
 | [A program with a static OpenMP hung in round 0](static-openmp-hangs-the-job.md) | hang | 3 | fixed |
+| [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | fixed |
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |

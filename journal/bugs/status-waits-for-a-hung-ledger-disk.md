@@ -1,6 +1,6 @@
 # `blockwork status` does not end while the ledger's disk hangs
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who checked the promises, by freezing the disk of a directory ledger (seed 450002 of `tests/soak/promises.sh`).
 
@@ -10,8 +10,8 @@ In the test, the command prints its answer, with `ledger_answers` false, but doe
 **Cause.** By reading: the first read of a directory ledger makes a file in it (`refresh_directory`), so that an NFS client forgets the names it has cached.
 The command gives up on that read in time, but a process cannot exit while one of its threads waits in the kernel for a frozen disk.
 
-**Attempts.** None yet. The command could read the ledger in a child that holds none of its output, and leave that child behind.
+**Fix.** The command reads the ledger in a child, which sends back the text and closes all its files. If the ledger has not answered, the command does not wait for that child's end.
 
-**To avoid it.** Keep the ledger in etcd or a bucket, or have a script read the printed answer without waiting for the exit.
+**Test.** `test_launcher.py::test_status_ends_while_the_ledgers_disk_hangs`. It is skipped without root, a loop device, `mkfs.ext4` and `fsfreeze`.
 
-**Test.** `test_launcher.py::test_status_ends_while_the_ledgers_disk_hangs`, which is expected to fail. It is skipped without root, a loop device, `mkfs.ext4` and `fsfreeze`.
+**Cost.** A fork. Each call leaves a process behind until the disk answers.

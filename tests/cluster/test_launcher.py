@@ -232,7 +232,6 @@ def freezable_disk(jobs):
         yield folder, ["nsenter", f"--mount=/proc/{keeper.pid}/ns/mnt"], freeze
 
 
-@pytest.mark.known_issue("status-waits-for-a-hung-ledger-disk")
 def test_status_ends_while_the_ledgers_disk_hangs(jobs, freezable_disk):
     disk, inside, freeze = freezable_disk
     dir = jobs.folder / "job"
