@@ -1,6 +1,6 @@
 # A machine that stalls in the code after the last job runs it beside its successor
 
-Group: scripts. Kind: broken promise. Rank: 3. State: open.
+Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the operator's tools, by reading.
 
@@ -8,8 +8,11 @@ Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** A stalled machine cannot be told from a dead one, and the script's own code asks nobody before it writes.
 
-**Attempts.** None that can work. A thread that ends the process when its lease is gone wakes no earlier than the script does. Never to take over would leave a script without its end whenever that machine dies. The jobs' own outputs are fenced, and are not affected.
+**Fix.** A thread wakes no earlier than the script does, but a signal is handled before the script's next instruction. So the leader keeps a timer of the kernel, which each renewal of its lease puts off.
+If it fires and there is a successor, the script's thread waits in the handler. It goes on if the program reaches another job or the successor falls silent, and the process exits if the program has ended.
+The stall is then like a death, and the end must still be safe to repeat.
 
-**To avoid it.** Let the end of a script be safe to repeat, as it must be after a death too: write whole files and rename them, and do not append.
+**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, and the one after it.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, which is expected to fail.
+**Cost.** The signal `SIGRTMAX-2` is taken on separate machines. A system call that was under way still completes, and the script's other threads and children are not held.
+Locks that the script holds stay held while it waits.

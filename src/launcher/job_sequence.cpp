@@ -130,6 +130,7 @@ JobSequence::~JobSequence() {
     std::construct_at(&keeper_);
     return;
   }
+  cease_to_lead();  // or the guard could take this ending for a successor's
   try {
     dir_.set(job_, Fate::ended);
     note_ending_seen();
@@ -240,8 +241,7 @@ Handover JobSequence::handover_for(int job) const {
 // The program has not ended, so a leader leaves its role to the machines that are not stopping.
 void JobSequence::stop_if_asked() {
   if (StopSignals::count() == 0) return;
-  is_leader_ = false;
-  keeper_ = {};
+  cease_to_lead();
   const bool is_still_to_start = !dir_.has_begun() || (job_ == 0 && first_.from_start);
   throw JobFailed("stopped by a signal; continue with: " + resume_command(is_still_to_start));
 }
@@ -286,11 +286,22 @@ void JobSequence::on_published(bool is_here) {
 RoleLease::Answer JobSequence::try_to_lead() {
   const RoleLease::Answer answer = lease_->try_take(lease_clock());
   if (answer != RoleLease::Answer::yes) return answer;
+  keeper_ = {};
+  guard_.reset();
+  guard_ = dir_.guard_leader(job_, *lease_);
   // The program shows no progress, and may take any time.
   keeper_ = keep_lease(
       lease_->renewal(), [dir = dir_, job = job_] { return dir.registers_of(job); },
-      [count = std::uint64_t{0}]() mutable { return ++count; });
+      [guard = guard_.get(), count = std::uint64_t{0}]() mutable {
+        return guard->put_off() ? ++count : count;
+      });
   return answer;
+}
+
+void JobSequence::cease_to_lead() {
+  is_leader_ = false;
+  keeper_ = {};
+  guard_.reset();
 }
 
 void JobSequence::continue_to_next_job() {
@@ -300,8 +311,7 @@ void JobSequence::continue_to_next_job() {
   }
   storage::claim_directory(dir_.of_job(job_ + 1), first_.node->share_with);
   dir_.set(job_, Fate::continued);
-  is_leader_ = false;
-  keeper_ = {};
+  cease_to_lead();
 }
 
 // A job that runs in a process of its own is published before the program has saved its result. If

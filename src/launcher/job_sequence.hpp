@@ -55,6 +55,7 @@ class JobSequence {
   bool is_asked_again() const;
   bool is_settled() const;
   RoleLease::Answer try_to_lead();
+  void cease_to_lead();
   void continue_to_next_job();
   bool is_result_overdue();
   void wait_for_leader(Hash identity, bool has_run);
@@ -82,6 +83,7 @@ class JobSequence {
   std::optional<SavedResult> unsaved_;
   std::unique_ptr<Registers> registers_;
   std::optional<RoleLease> lease_;
+  std::unique_ptr<LeaderGuard> guard_;
   std::jthread keeper_;
 };
 

@@ -131,6 +131,11 @@ std::string SequenceDir::leader(int job) const {
   return lease.entries().empty() ? "" : lease.entries().back().machine;
 }
 
+std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease& held) const {
+  const std::string next = fmt::format("{}-{}", leader_role().name, held.entries().size() + 1);
+  return std::make_unique<LeaderGuard>(folder_of(job), fs::path("leader") / next);
+}
+
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
   fs::remove_all(through_held(folder_of(job) / "leader"));

@@ -15,6 +15,7 @@
 //   outputs-on-NAME   whether this machine could see the job's outputs once they were published
 
 #include "launcher/job_dir.hpp"
+#include "launcher/leader_guard.hpp"
 #include "protocol/role_lease.hpp"
 
 namespace bw {
@@ -68,6 +69,7 @@ class SequenceDir {
   static RoleLease::Role leader_role() { return {"leader", Timeouts::role_stall_timeout}; }
   std::unique_ptr<Registers> registers_of(int job) const;
   std::string leader(int job) const;  // empty if there is none yet
+  std::unique_ptr<LeaderGuard> guard_leader(int job, const RoleLease& held) const;
 
   void forget_leaders(int job) const;  // for a resume, while no machine runs
 

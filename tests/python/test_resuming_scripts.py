@@ -534,7 +534,6 @@ print(bw.quantile(u, 0.9) < float(bw.reduce(u, "max", "time").max()))""")
     assert nodes[0].stdout + nodes[1].stdout == "True\n"
 
 
-@pytest.mark.known_issue("stalled-leader-runs-the-scripts-end-too")
 def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor(jobs):
     write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
     leader = paused_node(jobs, nodes := start_nodes(jobs))
@@ -546,6 +545,20 @@ def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor
     leader.process.send_signal(signal.SIGCONT)
     leader.wait()
     assert leader.stdout + other.stdout == "the end\n"
+
+
+def test_a_machine_that_stalls_between_two_jobs_takes_part_in_the_second(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint(held("hold"))')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    paused_node(jobs, [other])
+    leader.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "gap").unlink()
+    leader.dir /= "job-2"
+    leader.wait_for_commit(6)
+    (jobs.folder / "hold").unlink()
+    assert [leader.wait(), other.wait()] == [0, 0] and leader.stdout + other.stdout == "was held\n"
 
 
 def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
