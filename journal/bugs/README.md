@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 357 bugs, 348 are fixed and 9 are open.
+Of 358 bugs, 349 are fixed and 9 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -215,6 +215,7 @@ Of 357 bugs, 348 are fixed and 9 are open.
 | [In a resume, the code after the last job ran on two machines](resume-runs-the-scripts-end-twice.md) | wrong answer | 1 | fixed |
 | [On one host, a script with `bw.census` could not be resumed](script-with-a-census-cannot-be-resumed.md) | broken promise | 1 | fixed |
 | [On etcd, a script's second call of the library was always refused](second-call-on-etcd-is-refused.md) | broken promise | 1 | fixed |
+| [A second program in one call of `blockwork slurm` exited with 0, and did not run](second-program-under-slurm-exits-0-without-running.md) | wrong answer | 1 | fixed |
 | [A second `blockwork slurm` in one allocation printed the first one's answer](second-run-in-an-allocation-gives-the-first-answer.md) | wrong answer | 1 | fixed |
 | [Under Slurm, a full disk cut the printed answer short](slurm-cuts-the-printed-answer-short.md) | wrong answer | 1 | fixed |
 | [`blockwork slurm --dir` deleted the user's `leader/`, `ended` and `result`](slurm-deletes-files-in-its-dir.md) | lost data | 1 | fixed |

@@ -145,6 +145,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
   stop_if_asked();
+  if (job_ == 0) refuse_a_second_program();
   if (is_leader_) continue_to_next_job();
   dir_.make_folder(++job_);
   if (job_ == 2) remove_void_stores(JobDir(first_.node->dir), first_.node->ledger, dir_.start());
@@ -157,10 +158,12 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     if (!outputs.empty()) {
       dir_.note_saw_outputs(job_, first_.node->name, std::ranges::all_of(outputs, is_in_sight));
     }
-  } else if (!dir_.has(job_, Fate::ended) && dir_.has_result(job_)) {
+  } else if (dir_.has_result(job_)) {
     read_result(identity);  // a machine that is refused must write nothing, and take no role
-    if (plan != nullptr) check_dependencies(*plan);
-    see_to_outputs(outputs, run);
+    if (!dir_.has(job_, Fate::ended)) {
+      if (plan != nullptr) check_dependencies(*plan);
+      see_to_outputs(outputs, run);
+    }
   }
   std::optional<Bytes> saved;
   if (must_run && !is_told_ && is_result_overdue()) {
@@ -257,8 +260,16 @@ bool JobSequence::is_asked_again() const {
   return !first_.node->is_slurms && dir_.has_seen_ending(job_, first_.node->name);
 }
 
-void JobSequence::note_ending_seen() const {
-  if (!first_.node->is_slurms) dir_.note_ending_seen(job_, first_.node->name);
+void JobSequence::note_ending_seen() const { dir_.note_ending_seen(job_, first_.node->name); }
+
+// A driver hands the same machine to each program that it starts. Under Slurm nothing else can have
+// seen the ending, and the same job again would take it for its own.
+void JobSequence::refuse_a_second_program() const {
+  if (!first_.node->is_slurms || !dir_.has_seen_ending(dir_.latest_job(), first_.node->name))
+    return;
+  throw BadInput(
+      "a program has already ended in this call of blockwork slurm, which can run only one; put "
+      "`blockwork slurm --` before each program in the batch script, or run all jobs from one");
 }
 
 // Writing the outputs again would change the input of later jobs, unless there are none.

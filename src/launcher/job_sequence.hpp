@@ -64,6 +64,7 @@ class JobSequence {
   const Output* check_published(const Outputs& outputs);
   bool holds_result();
   void note_ending_seen() const;
+  void refuse_a_second_program() const;
   void save(const SavedResult& saved) const;
   SavedResult read_result(Hash identity) const;
 

@@ -712,3 +712,20 @@ def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
     away = jobs.spawn([BLOCKWORK, "resume", "--from-start", "a"], jobs.folder / "a")
     assert away.wait() == 2 and "has changed" in away.stderr, away.stdout + away.stderr
     assert printed(jobs, ["resume", "--from-start", "b"]) == "2\n"
+
+
+def test_another_program_does_not_take_the_end_of_an_earlier_one_for_its_own(jobs):
+    write(jobs, 'held("never", job=bw.Job(blocks=int(os.getenv("BLOCKS", 4))))')
+    assert [node.wait() for node in start_nodes(jobs)] == [0, 0]
+    late = jobs.spawn(["env", "BLOCKS=5", BLOCKWORK, *words(
+        "node --name c --store c --listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger",
+        "--jobs-dir jobs --"), sys.executable, "script.py", "--commit", "3"], jobs.folder / "c")
+    assert late.wait() == 2 and "another program" in late.stderr
+
+
+def test_a_second_program_on_a_machine_of_slurms_is_refused(jobs):
+    blockwork("secret", jobs.folder / "secret").check_returncode()
+    node = words("node --name a --store a --listen 127.0.0.1 --machines 1 --processes 1 --secret secret",
+                 "--ledger ledger --jobs-dir jobs --by-slurm --")
+    twice = jobs.spawn([BLOCKWORK, *node, "sh", "-c", '"$0" drill && "$0" drill', BLOCKWORK], jobs.folder / "a")
+    assert twice.wait() == 2 and "can run only one" in twice.stderr, twice.stderr
