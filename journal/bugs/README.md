@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 358 bugs, 349 are fixed and 9 are open.
+Of 359 bugs, 350 are fixed and 9 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -253,6 +253,7 @@ Of 358 bugs, 349 are fixed and 9 are open.
 | [Python ignored Ctrl-C for up to 45 s while an object store did not answer](interrupt-is-ignored-while-an-object-store-is-silent.md) | broken promise | 3 | fixed |
 | [The directory of a script with a census in memory could not be moved](moved-directory-with-a-census-is-refused.md) | broken promise | 3 | fixed |
 | [One Ctrl-C sometimes counted as two, so a census in Python saved nothing](one-ctrl-c-counts-twice.md) | broken promise | 3 | fixed |
+| [The other machines exited with 0 when a script failed between its jobs](others-exit-0-when-the-leader-fails-between-jobs.md) | broken promise | 3 | fixed |
 | [The printed command failed below a folder with a space in its name](printed-resume-command-breaks-on-a-space.md) | broken promise | 3 | fixed |
 | [A `blockwork` command that a resumed script ran was refused](resume-is-inherited-by-a-child-process.md) | broken promise | 3 | fixed |
 | [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | fixed |

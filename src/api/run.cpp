@@ -45,7 +45,7 @@ std::optional<Bytes> take_turn(std::string_view identity, const Outputs& outputs
   if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
   std::optional<Bytes> saved =
       sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run, plan);
-  if (sequence->has_ended()) std::exit(0);
+  if (sequence->has_ended()) sequence->exit_as_the_leader_did();
   return saved;
 }
 

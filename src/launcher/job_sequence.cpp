@@ -25,6 +25,8 @@ using Fate = SequenceDir::Fate;
 // If the program itself is what kills its leaders, it must not be tried on every machine in turn.
 constexpr std::size_t max_takeovers = 2;
 
+int exit_status = 0;  // of this process, once it is exiting
+
 // For as long as it lives, the launcher and the programs that it starts are told of another job.
 class HandoverInForce {
  public:
@@ -60,6 +62,9 @@ JobSequence* JobSequence::of_this_process() {
     Handover handover = Handover::from_environment();
     return handover.takes_turns ? std::make_unique<JobSequence>(std::move(handover)) : nullptr;
   }();
+  // It is registered later than the destructor, and so is called before it.
+  [[maybe_unused]] static const bool is_registered =
+      sequence && on_exit([](int status, void*) { exit_status = status; }, nullptr) == 0;
   return sequence.get();
 }
 
@@ -122,6 +127,12 @@ void JobSequence::choose_start() {
   const bool is_void = starts.contains(store.path()) && starts[store.path()] < dir_.start();
   first_.from_start = is_void || !dir_.has_begun();
   jobs_begun_before_ = dir_.latest_job();
+  // A program that has failed may have more jobs to come. So all who are asked to go on wait for a
+  // leader, as after a stop between two jobs.
+  if (dir_.has(jobs_begun_before_, Fate::failed) && !first_.node->is_slurms &&
+      (first_.resumed || dir_.has_seen_ending(jobs_begun_before_, first_.node->name))) {
+    dir_.clear(jobs_begun_before_, Fate::ended);
+  }
 }
 
 JobSequence::~JobSequence() {
@@ -132,6 +143,7 @@ JobSequence::~JobSequence() {
   }
   cease_to_lead();  // or the guard could take this ending for a successor's
   try {
+    exit_status == 0 ? dir_.clear(job_, Fate::failed) : dir_.set(job_, Fate::failed);
     dir_.set(job_, Fate::ended);
     note_ending_seen();
   } catch (const std::exception& error) {
@@ -188,6 +200,13 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   }
   has_failed_ = false;
   return saved;
+}
+
+void JobSequence::exit_as_the_leader_did() const {
+  if (!dir_.has(job_, Fate::failed)) std::exit(0);
+  say(fmt::format("the program has failed on {} after job {}; see why there, and continue with: {}",
+                  dir_.leader(job_), job_, resume_command()));
+  std::exit(1);
 }
 
 void JobSequence::check_dependencies(const detail::Plan& plan) {

@@ -30,6 +30,7 @@ class JobSequence {
   std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
                                  const detail::Plan* plan);
   bool has_ended() const { return has_ended_; }
+  [[noreturn]] void exit_as_the_leader_did() const;
 
   // These two are for the launcher of the present job. Nobody goes on to the next until one of the
   // result's holders has called the first.

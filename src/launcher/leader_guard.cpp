@@ -103,7 +103,8 @@ void LeaderGuard::wait_for_successors() const {
   std::int64_t sign = 0;
   for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
     if (has("ended"))
-      end(0, "blockwork: this machine stalled, and the program has ended on another\n");
+      end(has("failed") ? 1 : 0,
+          "blockwork: this machine stalled, and the program has ended on another\n");
     if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) polls = 0;
     if (poll(nullptr, 0, LeaseRenewal::interval / 1ms) < 0 && errno == EINTR) {
       end(1, "blockwork: stopped by a signal, while another machine runs the program\n");

@@ -81,13 +81,14 @@ int SequenceDir::latest_job() const {
 }
 
 fs::path SequenceDir::file_of(int job, Fate fate) const {
-  return folder_of(job) / (fate == Fate::continued ? "continued" : "ended");
+  constexpr std::array names = {"continued", "ended", "failed"};
+  return folder_of(job) / names.at(static_cast<std::size_t>(fate));
 }
 
 bool SequenceDir::has(int job, Fate fate) const { return is_there(file_of(job, fate)); }
 
 void SequenceDir::set(int job, Fate fate) const {
-  if (fate == Fate::continued) return replace_file(file_of(job, fate), "", Durable::yes);
+  if (fate != Fate::ended) return replace_file(file_of(job, fate), "", Durable::yes);
   replace_file(file_of(job, fate), std::to_string(random_number()), Durable::no);
 }
 
@@ -138,6 +139,7 @@ std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease&
 
 void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
+  clear(job, Fate::failed);
   fs::remove_all(through_held(folder_of(job) / "leader"));
 }
 

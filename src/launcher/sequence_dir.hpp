@@ -11,6 +11,7 @@
 //   leader/      the lease of the machine that runs the program on, and of one that writes again
 //   continued    the program has gone on to the next job
 //   ended        or it has ended instead; it holds a random number
+//   failed       made before `ended`, if the exit status was not 0
 //   seen-by-NAME the number of the last ending that this machine has seen
 //   outputs-on-NAME   whether this machine could see the job's outputs once they were published
 
@@ -23,7 +24,7 @@ namespace bw {
 // Jobs are numbered from 1.
 class SequenceDir {
  public:
-  enum class Fate : std::uint8_t { continued, ended };
+  enum class Fate : std::uint8_t { continued, ended, failed };
 
   explicit SequenceDir(const fs::path& path);
 

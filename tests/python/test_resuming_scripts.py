@@ -729,3 +729,13 @@ def test_a_second_program_on_a_machine_of_slurms_is_refused(jobs):
                  "--ledger ledger --jobs-dir jobs --by-slurm --")
     twice = jobs.spawn([BLOCKWORK, *node, "sh", "-c", '"$0" drill && "$0" drill', BLOCKWORK], jobs.folder / "a")
     assert twice.wait() == 2 and "can run only one" in twice.stderr, twice.stderr
+
+
+def test_no_machine_exits_with_0_if_the_program_fails_between_two_jobs(jobs):
+    write(jobs, 'held("never")\nassert not os.path.exists("hold")\nprint(held("never"))')
+    nodes = start_nodes(jobs)
+    assert [node.wait() for node in nodes] == [1, 1]
+    follower, = (node for node in nodes if "the program has failed on" in node.stderr)
+    assert "continue with: blockwork resume" in follower.stderr
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "began anew\n"

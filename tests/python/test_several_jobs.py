@@ -198,7 +198,7 @@ def test_nodes_that_are_started_by_hand_share_a_directory_for_their_jobs(jobs):
 def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
-    assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 0, 1]
+    assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 1, 1]
 
 
 # Each job waits for the file that it is named after. The second reads what the first has written.
