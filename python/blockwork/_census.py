@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -258,12 +259,15 @@ def _stop_at_once(job: subprocess.Popen) -> None:
 @contextlib.contextmanager
 def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[None]:
     """So that the census saves its work when the script is told to stop, as a `Job` does."""
-    received = []
+    received: dict[int, float] = {}
+    may_echo = os.getppid() != 0 and os.getpgid(os.getppid()) == os.getpgrp()  # as `timeout` sends each signal twice
 
     def pass_on(number: int, frame: Any) -> None:
+        if may_echo and number in received and time.monotonic() - received[number] < 1:
+            return
         # Only SIGINT counts as a second request. The first may be a Ctrl-C that has also come as SIGTERM.
         job.send_signal(number if number in received else signal.SIGTERM)
-        received.append(number)
+        received[number] = time.monotonic()
         _engine.note_stop_request()
 
     numbers = [signal.SIGTERM] if in_notebook else [signal.SIGTERM, signal.SIGINT]

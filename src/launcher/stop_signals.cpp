@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <csignal>
 #include <mutex>
 
@@ -18,7 +19,15 @@ void count_in(std::atomic<int>& count, int signal) {
   if (signal == SIGINT || count == 0) ++count;
 }
 
+// `timeout` sends each signal to its child, and again to the process group that it shares with it.
+bool is_echo_from_parent() {
+  static std::atomic<std::chrono::steady_clock::time_point> last;
+  const auto now = std::chrono::steady_clock::now();
+  return now - last.exchange(now) < std::chrono::seconds(1) && getpgid(getppid()) == getpgrp();
+}
+
 void count_signal(int signal, siginfo_t* about, void* /*context*/) {
+  if (signal == SIGINT && about->si_pid == getppid() && is_echo_from_parent()) return;
   count_in(about->si_pid == getppid() ? count_from_parent : count_from_others, signal);
 }
 

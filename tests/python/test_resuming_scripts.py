@@ -739,3 +739,39 @@ def test_no_machine_exits_with_0_if_the_program_fails_between_two_jobs(jobs):
     assert "continue with: blockwork resume" in follower.stderr
     (jobs.folder / "hold").unlink()
     assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "began anew\n"
+
+
+# It does what `timeout -s INT` does, but so that the two signals cannot merge into one.
+TIMEOUT = """
+import os, pathlib, re, signal, subprocess, sys, time
+child = subprocess.Popen(sys.argv[1:])
+signal.signal(signal.SIGINT, signal.SIG_IGN)
+while not os.path.exists("time-is-up"):
+    time.sleep(0.02)
+for _ in range(2):
+    child.send_signal(signal.SIGINT)
+    while int(re.search(r"ShdPnd:\\s*(\\w+)", pathlib.Path(f"/proc/{child.pid}/status").read_text())[1], 16) & 2:
+        pass
+os.remove("hold")
+sys.exit(child.wait())
+"""
+
+
+def test_a_signal_that_timeout_sends_twice_is_one_request(jobs):
+    write(jobs, """
+job = bw.Job(blocks=1)
+job.load(lambda: None, rereadable=True)
+
+def wait(state):
+    while os.path.exists("hold"):
+        time.sleep(0.02)
+
+with job.repeat(100_000):
+    job.each(wait)
+    job.merge(lambda state: 0, max)
+job.run()""")
+    command = [sys.executable, "-c", TIMEOUT, sys.executable, *words("script.py", LOCAL, "--commit 1000000 --dir job")]
+    launcher = jobs.spawn(command, jobs.folder / "job")
+    launcher.wait_for(lambda status: status["state"] == "running")
+    (jobs.folder / "time-is-up").touch()
+    assert advice_of(launcher) and "after saving" in launcher.stderr, launcher.stderr
