@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 360 bugs, 351 are fixed and 9 are open.
+Of 361 bugs, 352 are fixed and 9 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -289,6 +289,7 @@ Of 360 bugs, 351 are fixed and 9 are open.
 | [A private folder that was given the staging area's name lost subfolders such as `attempt-0`](a-folder-named-as-the-staging-area-loses-its-attempts.md) | lost data | 3 | fixed |
 | [A tiny store that claimed a huge axis made the census exhaust the memory](a-huge-axis-exhausts-the-memory.md) | crash | 3 | fixed |
 | [A key that a server listed outside the prefix ended the job with `basic_string::substr`](a-listed-key-is-shorter-than-its-prefix.md) | crash | 3 | fixed |
+| [A named pipe called `.ncrc` hung a job that writes NetCDF](a-pipe-named-ncrc-hangs-a-job.md) | hang | 3 | fixed |
 | [A sparse file in a colleague's job filled the memory of whoever looked at it](a-sparse-file-in-a-job-fills-the-viewers-memory.md) | crash | 3 | fixed |
 | [A server that never ended its reply filled the machine's memory](endless-reply-fills-the-memory.md) | crash | 3 | fixed |
 | [There was no warning of a ledger in an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) | broken promise | 3 | fixed |

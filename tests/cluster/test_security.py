@@ -312,3 +312,11 @@ def test_a_directory_that_keeps_changing_places_with_a_dangling_link_is_never_ta
     statuses = {blockwork("drill", DRILL, "--processes 1 --dir", dir).returncode for _ in range(300)}
     assert statuses == {2} and os.listdir(theirs) == []
     os.close(theirs)
+
+
+@pytest.mark.parametrize("name", [".ncrc", ".dodsrc"])
+def test_a_pipe_in_place_of_netcdfs_settings_hangs_nothing(jobs, name):
+    os.mkfifo(jobs.folder / name)
+    for command in "synth 2,1,64,64 -o ocean.nc", "census ocean.nc -o eddies.nc --processes 1 --dir job":
+        launcher = jobs.spawn([BLOCKWORK, *command.split()], jobs.folder / "job")
+        assert launcher.wait() == 0, launcher.stderr

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <blockwork/errors.hpp>
+#include <cstdlib>
 #include <utility>
 
 namespace census {
 
 NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
+  // Or the library reads settings from the working directory, where they may be a pipe.
+  setenv("NCRCENV_IGNORE", "1", /*replace=*/0);
   check(nc_create(path_.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
   int previous = 0;
   check(nc_set_fill(id_, NC_NOFILL, &previous));

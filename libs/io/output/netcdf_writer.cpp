@@ -39,10 +39,21 @@ nc_type netcdf_type(ElementType type) {
       .at(std::countr_zero(type.bytes));
 }
 
+// Call it before the NetCDF library. At its first use, that reads settings from the working
+// directory, where anybody may have left a pipe or a device on which it would wait for ever. It is
+// not always told to ignore them, since the program may use the same library, and need them.
+void avoid_endless_netcdf_settings() {
+  for (const char* name : {".ncrc", ".daprc", ".dodsrc"}) {
+    std::error_code ignored;
+    if (std::filesystem::is_other(name, ignored)) setenv("NCRCENV_IGNORE", "1", /*replace=*/0);
+  }
+}
+
 // Writes the header and the coordinates.
 class Layout {
  public:
   Layout(const Destination& destination, const std::string& path) : destination_(destination) {
+    avoid_endless_netcdf_settings();
     check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_));
   }
   Layout(const Layout&) = delete;
