@@ -47,6 +47,10 @@ void refuse_if_running(const bw::JobDir& program_dir) {
     throw bw::BadInput(fmt::format("a job is still running in {}; see: {}", dir.string(),
                                    bw::command_on("status", dir)));
   }
+  if (!bw::is_program_running(program_dir)) return;
+  throw bw::BadInput(
+      fmt::format("the program of {} is still running its own code; wait for it, or stop it",
+                  program_dir.path().string()));
 }
 
 struct Report {

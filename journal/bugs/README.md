@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 361 bugs, 352 are fixed and 9 are open.
+Of 362 bugs, 353 are fixed and 9 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -246,6 +246,7 @@ Of 361 bugs, 352 are fixed and 9 are open.
 | [After a signal, `blockwork slurm` waited for a dead node](stop-after-a-nodes-death-waits-for-the-dead-node.md) | hang | 2 | fixed |
 | [A store in a Slurm directory that had been moved resumed another job](store-of-a-moved-slurm-directory-resumes-another-job.md) | wrong answer | 2 | fixed |
 | [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
+| [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |

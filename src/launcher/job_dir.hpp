@@ -5,6 +5,7 @@
 //   job.json      how it was started
 //   secret        for local machines
 //   lock          held by its launcher
+//   program-lock  held by the program, if this is its first job, while that runs on after a job
 //   running       likewise, if the directory is shared: the group may not open the lock
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
@@ -140,6 +141,7 @@ class JobDir {
   fs::path last_delivery() const { return path_ / "last-delivery"; }
   fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path input_note() const { return path_ / "noted-input"; }
+  fs::path program_lock() const { return path_ / "program-lock"; }
   fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 

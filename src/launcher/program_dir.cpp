@@ -1,5 +1,6 @@
 #include "launcher/program_dir.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -75,6 +76,8 @@ class ProgramDir {
     --running_;
     const JobDir dir(place.dir);
     has_unfinished_job_ |= !is_done && dir.holds_job();
+    if (is_done && !has_unfinished_job_ && dir_) lock_program();
+    if (has_unfinished_job_) program_lock_ = {};  // the user may be told to resume at once
     if (!is_done || !place.is_new) return;
     if (getpid() != process_) return dir.remove_stores();  // a forked child may skip its exit
     if (stores_to_remove_.empty()) on_exit(clean_up, this);
@@ -144,6 +147,7 @@ class ProgramDir {
     if (dir_ && running_ == 0 && (!dir_->holds_job() || is_name_reused)) {
       dir_.reset();
       held_ = {};
+      program_lock_ = {};
     }
     if (!place.position.named_dir.empty()) {
       place.dir = place.position.named_dir;
@@ -188,6 +192,16 @@ class ProgramDir {
     hold(dir.path());
   }
 
+  // This kind of lock does not pass to the program's children, which may outlive it. Where there
+  // are no locks, the program goes on without.
+  void lock_program() {
+    if (program_lock_ || getpid() != process_ || !dir_->holds_job()) return;
+    program_lock_ = storage::File(dir_->program_lock(), O_RDWR | O_CREAT);
+    struct flock lock {};
+    lock.l_type = F_WRLCK;
+    fcntl(program_lock_.fd(), F_SETLK, &lock);
+  }
+
   void hold(const fs::path& dir) {
     held_ = storage::hold_trusted(dir);
     dir_.emplace(dir);
@@ -195,6 +209,7 @@ class ProgramDir {
 
   [[noreturn]] void stop() {
     has_unfinished_job_ = true;
+    program_lock_ = {};
     throw JobFailed(dir_ ? "stopped by a signal; continue with: " +
                                command_on("resume", dir_->path())
                          : "stopped by a signal");
@@ -214,6 +229,7 @@ class ProgramDir {
   bool has_looked_back_ = false;
   std::optional<JobDir> dir_;
   HeldFolder held_;
+  storage::File program_lock_;
   EarlierJobs earlier_;
   std::set<fs::path> taken_;
   int running_ = 0;
@@ -237,6 +253,13 @@ fs::path program_dir_of(const JobDir& dir, const JobFile& file) {
   const JobDir first(dir.path() / file.position.program_dir);
   const bool is_there = first.holds_job() && first.read().command == file.command;
   return is_there ? first.path() : dir.path();
+}
+
+bool is_program_running(const JobDir& program_dir) {
+  const storage::File file(program_dir.program_lock(), O_RDONLY);
+  struct flock lock {};
+  lock.l_type = F_RDLCK;
+  return file && fcntl(file.fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 std::vector<fs::path> jobs_in(const JobDir& program_dir) {

@@ -19,6 +19,9 @@ void set_start_directory(const std::string& dir);
 // The directory of the program that has the job in `dir`. It is `dir` itself if that is gone.
 fs::path program_dir_of(const JobDir& dir, const JobFile& file);
 
+// Whether a program on local machines has finished a job, and runs on.
+bool is_program_running(const JobDir& program_dir);
+
 // The directories of a program's jobs, in order, but for those that are to start again.
 std::vector<fs::path> jobs_in(const JobDir& program_dir);
 

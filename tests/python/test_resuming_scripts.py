@@ -775,3 +775,13 @@ job.run()""")
     launcher.wait_for(lambda status: status["state"] == "running")
     (jobs.folder / "time-is-up").touch()
     assert advice_of(launcher) and "after saving" in launcher.stderr, launcher.stderr
+
+
+def test_a_program_is_not_resumed_while_it_runs_between_two_jobs(jobs):
+    write_with_gap(jobs, 'held("never")\nos.getenv("AGAIN") or pause()\nprint(held("never"))')
+    paused_node(jobs, [launcher := start(jobs, "--dir job")])
+    second = jobs.spawn(["env", "AGAIN=1", BLOCKWORK, "resume", "job"], launcher.dir)
+    assert second.wait() == 2 and "still running" in second.stderr, second.stderr
+    launcher.kill()
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, ["resume", "job"]) == "began anew\n"
