@@ -13,10 +13,12 @@ std::vector<std::string> result_holders(const Record& record);
 
 // See Publisher::published_summaries. Nothing if the ledger holds no run. It waits as the next
 // does.
+// So it is if the run is not the `expected` one.
 std::optional<std::vector<Bytes>> published_summaries(const LedgerPlace& place,
                                                       const std::string& group,
                                                       const Outputs& outputs,
-                                                      const std::function<void()>& stop);
+                                                      const std::function<void()>& stop,
+                                                      std::optional<RunId> expected = std::nullopt);
 
 // Asks until the ledger answers. After a signal it calls `stop`, which throws.
 void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop);

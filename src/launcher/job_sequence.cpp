@@ -41,10 +41,9 @@ class HandoverInForce {
   Handover afterwards_;
 };
 
-std::optional<int> machines_alive(const LedgerPlace& place) {
+std::optional<Record> record_in(const LedgerPlace& place) {
   LedgerClient ledger(place);
-  if (!ledger.refresh() || !ledger.latest().record) return std::nullopt;
-  return static_cast<int>(ledger.latest().record->view->count_alive());
+  return ledger.refresh() ? ledger.latest().record : std::nullopt;
 }
 
 // Opening the folder makes an NFS client forget that the name was absent.
@@ -171,10 +170,11 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
       dir_.note_saw_outputs(job_, first_.node->name, std::ranges::all_of(outputs, is_in_sight));
     }
   } else if (dir_.has_result(job_)) {
-    read_result(identity);  // a machine that is refused must write nothing, and take no role
+    // A machine that is refused must write nothing, and take no role.
+    const SavedResult earlier = read_result(identity);
     if (!dir_.has(job_, Fate::ended)) {
       if (plan != nullptr) check_dependencies(*plan);
-      see_to_outputs(outputs, run);
+      see_to_outputs(outputs, earlier, run);
     }
   }
   std::optional<Bytes> saved;
@@ -193,7 +193,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     } else {
       SavedResult read = read_result(identity);
       // The leader may be several jobs ahead, and one of those may have used a path again.
-      if (job_ < jobs_begun_before_ || dir_.has_result(job_ + 1)) check_published(outputs);
+      if (job_ < jobs_begun_before_ || dir_.has_result(job_ + 1)) check_published(outputs, read);
       machines_ = read.machines;
       saved = std::move(read.result);
     }
@@ -227,8 +227,10 @@ void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
   bool has_shared = false;
   run([&](Bytes result) {
     has_shared = true;
-    machines_ = machines_alive(handover.node->ledger).value_or(machines_);
-    unsaved_ = SavedResult{identity, machines_, std::move(result)};
+    const std::optional<Record> record = record_in(handover.node->ledger);
+    if (record) machines_ = static_cast<int>(record->view->count_alive());
+    unsaved_ = SavedResult{identity, machines_, record ? std::optional(record->run) : std::nullopt,
+                           std::move(result)};
     try {
       save(*unsaved_);
       unsaved_.reset();
@@ -395,7 +397,8 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
 // A saved result is not enough to go past a job: its outputs must still be what it wrote. One of
 // the result's holders writes those that are gone, unless other machines are past the job already.
 // But what a machine has never seen may lie on another's disk, so it cannot call that gone.
-void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& run) {
+void JobSequence::see_to_outputs(const Outputs& outputs, const SavedResult& saved,
+                                 const detail::RunTurn& run) {
   if (outputs.empty()) return;
   constexpr Duration wait_for_a_holder = 3 * Timeouts::role_stall_timeout;
   RoleLease lease(*registers_, {"writer", Timeouts::role_stall_timeout}, first_.node->name,
@@ -412,7 +415,7 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const detail::RunTurn& 
       busy_at = lease_clock();
     } else {
       try {
-        gone = check_published(outputs);
+        gone = check_published(outputs, saved);
       } catch (const JobFailed&) {  // it may be a file that a holder has not recorded yet
         if (lease.refresh(lease_clock()) == RoleLease::Answer::no) throw;
         continue;
@@ -469,15 +472,16 @@ bool JobSequence::holds_result() {
 
 // Refuses an output that has been replaced, and returns one that is gone, if any. The summaries are
 // the ledger's, since a holder that has been replaced may still save a result.
-const Output* JobSequence::check_published(const Outputs& outputs) {
-  const std::optional<std::vector<Bytes>> found =
-      published_summaries(dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with,
-                          outputs, [this] { stop_if_asked(); });
-  if (!found) {
-    throw JobFailed(
-        fmt::format("the ledger has gone back: it holds no run of job {}, so {} cannot be checked; "
-                    "put the right ledger in its place, or compute all jobs again with: {}",
-                    job_, outputs.front()->path(), resume_command(/*from_start=*/true)));
+const Output* JobSequence::check_published(const Outputs& outputs, const SavedResult& saved) {
+  const std::optional<std::vector<Bytes>> found = published_summaries(
+      dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with, outputs,
+      [this] { stop_if_asked(); }, saved.run);
+  // A result is saved for good only once the ledger says that its job is published.
+  if (!found || (found->empty() && !outputs.empty())) {
+    throw JobFailed(fmt::format(
+        "the ledger has gone back: it lacks the end of job {}, so {} cannot be checked; "
+        "put the right ledger in its place, or compute all jobs again with: {}",
+        job_, outputs.front()->path(), resume_command(/*from_start=*/true)));
   }
   const std::vector<Bytes>& summaries = *found;
   const Output* gone = nullptr;

@@ -40,7 +40,8 @@ class JobSequence {
  private:
   struct SavedResult {
     Hash identity;
-    int machines = 0;  // that were alive at the end, and that the next job waits for
+    int machines = 0;          // that were alive at the end, and that the next job waits for
+    std::optional<RunId> run;  // unless the ledger was silent just then
     Bytes result;
   };
 
@@ -60,9 +61,9 @@ class JobSequence {
   void continue_to_next_job();
   bool is_result_overdue();
   void wait_for_leader(Hash identity, bool has_run);
-  void see_to_outputs(const Outputs& outputs, const detail::RunTurn& run);
+  void see_to_outputs(const Outputs& outputs, const SavedResult& saved, const detail::RunTurn& run);
   void write_again(RoleLease& lease, const detail::RunTurn& run);
-  const Output* check_published(const Outputs& outputs);
+  const Output* check_published(const Outputs& outputs, const SavedResult& saved);
   bool holds_result();
   void note_ending_seen() const;
   void refuse_a_second_program() const;

@@ -785,3 +785,19 @@ def test_a_program_is_not_resumed_while_it_runs_between_two_jobs(jobs):
     launcher.kill()
     (jobs.folder / "gap").unlink()
     assert printed(jobs, ["resume", "job"]) == "began anew\n"
+
+
+@pytest.mark.parametrize("ledger", ["restored", "used again"])
+def test_another_ledger_vouches_for_no_finished_jobs_output(jobs, ledger):
+    write_with_gap(jobs, 'ones("ones.nc")\npause()\nprint("the end")')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    (jobs.folder / "gap").unlink()
+    if ledger == "restored":  # from before the publication
+        shutil.rmtree(jobs.folder / "ledger/registers")
+    else:
+        shutil.rmtree(jobs.folder / "ledger")
+        (jobs.folder / "other.py").write_text(PARTS.replace("np.ones", "np.zeros") + 'ones("ones.nc")')
+        node = "node --name c --store c --listen 127.0.0.1 --machines 1 --processes 1 --secret secret --ledger ledger"
+        printed(jobs, [*words(node, "--"), sys.executable, "other.py"])
+    for node in resume_nodes(jobs):
+        assert node.wait() == 1 and "the ledger has gone back" in node.stderr
