@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 363 bugs, 354 are fixed and 9 are open.
+Of 364 bugs, 355 are fixed and 9 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -296,6 +296,7 @@ Of 363 bugs, 354 are fixed and 9 are open.
 | [A server that never ended its reply filled the machine's memory](endless-reply-fills-the-memory.md) | crash | 3 | fixed |
 | [There was no warning of a ledger in an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) | broken promise | 3 | fixed |
 | [There was no warning of an etcd without TLS on loopback](no-warning-of-an-open-etcd-on-loopback.md) | broken promise | 3 | fixed |
+| [`--share-with` opened a job to all whom a default ACL names](share-with-opens-the-job-to-a-default-acl.md) | security | 3 | fixed |
 | [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | fixed |
 
 ## After any fault a job goes on, pauses and says why, or fails

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <grp.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <blockwork/errors.hpp>
@@ -67,6 +68,9 @@ void share(const Path& dir, const std::string& group) {
                                dir.native(), group));
   }
   const HeldPath held = through_held(dir);
+  // With an ACL, the group's bits are its mask, so they would let in all whom it has inherited.
+  for (const char* acl : {"system.posix_acl_default", "system.posix_acl_access"})
+    ::removexattr(held.c_str(), acl);
   if (::chown(held.c_str(), -1, gid) != 0 || ::chmod(held.c_str(), shared_mode) != 0) {
     throw BadInput(fmt::format("cannot share {} with the group {}: {}; `id -Gn` lists your groups",
                                dir.native(), group, std::strerror(errno)));

@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import ssl
+import struct
 import subprocess
 import sys
 import tempfile
@@ -192,6 +193,20 @@ def test_a_group_can_be_let_read_status_and_logs_and_nothing_else(jobs, umask, l
         fcntl.lockf(running, fcntl.LOCK_SH)
         probe.clear("hold")
         assert jobs.resume(job).outcome()["answer"] == probe.answer()
+
+
+@needs_root
+def test_sharing_with_a_group_lets_in_nobody_whom_a_default_acl_names(jobs):
+    entries = [(1, 7, -1), (2, 7, STRANGER), (4, 7, -1), (0x10, 7, -1), (0x20, 5, -1)]  # setfacl -d -m u:STRANGER:rwx
+    try:
+        os.setxattr(jobs.folder, "system.posix_acl_default",
+                    struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+    except OSError:
+        pytest.skip("the file system has no ACLs")
+    done = blockwork("drill", DRILL, LAYOUT, "--share-with", COLLEAGUES, "--dir", jobs.folder / "job")
+    assert done.returncode == 0, done.stderr
+    assert readable_by_stranger(jobs.folder / "job") == set()
+    assert "job.json" in readable_by_stranger(jobs.folder / "job", [COLLEAGUES])
 
 
 def test_sharing_with_no_such_group_is_refused(jobs):
