@@ -55,6 +55,8 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
     machines.start(job.setup, goes_on ? std::vector<Fault>() : options.faults);
   }
   LedgerClient ledger(job.setup.ledger, before);
+  // The watch has handlers of its own, so this is for the writing of the outputs, and for `finish`.
+  const LastWords last_words("stopped by a signal; continue with: " + job.resume_command());
 
   try {
     watch_until_ended(job, machines, ledger, outputs, log);

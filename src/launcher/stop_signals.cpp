@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <csignal>
 #include <mutex>
+#include <tuple>
 
 namespace bw {
 namespace {
@@ -59,7 +61,45 @@ Handler on_terminate{SIGTERM, count_signal};
 // Unlike SIG_IGN, a handler is not passed on to the programs that other threads start.
 Handler on_broken_pipe{SIGPIPE, [](int, siginfo_t*, void*) {}};
 
+std::array<char, 8192> last_line;
+std::size_t last_line_size = 0;
+std::atomic<pid_t> speaker = 0;  // a forked child is not, and neither is anybody afterwards
+
+void say_last_words(int signal) {
+  if (getpid() != speaker) {
+    std::signal(signal, SIG_DFL);
+    raise(signal);
+    return;
+  }
+  std::ignore = write(STDERR_FILENO, last_line.data(), last_line_size);
+  _exit(1);
+}
+
+void replace_handler(void (*old_one)(int), void (*new_one)(int)) {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    struct sigaction present {};
+    if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == old_one)
+      std::signal(signal, new_one);
+  }
+}
+
 }  // namespace
+
+LastWords::LastWords(const std::string& line) {
+  const std::lock_guard lock(handlers_mutex);
+  is_first_ = speaker != getpid();
+  if (!is_first_) return;
+  last_line_size = ("blockwork: " + line + "\n").copy(last_line.data(), last_line.size());
+  speaker = getpid();
+  replace_handler(SIG_DFL, say_last_words);
+}
+
+LastWords::~LastWords() {
+  const std::lock_guard lock(handlers_mutex);
+  if (!is_first_) return;
+  speaker = 0;
+  replace_handler(say_last_words, SIG_DFL);
+}
 
 StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
   const std::lock_guard lock(handlers_mutex);

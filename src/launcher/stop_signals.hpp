@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace bw {
 
@@ -28,6 +29,19 @@ class StopSignals {
 
  private:
   Sigint sigint_;
+};
+
+// For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a
+// SIGINT or SIGTERM that would have killed the process ends it with this line and status 1 instead.
+// Of several at once, the first counts.
+class LastWords {
+ public:
+  explicit LastWords(const std::string& line);
+  LastWords(const LastWords&) = delete;
+  ~LastWords();
+
+ private:
+  bool is_first_ = false;
 };
 
 }  // namespace bw

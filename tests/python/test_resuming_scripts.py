@@ -801,3 +801,13 @@ def test_another_ledger_vouches_for_no_finished_jobs_output(jobs, ledger):
         printed(jobs, [*words(node, "--"), sys.executable, "other.py"])
     for node in resume_nodes(jobs):
         assert node.wait() == 1 and "the ledger has gone back" in node.stderr
+
+
+def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):
+    write_with_gap(jobs, 'job = bw.Job(blocks=1)\njob.load(lambda: 0)\n'
+                         'job.run(finish=lambda _: pause() or print("end"))')
+    paused_node(jobs, [launcher := start(jobs)])
+    launcher.process.terminate()
+    wait_until(lambda: not launcher.processes(), "all its processes to end")
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, advice_of(launcher)) == "end\n"
