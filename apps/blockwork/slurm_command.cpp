@@ -102,6 +102,7 @@ class Allocation {
         if (is_final || bw::StopSignals::count() == 0) return relay(*last, status);
         stop(status);
       }
+      if (const Step* refused = refused_holder(status)) return relay(*refused, status);
       show(status);
       if (bw::StopSignals::count() == 0) continue;
       if (!deadline) {
@@ -349,6 +350,19 @@ class Allocation {
       if (!awaited.empty()) last = &step;
     }
     return last;
+  }
+
+  // A step is never started again. So a job stays paused for good once all holders of its missing
+  // blocks have left, and if one was refused, only that one can say what to do.
+  const Step* refused_holder(const bw::Status& status) const {
+    if (status.state != bw::JobState::paused) return nullptr;
+    const Step* refused = nullptr;
+    for (const Step& step : steps_) {
+      if (std::ranges::count(status.missing_holders, step.machine) == 0) continue;
+      if (!step.exit_status) return nullptr;
+      if (step.exit_status == 2) refused = &step;
+    }
+    return refused;
   }
 
   int relay(const Step& step, const bw::Status& status) {

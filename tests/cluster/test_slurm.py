@@ -221,6 +221,18 @@ def test_machines_that_are_stopped_name_the_whole_job_and_a_store_resumes_it(slu
     assert outcome(wrap(slurm, "blockwork resume --json", batch.dir / "stores/m1"))["iterations"] > 1
 
 
+def test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused(slurm):
+    driver = slurm.dir / "driver.sh"
+    driver.write_text('exec "$@"\n')
+    batch = slurm.submit("--nodes 2 --nodelist n0,n1", SCRIPT, "sh", driver, *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    batch.wait()
+    driver.write_text('[ "$SLURMD_NODENAME" = n2 ] || { echo this is refused >&2; exit 2; }\nexec "$@"\n')
+    resumed = slurm.submit("--nodes 3 --no-kill --wrap", Path(f"blockwork resume {batch.dir}"))
+    assert resumed.wait() == "FAILED" and "this is refused" in resumed.output("err"), resumed.output("err")
+
+
 def test_files_of_the_users_in_the_directory_stay(slurm):
     (slurm.dir / "project/leader").mkdir(0o700, parents=True)
     mine = [slurm.dir / "project" / name for name in ("leader/cruise.csv", "ended", "result")]
