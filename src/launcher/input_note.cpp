@@ -34,6 +34,7 @@ std::optional<std::uint64_t> hash_of_contents(const std::string& path, FileStamp
   for (auto& [name, of_file] : listing) {
     if (of_file.bytes > 0) of_file = detail::stamp_of_contents(path + "/" + name, of_file);
     if (of_file.bytes == 0) of_file.version = 0;  // it may be a pipe or a device
+    of_file.modified_ns = 0;
   }
   return detail::stamp_of_listing(listing).version;
 }
@@ -72,7 +73,7 @@ std::optional<std::uint64_t> InputNote::hash_if_unchanged(std::size_t index) con
   return std::nullopt;
 }
 
-std::string InputNote::recall(const JobDir& dir) {
+std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
   std::vector<Entry> earlier;
   try {
     const Bytes checked = Bytes::copy_of(read_file(dir.input_note()).value_or(""));
@@ -80,10 +81,16 @@ std::string InputNote::recall(const JobDir& dir) {
   } catch (const Malformed&) {
     return "";
   }
-  const auto may_be_same = [](const Entry& then, const Entry& now) {
-    return then.last.bytes == now.last.bytes && then.last.modified_ns == now.last.modified_ns;
-  };
-  if (!std::ranges::equal(earlier, entries_, may_be_same)) return "";
+  if (earlier.size() != entries_.size()) return "";
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    const FileStamp then = earlier[i].last;
+    const FileStamp now = entries_[i].last;
+    // The time of an inspected array of Zarr also stands for metadata that its hash does not cover.
+    const bool is_time_free =
+        may_have_rewritten && earlier[i].contents && !input_.checks.contains(path_of(i));
+    if (then.bytes != now.bytes || (then.modified_ns != now.modified_ns && !is_time_free))
+      return "";
+  }
   std::string in_doubt;
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (entries_[i].last == earlier[i].last) continue;

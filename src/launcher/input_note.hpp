@@ -19,7 +19,8 @@ class InputNote {
 
   // Compares the input with that of the launch before, and takes over the stamps that the job began
   // with if it is the same. Returns the path of an input of which that cannot be told, if any.
-  std::string recall(const JobDir& dir);
+  // A file that an earlier job `may_have_rewritten` need not have its old time, if it has its hash.
+  std::string recall(const JobDir& dir, bool may_have_rewritten);
 
   std::vector<FileStamp> first_stamps() const;  // for the fingerprint
 

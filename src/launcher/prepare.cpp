@@ -164,7 +164,7 @@ std::string recall_input(
   }
   if (earlier == file.fingerprint) return "";
   InputNote recalled = note;
-  std::string in_doubt = recalled.recall(dir);
+  std::string in_doubt = recalled.recall(dir, /*may_have_rewritten=*/file.position.ordinal > 0);
   if (fingerprint_with(recalled.first_stamps()) != earlier) return in_doubt;
   note = std::move(recalled);
   file.fingerprint = earlier;

@@ -811,3 +811,18 @@ def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):
     wait_until(lambda: not launcher.processes(), "all its processes to end")
     (jobs.folder / "gap").unlink()
     assert printed(jobs, advice_of(launcher)) == "end\n"
+
+
+@pytest.mark.parametrize("body", [
+    'ones("a.zarr")\nheld("never", "a.zarr")\nos.system("rm -r a.zarr")\nprint(held("hold"))',
+    'ones("a.zarr")\nos.system("rm -rf b.zarr; mv a.zarr b.zarr")\nprint(held("hold", "b.zarr"))',
+    'ones("a.nc")\nos.chmod("a.nc", 0o444)\nprint(held("hold", "a.nc"))'], ids=["remove", "rename", "protect"])
+def test_a_script_that_tidies_its_outputs_is_resumed(jobs, body):
+    write(jobs, body)
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+@pytest.mark.known_issue("a-script-that-tidies-its-outputs-cannot-be-resumed")
+def test_so_is_one_that_had_opened_the_output_that_it_removes(jobs):
+    write(jobs, 'ones("a.nc")\nheld("never", bw.open("a.nc", "ones"))\nos.remove("a.nc")\nprint(held("hold"))')
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
