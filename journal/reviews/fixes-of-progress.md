@@ -21,8 +21,9 @@ Of the 31 reproducers, 30 pass. That of the read-only ledger no longer fires; it
 
 The changes to elections, disks and padding were read, and run only through their reproducers. Leads, all from reading but the first:
 
-- A program that a callback has started outlives a launcher that is killed by SIGKILL.
+- A program that a callback has started outlives a launcher that is killed by SIGKILL. [Fixed](../bugs/program-of-a-callback-outlives-a-killed-launcher.md).
 - A job whose callbacks run programs could keep its last commit at SIGTERM more often, if a worker knew which of its children had ended well.
+  It cannot know. A program that handles SIGTERM may exit with 0 and half its work done, and may have had the signal before the worker. That looks just like one that finished, so to save after it could give a wrong answer.
 - With `--machines 1`, Debian's host name still means loopback, so a machine that joins later could not dial it.
 - After a slow read, the object ledger returns no status, which a caller cannot tell from one that has stalled or is absent.
 - After a replay, the exception of a callback that is not deterministic gets no rollback in a round in which a bad machine has thrown.

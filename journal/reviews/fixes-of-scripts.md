@@ -20,7 +20,8 @@ A `--from-start` that was stopped before its first job named itself, and both it
 
 **Leads.**
 
-- `timeout -s INT` sends SIGINT twice, which counts as impatience. By reading, so does a Ctrl-C that a wrapper passes on as SIGINT to a script in `bw.census`.
-- A resume was refused after `chmod a-w` on an earlier job's output that a later job reads, presumably for its time of change, as after a restore.
+- `timeout -s INT` sends SIGINT twice, which counts as impatience. By reading, so does a Ctrl-C that a wrapper passes on as SIGINT to a script in `bw.census`. [Fixed](../bugs/timeout-stops-a-job-without-saving.md), for a parent in the job's process group.
+- A resume was refused after `chmod a-w` on an earlier job's output that a later job reads, presumably for its time of change, as after a restore. [Fixed](../bugs/restored-backup-cannot-be-resumed.md).
 - On separate machines, a script that has edited its last job's output in place is refused until that file is moved away.
-- A ledger that has gone back to before a job's publication still gives no summaries, so that job's outputs are not checked. This was not run.
+- A ledger that has gone back to before a job's publication still gives no summaries, so that job's outputs are not checked. It was real, and is [fixed](../bugs/a-wrong-ledger-passes-another-runs-output.md).
+- A program on local machines held no lock between its jobs. [Fixed](../bugs/a-program-is-resumed-while-it-runs-between-jobs.md).

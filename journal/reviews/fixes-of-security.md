@@ -18,7 +18,7 @@ A tester who wrote none of them, at 82cce85d. All 13 bugs have a page and a test
 | no warning of an object store without TLS | It had been missed, and is fixed now |
 
 ## Leads
-- The writer of NetCDF reads `.ncrc`, `.daprc` and `.dodsrc` from the working directory. A named pipe there hangs it. Six malformed files did no harm.
+- The writer of NetCDF reads `.ncrc`, `.daprc` and `.dodsrc` from the working directory. A named pipe there hangs it. Six malformed files did no harm. [Fixed](../bugs/a-pipe-named-ncrc-hangs-a-job.md).
 - A header with 13,000 variables is called damaged. One with 10,000 takes 660 of the 768 MB. On a busy host, c3405da timed out on the former.
 - By reading, the confined reader keeps the program's shared mappings, and can read any file of the user's.
 - By reading, two signed URLs with one name are refused only within one list. In separate calls, only their ETags tell them apart.
