@@ -109,12 +109,22 @@ void ChangeReports::refuse(const std::string& machine) const {
 
 bool ChangeReports::check(const Record& record) {
   if (!read()) return false;
-  if (!at_start_) at_start_ = changes_;
   for (const auto& [machine, change] : changes_) {
-    // After an earlier launch's report, the file may have been restored, and the machine be on its
-    // way.
+    // A machine that is new to the job has not waited for a withdrawal before it started.
     const std::optional<MachineId> id = record.view->find(machine);
-    if (!id || !record.view->member(*id).alive || !at_start_->contains(machine)) refuse(machine);
+    const bool may_withdraw = id && record.view->member(*id).alive && !job_.was_here_before &&
+                              Clock::now() < made_at_ + max_wait_for_withdrawal;
+    if (!may_withdraw) refuse(machine);
+  }
+  return true;
+}
+
+// A machine that took part to the end has made its share of the result from the old file.
+bool ChangeReports::check_result(const Record& record) {
+  if (!read()) return false;
+  for (const auto& [machine, change] : changes_) {
+    const std::optional<MachineId> id = record.view->find(machine);
+    if (!id || !record.view->member(*id).alive) refuse(machine);
   }
   return true;
 }
@@ -139,7 +149,7 @@ void object_to_input(const PreparedJob& job) {
 
 void check_objections(const PreparedJob& job, const Record& record) {
   ChangeReports reports(job);
-  answer_to([&] { return reports.check(record) ? std::optional(Bytes()) : std::nullopt; });
+  answer_to([&] { return reports.check_result(record) ? std::optional(Bytes()) : std::nullopt; });
   const std::size_t members = record.view->members.size();
   if (!job.file.node || std::cmp_greater_equal(members, job.file.machines)) return;
   const Objection own = own_view(job);

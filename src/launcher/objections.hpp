@@ -26,9 +26,9 @@ class ChangeReports {
  public:
   explicit ChangeReports(const PreparedJob& job) : job_(job) {}
 
-  // Throws BadInput if a machine has reported a change during this launch, or earlier and is now
-  // left out of the job. Returns false if the ledger does not answer.
+  // Throws BadInput if a report stands. Returns false if the ledger does not answer.
   bool check(const Record& record);
+  bool check_result(const Record& record);  // the same for a job that is done
 
   // Throws BadInput for any report that is not withdrawn soon, before a block has run again.
   void check_before_start(const Record& record);
@@ -41,7 +41,7 @@ class ChangeReports {
   std::unique_ptr<Registers> registers_;
   std::map<std::string, std::string> changes_;  // by machine
   std::size_t count_ = 0;                       // of the reports that have been read
-  std::optional<std::map<std::string, std::string>> at_start_;
+  const Clock::time_point made_at_ = Clock::now();
 };
 
 }  // namespace bw
