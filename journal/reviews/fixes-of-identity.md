@@ -15,5 +15,5 @@ Two are open: [settings inside a package](../bugs/resume-misses-a-setting-inside
 | `conftest.py` unseeds NumPy before each test | Sound. It only makes tests independent of each other. |
 | three stubs of `Output` have an empty `description` | Sound. No assertion changed. |
 
-**Leads.** A callback that names a bare `dask.delayed` has another fingerprint in each process, as it had before. A script's `NamedTemporaryFile`, or a file that it holds open with `r+`, can change unnoticed.
+**Leads.** Both were real, and are fixed: [a bare `dask.delayed`](../bugs/a-delayed-call-has-another-fingerprint-each-time.md), and [a script's `NamedTemporaryFile` or file in `r+`](../bugs/resume-mixes-what-a-callback-looks-up.md).
 Not tried: separate hosts that keep different dependencies, NFS with a skewed clock, and C++ callbacks that round differently on another processor.

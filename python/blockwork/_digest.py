@@ -605,6 +605,11 @@ class Digest:
             top = self._hash(value.name)
             self._layers = outer
             return [top, value.chunks, str(value.dtype)]
+        if "dask.Delayed" in kinds and value.key in getattr(value.dask, "layers", ()):
+            outer, self._layers = self._layers, _layers_of(value.dask)
+            top = self._hash(value.key)
+            self._layers = outer
+            return [top]
         for kind, names in _PARTS_OF_DASK.items():
             if f"dask.{kind}" in kinds:
                 return [Lookup(value.numblocks) if name == "numblocks" else getattr(value, name, None)

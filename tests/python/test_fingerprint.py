@@ -12,6 +12,7 @@ import sys
 import time
 import weakref
 
+import dask
 import h5py
 import netCDF4
 import numpy as np
@@ -390,6 +391,14 @@ def test_the_seed_of_a_global_generator_counts(seed, callback):
 def test_a_string_from_an_array_counts():
     first, again, other = (digest_of({"basin": name}) for name in np.array(["Pacific", "Pacific", "Indian"]))
     assert first == again != other
+
+
+def test_a_delayed_call_counts_by_what_it_computes():
+    def difference(a, b, function=sum):
+        return dask.delayed(function)([a, 1]) - dask.delayed(sum)([dask.delayed(b), 1])
+
+    assert digest_of(difference(1, 2)) == digest_of(difference(1, 2))
+    assert len({digest_of(difference(*given)) for given in [(1, 2), (2, 1), (1, 3), (3, 2), (1, 2, max)]}) == 5
 
 
 def writable(kind, path):
