@@ -14,7 +14,8 @@ add_dependencies(_engine blockwork_command)
 
 # It is preloaded into the programs that callbacks start, so it must bring in nothing but the C library.
 add_library(_open_hooks MODULE open_log/open_log.cpp open_log/redirect.cpp)
-set_target_properties(_open_hooks PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden LINKER_LANGUAGE C)
+# With this suffix, tools that list a package do not take it for a module.
+set_target_properties(_open_hooks PROPERTIES PREFIX "" SUFFIX .lib.so CXX_VISIBILITY_PRESET hidden LINKER_LANGUAGE C)
 target_compile_options(_open_hooks PRIVATE -fno-exceptions -fno-threadsafe-statics)
 target_link_options(_open_hooks PRIVATE LINKER:-Bsymbolic LINKER:--as-needed)
 target_link_libraries(_open_hooks PRIVATE ${CMAKE_DL_LIBS})

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-_HOOKS = str(Path(__file__).with_name("_open_hooks.so"))
+_HOOKS = str(Path(__file__).with_name("_open_hooks.lib.so"))
 _FREE_PAGES = 3  # for fallocate: punch a hole, and keep the size
 
 
