@@ -34,6 +34,7 @@ LASTING = [*PARTITIONS[:3], faults.partition_from_ledger, faults.pause]
 ON_EVERYTHING = [faults.power_loss, faults.two_deaths, faults.lose_quorum]
 FAULTS_IN_A_JOB = 20
 ITERATIONS = 160
+USUAL_POLL_SECONDS = 0.15
 
 
 class Trial:
@@ -92,12 +93,15 @@ class Trial:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while self.status["state"] not in ["done", "failed"]:
             assert time.monotonic() < deadline, f"the job hangs: {self.status}"
+            asked_at = time.monotonic()
             before, status = self.status, self.ask(self.cluster.observer)
             if status["ledger_answers"]:
                 self.status = status
             self.just_moved = (self.status["blocks_moved"] > before["blocks_moved"]
                                and self.status["recoveries"] == before["recoveries"])
-            if self.variant == "census" and self.random.random() < pace:
+            # A slow status counts as several, or a crowded host would starve the census of sends.
+            polls = max(1, (time.monotonic() - asked_at) / USUAL_POLL_SECONDS)
+            if self.variant == "census" and self.random.random() < pace * polls:
                 self.pace_the_census()
             self.repair(time.monotonic())
             if condition():
