@@ -41,6 +41,7 @@ Of 368 bugs, 358 are fixed and 10 are open.
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
 | [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |
 | [A job that started with one of its machines did not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | fixed |
+| [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
 

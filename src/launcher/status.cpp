@@ -197,6 +197,12 @@ Status status_of(const LedgerReading& reading) {
   return status;
 }
 
+Status as_shown(Status status, const JobFile& job) {
+  if (job.first_node && job.first_node->machines > 1 && status.machines.size() == 1)
+    status.saving = false;
+  return status;
+}
+
 Status look_up_status(const JobDir& dir) {
   const Clock::time_point deadline = Clock::now() + Timeouts::status_command;
   dir.hold_to_view();
@@ -226,7 +232,7 @@ Status look_up_status(const JobDir& dir) {
   }
 
   if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
-  Status status = status_of(answers ? ledger->latest() : last_known(dir));
+  Status status = as_shown(status_of(answers ? ledger->latest() : last_known(dir)), job);
   status.running = running;
   status.ledger_answers = answers && !is_too_slow;
   if (status.state >= JobState::done) return status;

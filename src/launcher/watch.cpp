@@ -57,7 +57,8 @@ class Watch {
       const Status status = look(event.ended || !any_running || polls_ledger());
       // Workers do not wait for the disk, and only saved work needs this file.
       if (status.record && (status.record->commit || status.record->outcome)) dependencies_.sync();
-      display_.show(status, machines_.completion(), machines_.input_counters());
+      display_.show(as_shown(status, job_.file), machines_.completion(),
+                    machines_.input_counters());
       if (const std::optional<Record>& record = ledger_.latest().record; record && record->view)
         machines_.note_evictions(*record->view);
       if (ledger_.latest().ended()) return;

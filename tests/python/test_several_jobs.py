@@ -195,6 +195,32 @@ def test_nodes_that_are_started_by_hand_share_a_directory_for_their_jobs(jobs):
     assert len(json.loads(blockwork("status --json", jobs.folder / "a").stdout)["machines"]) == 3
 
 
+def test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving(jobs):
+    (jobs.folder / "analysis.py").write_text("""
+import os, pathlib, time, blockwork as bw
+for gate in "first", "second":
+    job = bw.Job(blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    with job.repeat_while(lambda now: not os.path.exists(gate)):
+        job.each(lambda number: time.sleep(0.02))
+        job.merge(lambda number: 1, max)
+    job.run(commit=5)
+""")
+    survivor, other = start_nodes(jobs, "ab")
+    survivor.wait_for(lambda status: status["committed_round"])
+    other.kill()
+    survivor.wait_for(lambda status: not status["saving"])
+    (jobs.folder / "first").touch()
+
+    def status_of_second_job():
+        status = json.loads(blockwork("status --json", jobs.folder / "a/job-2").stdout or "{}")
+        return status.get("round", 0) > 10 and status
+
+    assert not wait_until(status_of_second_job, "some rounds of the second job")["saving"]
+    (jobs.folder / "second").touch()
+    assert survivor.wait() == 0, survivor.stderr
+
+
 def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
