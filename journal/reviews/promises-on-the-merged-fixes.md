@@ -69,6 +69,18 @@ These were not counted as breaches, or are not explained:
 - A machine that finds a job finished without it exits with 2, as [cluster.md](../../docs/cluster.md#the-output) now says. That is ten of the campaign's 13, and 40 launchers of the series. In three of three repeats of the campaign, its disk had been emptied after the end. Those of the series were not examined.
 - Twice a launcher got SIGTERM while it waited for the output, and named "the same command", where the first campaign looks for `blockwork resume`.
 
+### What became of the stalls and the refusal
+
+A developer ran seven censuses of `trials.py`, and a shorter series: 200 s, six machines and two lanes. The reviewer's own records were gone.
+
+| what | cause | what was done |
+| --- | --- | --- |
+| The census waits for machines "to save blocks". | The harness. It allowed two sends in every tenth call of status, so a crowded host starved the job. With each call delayed by 1.5 s, seeds 7 and 17 both reached the limit of 120 s with that message, and a machine that was waited for used up each allowance that it got. | A slow call now counts as several. With the same delay both seeds end in under 60 s. The limit is unchanged. |
+| A job of the series stands still for 110 s. | One stood still for 106 s. A machine had been refused in the job before, and had begun this one long before the others came. That is likely to have been the reviewer's too. | Nothing: it ends with that refusal. |
+| "ended without this machine" | The machine had come back after the end with an empty disk. It then sees just what a new job on a used ledger sees, which must not exit with 0. [One other cause](../bugs/member-that-died-early-is-taken-for-a-stranger.md) was a bug. | `check.py` accepts it from a machine that was never a member, or lost its disk as the job ended, and from no other. |
+
+Another job of that series stood still for 64 s. Its callbacks are not deterministic and it has `--commit 40`, and one fault after another rolled it back to round 320.
+
 ## The reproducers
 
 Of 211, **206 gave 0**. Each of the other five gave the same when it was run again by itself.
