@@ -252,6 +252,7 @@ Of 368 bugs, 358 are fixed and 10 are open.
 | [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
+| [`bw.census` failed under `--check`](census-from-python-fails-under-check.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
 | [`--from-start` was refused at a job that reads an earlier one's output](from-start-is-refused-by-a-script-that-reads-its-own-output.md) | broken promise | 3 | fixed |

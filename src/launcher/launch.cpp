@@ -118,7 +118,8 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
 JobPlace find_place(Turn& turn, const detail::Plan& plan, const RunOptions& options,
                     Hash fingerprint) {
   const Handover handover = Handover::from_environment();
-  if (handover.place) return *handover.place;  // the program that runs us as a command has chosen
+  // The program that runs us as a command has chosen, but not for the trials of --check.
+  if (handover.place && !options.command.empty()) return *handover.place;
   if (!handover.node) return turn.begin(options, fingerprint, static_cast<int>(plan.serial));
   return {.dir = handover.node->dir,
           .resumed = handover.resumed,

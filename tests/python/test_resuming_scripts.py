@@ -826,3 +826,11 @@ def test_a_script_that_tidies_its_outputs_is_resumed(jobs, body):
 def test_so_is_one_that_had_opened_the_output_that_it_removes(jobs):
     write(jobs, 'ones("a.nc")\nheld("never", bw.open("a.nc", "ones"))\nos.remove("a.nc")\nprint(held("hold"))')
     assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+@pytest.mark.parametrize("output", [None, "e.csv"])
+def test_a_census_that_passes_the_check_gives_its_catalog(jobs, output):
+    write(jobs, f'print(len(bw.census(synthetic=(2, 1, 128, 128), output={output!r})))')
+    assert (plain := start(jobs)).wait() == 0
+    checked = jobs.spawn([sys.executable, "script.py", "--check"], jobs.folder / "job")
+    assert (checked.wait(), checked.stdout) == (0, plain.stdout), checked.stderr
