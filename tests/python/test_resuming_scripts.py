@@ -834,3 +834,16 @@ def test_a_census_that_passes_the_check_gives_its_catalog(jobs, output):
     assert (plain := start(jobs)).wait() == 0
     checked = jobs.spawn([sys.executable, "script.py", "--check"], jobs.folder / "job")
     assert (checked.wait(), checked.stdout) == (0, plain.stdout), checked.stderr
+
+
+@pytest.mark.known_issue("resume-rewrites-an-amended-output-and-strands-the-next-job")
+def test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed(jobs):
+    write(jobs, """
+def amend(result):
+    import netCDF4
+    with netCDF4.Dataset("ones.nc", "a") as file:
+        file.title = "ones"
+
+ones("ones.nc", finish=amend)
+print(held("hold", bw.open("ones.nc", "ones")))""")
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
