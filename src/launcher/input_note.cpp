@@ -116,7 +116,8 @@ void InputNote::add_hashes(const JobDir& dir) try {
   std::int64_t bytes = 0;
   for (const std::size_t i : by_size) {
     if (objects::is_url(path_of(i))) continue;
-    if ((bytes += entries_[i].last.bytes) > max_hashed_bytes) break;
+    bytes += entries_[i].last.bytes;
+    if (bytes > max_hashed_bytes) break;
     entries_[i].contents = hash_if_unchanged(i);
   }
   write(dir, Durable::no);
