@@ -44,6 +44,11 @@ class Values {
     if (!values.owner_) values.owner_ = std::move(owner);
     return values;
   }
+  // Copies a temporary that cannot be taken over, since a view of it would dangle.
+  template <class T>
+  static Values of(const Array<T>&& array) {
+    return of(Array<T>(array));
+  }
   static Values of(Values values) { return values; }
 
   const Box& box() const { return box_; }
