@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/field.hpp>
+#include <blockwork/io/alignment.hpp>
 
 namespace bw {
 namespace {
@@ -54,6 +55,11 @@ Field::Field(const Coords& shape, DataType type, Reader reader)
 Field::Field(const Variable& variable)
     : Field(variable.fits_float() ? field_of<float>(variable) : field_of<double>(variable)) {
   origin_ = variable.info().name;
+  variable_ = variable;
+}
+
+void Field::check_matches(const Field& other) const {
+  if (variable_ && other.variable_) check_same_order(*variable_, *other.variable_);
 }
 
 Values Field::read(const Box& box) const {

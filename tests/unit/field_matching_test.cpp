@@ -3,6 +3,10 @@
 #include <unistd.h>
 
 #include <blockwork/algorithms/field.hpp>
+#include <blockwork/algorithms/halo.hpp>
+#include <blockwork/algorithms/label.hpp>
+#include <blockwork/algorithms/particles.hpp>
+#include <blockwork/algorithms/reduce.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <filesystem>
 
@@ -48,6 +52,47 @@ TEST(Values, OfATemporaryConstArrayOutliveIt) {
   const Values values = Values::of(static_cast<const Array<float>&&>(array));
   array(0) = 2;  // as when its memory is used again
   EXPECT_EQ(values.to_array<float>(box)(0), 1);
+}
+
+TEST_F(FieldTest, FieldsWhoseAxesAreReversedOrTransposedAreRefused) {
+  struct Tile {
+    Labelling labelling;
+    Particles particles;
+  };
+  using Step = std::function<void(Job<Tile>&, const Variable&, const Variable&)>;
+  const Step steps[] = {[&](Job<Tile>& job, const Variable& u, const Variable& v) {
+                          FieldOutput output(testing::TempDir() + "unwritten.nc",
+                                             job.decomposition(), u.dimensions());
+                          output.variable<float>("result");
+                          map_overlap(
+                              job, {u, v}, {.depth = {0, 0, 0}},
+                              [](const std::vector<Array<float>>& arrays) { return arrays[0]; },
+                              output);
+                        },
+                        [](Job<Tile>& job, const Variable& u, const Variable& v) {
+                          label(job, &Tile::labelling, u, {}, {v});
+                        },
+                        [](Job<Tile>& job, const Variable& u, const Variable& v) {
+                          const Groups groups{.count = 1, .field = v};
+                          reduce(job, u, Reduction(Statistic::sum, u.shape(), {0, 1, 2}, groups),
+                                 [](Tile&, const Reduced&) {});
+                        },
+                        [](Job<Tile>& job, const Variable& u, const Variable& v) {
+                          advect(job, {u, v, {0}, {10, 20}, {0, 1}}, &Tile::particles, {});
+                        }};
+  const Variable u = open({write()}, "u");
+  const auto with_y = [&](std::array<double, 2> y) { return open({write(y)}, "u"); };
+  for (const Step& step : steps) {
+    const auto declare = [&](const Variable& v) {
+      Job<Tile> job(RunOptions(), Grid{.cells = u.shape(), .blocks = {1, 1, 1}});
+      job.load([](const Block&) { return Tile(); });
+      step(job, u, v);
+    };
+    EXPECT_THROW(declare(with_y({20, 10})), BadInput);
+    EXPECT_THROW(declare(u.with_axes({0, 2, 1})), BadInput);
+    EXPECT_NO_THROW(declare(with_y({15, 25})));    // staggered, and of a later day
+    EXPECT_NO_THROW(declare(with_y({-10, -20})));  // as heights and depths are
+  }
 }
 
 }  // namespace

@@ -134,6 +134,8 @@ class Field {
   const Coords& shape() const { return shape_; }
   DataType type() const { return type_; }
   Bytes description() const { return to_bytes(shape_, type_, origin_); }  // for a fingerprint
+  // Throws BadInput if both are variables, and one is transposed or reversed against the other.
+  void check_matches(const Field& other) const;
 
   // Throws std::out_of_range if the box reaches outside the field, and whatever the reader throws.
   Values read(const Box& box) const;
@@ -147,6 +149,7 @@ class Field {
   DataType type_;
   std::shared_ptr<const Reader> reader_;
   std::string origin_;  // the name of its variable, or the type of its reader
+  std::optional<Variable> variable_;
 };
 
 // Where an algorithm finds a block's cells. Any of these converts to it:

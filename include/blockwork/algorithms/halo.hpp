@@ -45,6 +45,7 @@ void map_overlap(Job<State>& job, std::vector<Field> fields, const Halo& halo, a
                  const FieldOutput& output) {
   for (const Field& field : fields) {
     detail::check_field_fits(field, job.decomposition());
+    for (const Field& other : fields) field.check_matches(other);
     detail::plan_of(job).describe("map_overlap", field.description(), halo);
   }
   with_halo(job.decomposition().bounds(BlockId(0)), halo);

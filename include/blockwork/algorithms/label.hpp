@@ -84,6 +84,9 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
   sources.insert(sources.begin(), field);
   for (const CellSource<State>& source : sources) {
     source.check_fits(job.decomposition());
+    for (const CellSource<State>& other : sources) {
+      if (source.field() && other.field()) source.field()->check_matches(*other.field());
+    }
     plan_of(job).describe("label", source.description());
   }
   const RegionStatistics statistics(job.decomposition().axes(), sources.size());

@@ -80,6 +80,7 @@ class Reduction {
 
   // Throws BadInput unless the step can be declared in a job with this grid.
   void check_fits(const Decomposition& decomposition) const;
+  void check_groups_match(const Field& field) const;  // as Field::check_matches
   Partial start(const Block& block) const;
   void add(Partial& partial, const Values& values, const Box& cells) const;
   // For a step outside the loop over the grid's windows: the block's share of the whole field.
@@ -106,6 +107,7 @@ void reduce(Job<State>& job, const SourceFor<State>& source, const Reduction& re
   using Partial = Reduction::Partial;
   source.check_fits(job.decomposition());
   reduction.check_fits(job.decomposition());
+  if (source.field()) reduction.check_groups_match(*source.field());
   detail::plan_of(job).describe("reduce", source.description(), reduction.description());
   job.merge_along(
       reduction.axes(),

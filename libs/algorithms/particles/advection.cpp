@@ -44,6 +44,7 @@ const Flow& checked(const Flow& flow, const Decomposition& blocks, const AdvectO
   }
   detail::check_field_fits(flow.u, blocks);
   detail::check_field_fits(flow.v, blocks);
+  flow.u.check_matches(flow.v);
   if (Coords{std::ssize(flow.times), std::ssize(flow.y), std::ssize(flow.x)} !=
       blocks.grid().cells) {
     throw BadInput("the flow needs one coordinate for each snapshot, row and column");

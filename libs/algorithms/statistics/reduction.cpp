@@ -292,6 +292,10 @@ void Reduction::check_fits(const Decomposition& decomposition) const {
   throw BadInput("a reduction was made for another shape than that of the job's grid");
 }
 
+void Reduction::check_groups_match(const Field& field) const {
+  if (groups_ && groups_->field) field.check_matches(*groups_->field);
+}
+
 std::map<std::int32_t, Numbers> Reduction::Partial::comparable_sums() const {
   using statistics::StandardDeviation;
   std::map<std::int32_t, Numbers> comparable = sums;
