@@ -131,6 +131,18 @@ void link_logs(const bw::NodeOptions& node, const std::string& logs) {
                                    bw::through_held(bw::fs::path(node.dir) / "logs"), ignored);
 }
 
+// It comes before the program starts, since that may turn to the ledger before it looks at the
+// store. A job.json that cannot be read is left for the launcher to judge.
+void check_version(const bw::JobDir& store) {
+  bw::JobFile job;
+  try {
+    job = store.read();
+  } catch (const bw::BadInput&) {
+    return;
+  }
+  store.check_version(job);
+}
+
 // The usual port is the last of --ports, or else one that follows from the job's name and lies
 // below those that Linux hands out by itself.
 std::vector<bw::Address> peers_from(const Texts& texts, const bw::NodeOptions& node) {
@@ -188,6 +200,7 @@ int node(const Words& words) {
   claim(texts.sequence_dir);
   if (texts.claims_parent) claim(bw::fs::path(node.dir).parent_path());
   claim(node.dir);
+  check_version(bw::JobDir(node.dir));
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   node.jobs_dir = whole_path(texts.sequence_dir);

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 373 bugs, 362 are fixed and 11 are open.
+Of 374 bugs, 363 are fixed and 11 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -274,6 +274,7 @@ Of 373 bugs, 362 are fixed and 11 are open.
 | [A time limit between two jobs named no resume](time-limit-between-two-jobs-names-no-resume.md) | broken promise | 3 | fixed |
 | [`timeout -s INT` stopped a job without saving](timeout-stops-a-job-without-saving.md) | lost data | 3 | fixed |
 | [After two calls on two threads, no signal stopped the script](two-calls-at-once-leave-the-script-deaf.md) | hang | 3 | fixed |
+| [After an upgrade, `blockwork node` waited for ever for a healthy ledger](upgraded-node-waits-for-ever-for-its-ledger.md) | hang | 3 | fixed |
 
 ## No other account, and no input file, runs code as the user
 

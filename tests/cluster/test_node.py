@@ -180,6 +180,25 @@ def test_a_finished_job_in_etcd_starts_again(jobs, start_node):
     assert jobs.resume(nodes[0], "--from-start").outcome()["state"] == "done"
 
 
+@pytest.mark.parametrize("name", ["ash", "birch"], ids=["old store", "new store"])
+def test_a_job_of_an_earlier_version_is_refused_and_not_waited_for(jobs, start_node, name):
+    census = [BLOCKWORK, *words("census --synthetic 2,1,64,64 -o"), jobs.folder / "eddies.csv"]
+    (jobs.folder / "ledger").mkdir(0o700)
+    if name == "ash":
+        assert start_node(name, census, machines=1).wait() == 0
+        file = jobs.folder / "ash/job.json"
+        job = json.loads(file.read_text())
+        del job["position"]
+        file.write_text(json.dumps(job | {"ordinal": 0}))
+    else:
+        (jobs.folder / "ledger/registers").mkdir(0o700)
+        (jobs.folder / "ledger/registers/resources-0").write_bytes(bytes.fromhex(  # as such a version wrote it
+            "b7774c646772310a 0100000000000000 2be823582a7eb93d 8fc4f3e4877dae30 1500000000000000"
+            "0100000001000000 009c3c9d17000000 0001000000"))
+    node = start_node(name, census, machines=1)
+    assert node.wait() == 2 and "earlier version" in node.stderr
+
+
 def test_a_job_json_of_the_users_own_is_not_overwritten(jobs, start_node):
     (jobs.folder / "ash").mkdir(0o700)
     (mine := jobs.folder / "ash/job.json").write_text('{"viscosity": 1e-4}')

@@ -3,6 +3,7 @@
 #include <blockwork/serialize.hpp>
 
 #include "core/hash.hpp"
+#include "core/xxh3.hpp"
 
 namespace bw::storage {
 namespace {
@@ -30,6 +31,16 @@ std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked)
     return std::nullopt;
   } catch (const Malformed&) {
     return std::nullopt;
+  }
+}
+
+bool is_of_earlier_version(const Bytes& checked) {
+  try {
+    const auto found = from_bytes<Checked>(checked);
+    const XXH128_hash_t hash = XXH3_128bits(found.content.data(), found.content.size());
+    return found.format == format && found.hash == Hash{hash.high64, hash.low64};
+  } catch (const Malformed&) {
+    return false;
   }
 }
 

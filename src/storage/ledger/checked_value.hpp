@@ -16,4 +16,7 @@ Bytes wrap_checked(std::uint64_t version, const Bytes& content);
 // Returns nothing unless the checksum of `checked` is right, and was made for that version.
 std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked);
 
+// Whether it is sound, but has the checksum that earlier versions of Blockwork used.
+bool is_of_earlier_version(const Bytes& checked);
+
 }  // namespace bw::storage

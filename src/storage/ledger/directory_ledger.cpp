@@ -157,9 +157,23 @@ int try_to_link_in(const Path& dir) {
   return reason;
 }
 
+// Such a ledger would pass for a damaged one, and be waited for. Of its files, these two have fixed
+// names and are never emptied.
+void check_version(const Path& dir) {
+  for (const char* name : {"registers/resources-0", "coordinator-status"}) {
+    const std::optional<Bytes> checked = File(dir / name, O_RDONLY).read_whole(max_file_bytes);
+    if (!checked || !is_of_earlier_version(*checked)) continue;
+    throw BadInput(fmt::format(
+        "the ledger in {} was written by an earlier version of Blockwork, and only that can resume "
+        "its job; for a new job, use another --ledger",
+        dir.native()));
+  }
+}
+
 }  // namespace
 
 void check_ledger_directory(const std::filesystem::path& dir) {
+  check_version(dir);
   if (status_of(dir / numbered_name(record_prefix, 1))) return;
   // These errors are permanent. Any other may be temporary, as a full disk is.
   constexpr std::array lasting = {EACCES, EEXIST, ENOENT, ENOSYS, ENOTDIR, ENOTSUP, EPERM, EROFS};

@@ -1,0 +1,15 @@
+# After an upgrade, `blockwork node` waited for ever for a healthy ledger
+
+Group: scripts. Kind: hang. Rank: 3. State: fixed.
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The nodes of an earlier version were killed, and the same command was given again with the new one. It said "the ledger does not answer; waiting for it". So it did with a new store.
+
+**Cause.** The census asks the ledger for the machines' resources before the launcher looks at the store, and a value with the earlier checksum counted as no answer.
+
+**Fix.** `node` refuses a store of the earlier layout before it starts the program. A ledger in a directory is known by the earlier checksum, and refused too. A machine with a new store still cannot tell an earlier version's ledger in etcd or an object store from a damaged one.
+
+**Test.** `test_node.py::test_a_job_of_an_earlier_version_is_refused_and_not_waited_for`
+
+**Cost.** Three more small reads as a node starts.
