@@ -358,6 +358,7 @@ Of 374 bugs, 363 are fixed and 11 are open.
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
+| [Random numbers in the `combine` or `finish` of a merge of arrays differ from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
@@ -414,6 +415,7 @@ Of 374 bugs, 363 are fixed and 11 are open.
 | [In C++, the library rounded a series to float32 if its first file was float32](cpp-series-is-rounded-to-its-first-file.md) | wrong answer | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
 | [A coordinate of text from Zarr 3 could not be written again](text-coordinate-of-zarr-fails-any-output.md) | crash | 3 | fixed |

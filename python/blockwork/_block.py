@@ -44,8 +44,8 @@ class Merged(Generic[T]):
         return self._decode(holder, writable)
 
     def _decode(self, holder: Any, writable: bool) -> T:
-        return _pickling.unpack([bytearray(part) if writable else memoryview(part).toreadonly()
-                                 for part in holder.parts(self._index)])
+        parts = [bytearray(part) if writable else memoryview(part).toreadonly() for part in holder.parts(self._index)]
+        return _pickling.untagged(_pickling.unpack(parts))
 
 
 class NativeMerged(Merged[T]):

@@ -270,10 +270,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         `combine(earlier, later)` is associative and returns the result. Its arguments are its own,
         so it may build the result in one of them. `schedule` overrides --schedule for this merge.
         """
-        call = self._callback(value_of, 1)
-        return Merged(self.grid, self._plan.merge(may_vote(lambda state, lent: call(lent, state)),
-                                                  self._combiner(combine),
-                                                  _merging.hints(schedule)))
+        valuer = _merging.tagging(may_vote(self._callback(value_of, 1)))
+        return Merged(self.grid, self._plan.merge(valuer, self._combiner(combine), _merging.hints(schedule)))
 
     def merge_along(self, axes: int | Hashable | Sequence[int | Hashable],
                     value_of: Callable[..., T], combine: Callable[[T, T], T],
@@ -288,11 +286,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         """
         if to not in ("all", "first"):
             raise BadInput(f"`to` must be 'all' or 'first', not {to!r}")
-        call, tell = self._callback(value_of, 1), self._callback(receive, 2)
+        valuer, tell = _merging.tagging(self._callback(value_of, 1)), self._callback(receive, 2)
         self._plan.merge_along(
-            self.grid.axis_numbers(axes), lambda state, lent: call(lent, state),
-            self._combiner(combine),
-            lambda state, result, lent: new_or(state, tell(lent, state, result)), to == "all", ways)
+            self.grid.axis_numbers(axes), valuer, self._combiner(combine),
+            lambda state, result, lent: new_or(state, tell(lent, state, result.value)), to == "all", ways)
 
     def scan(self, value_of: Callable[..., T], initial: T, combine: Callable[[T, T], T],
              receive: Callable[..., Any], *, schedule: Sequence[int] = ()) -> Merged[T]:
@@ -301,10 +298,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         `before` is `initial` and the values of all earlier blocks, combined. The merge's own result
         leaves out `initial`. `receive` may return a new state.
         """
-        call, tell = self._callback(value_of, 1), self._callback(receive, 2)
+        valuer, tell = _merging.tagging(self._callback(value_of, 1)), self._callback(receive, 2)
         return Merged(self.grid, self._plan.scan(
-            lambda state, lent: call(lent, state), initial, self._combiner(combine),
-            lambda state, before, lent: new_or(state, tell(lent, state, before)),
+            valuer, _pickling.Tagged(initial, 0, 0), self._combiner(combine),
+            lambda state, before, lent: new_or(state, tell(lent, state, before.value)),
             _merging.hints(schedule)))
 
     def merge_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
@@ -549,7 +546,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
     def _combiner(self, combine: Callable) -> Callable:
         self._variables.check(combine)
-        return _merging.checked(combine)
+        return self._generators.seeded_combine(_merging.checked(combine))
 
     def _sender(self, send: Callable, box: type[RoutedOutbox],
                 interpret: Callable[[Any, Any], Any]) -> Callable:

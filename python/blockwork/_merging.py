@@ -18,6 +18,11 @@ def hints(schedule: Sequence[int], split: bool | None = None) -> Any:
     return _engine.MergeHints(whole_numbers(schedule), _engine.Split[name])
 
 
+def tagging(call: Callable) -> Callable:
+    """The engine's `value_of`. The seeds that it adds are for `combine`, which has no block."""
+    return lambda state, lent: _pickling.Tagged(call(lent, state), seed := lent.seed(), seed)
+
+
 def checked(combine: Callable) -> Callable:
     """Refuses a `combine` that loses its result, and explains the errors of one that is built in,
     such as `sum`, which have no line of the script to point to."""

@@ -14,7 +14,7 @@ import operator
 import pickle
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -358,9 +358,21 @@ def _as_text(value: Any) -> bytes:
     return b"".join(map(bytes, split_floats(value)))
 
 
+class Tagged(NamedTuple):
+    """A value in a merge, with the seeds of the first and the last block that it covers."""
+
+    value: Any
+    first_seed: int
+    last_seed: int
+
+
+def untagged(value: Any) -> Any:
+    return value.value if type(value) is Tagged else value
+
+
 def split_floats(value: Any) -> list[Any]:
     """For --check: all but the floating-point numbers of `value`, its singles, and its doubles."""
-    file = io.BytesIO()
+    value, file = untagged(value), io.BytesIO()
     splitter = _FloatSplitter(file)
     try:
         splitter.dump(value)

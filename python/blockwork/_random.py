@@ -17,6 +17,7 @@ import numpy.random
 
 from ._code import is_analysts, names_in_code
 from ._errors import BadInput
+from ._pickling import Tagged
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 _MAX_SEEDED_FOR_OTHER_BLOCKS = 64
@@ -132,6 +133,10 @@ class _OneForEachBlock:
         others = {(seed + i * count // _WATCHED_OF_OTHER_BLOCKS) % count for i in range(_WATCHED_OF_OTHER_BLOCKS)}
         return [(self._generators[i], _state_of(self._generators[i])) for i in others if is_long and i != block]
 
+    def seed_if_short(self, seed: int) -> None:
+        if not self._is_long:
+            self.seed(seed, None)
+
 
 class Generators:
     """The shared generators of one job."""
@@ -163,6 +168,18 @@ class Generators:
                     max_seeded = _MAX_SEEDED_FOR_OTHER_BLOCKS if _names("id", reachable) else _MAX_SEEDED_WITHOUT_ID
                     self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids)), max_seeded))
         self._seeders = list(map(_seeder_of, distinct.values()))
+
+    def seeded_combine(self, combine: Callable) -> Callable[[Tagged, Tagged], Tagged]:
+        """It runs for no block, so its seed comes from the first and the last block that it covers."""
+        def seed_and_combine(earlier: Tagged, later: Tagged) -> Tagged:
+            seed = (earlier.first_seed * _GOLDEN_RATIO + later.last_seed) % 2**64
+            for seeder in self._seeders:
+                seeder(seed)
+            for generators in self._lists:
+                generators.seed_if_short(seed)
+            return Tagged(combine(earlier.value, later.value), earlier.first_seed, later.last_seed)
+
+        return seed_and_combine
 
     def seeded(self, call: Callable) -> Callable:
         """Wraps a function whose first argument is the engine's block, or the context of a condition."""

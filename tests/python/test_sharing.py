@@ -361,3 +361,38 @@ def test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too(run, lib
         lambda cells: np.ctypeslib.as_array(np.ctypeslib.as_ctypes(cells))[1:])
     view(ZEROS)
     test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: view(ZEROS), lambda own: own)
+class Drawn(list):
+    def __add__(self, later):
+        return Drawn([*self, *later, np.random.rand()])
+
+
+@pytest.mark.parametrize("combine", [lambda earlier, later: [*earlier, *later, GENERATOR.random()], operator.add])
+def test_random_numbers_in_combine_depend_only_on_the_scripts_seed(run, combine):
+    def numbers(**options):
+        np.random.seed(1)
+        GENERATOR.bit_generator.state = np.random.PCG64(1).state
+        job = bw.Job(cells=16, blocks=16)
+        job.load(lambda block: [], rereadable=True)
+        with job.repeat(2):
+            merged = job.merge(lambda drawn: Drawn(), combine)
+            job.each(lambda drawn, block: drawn.extend(block.get(merged)))
+            job.merge_along(0, lambda drawn: Drawn(), combine, list.extend)
+            job.scan(lambda drawn: Drawn(), Drawn(), combine, list.extend)
+        last = job.gather(lambda drawn, block: drawn if block.id == 15 else None)
+        return run(job, **options).get(last)
+
+    alone = numbers(processes=1)
+    assert len(set(alone)) == len(alone) == 90
+    assert numbers(processes=4) == alone == numbers(machines=3, processes=1, kill="m1@3")
+
+
+@pytest.mark.known_issue("random-numbers-in-a-merge-of-arrays-differ-between-runs")
+def test_so_do_those_in_a_merge_of_arrays(run):
+    def numbers(**options):
+        np.random.seed(1)
+        job = bw.Job(blocks=16)
+        job.load(lambda block: None)
+        merged = job.merge_arrays(64, float, lambda state: np.zeros(64), lambda a, b: a + b + np.random.rand(len(a)))
+        return run(job, **options).get(merged).tolist()
+
+    assert numbers(processes=1) == numbers(processes=4)

@@ -1,0 +1,15 @@
+# Random numbers in a merge's `combine` differed from run to run
+
+Group: library. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** A tester of the clients, by reading.
+
+**How it showed.** A `combine` that draws, as for a reservoir sample, gave three answers on one worker, on four and on two machines, although the script had seeded NumPy.
+
+**Cause.** Shared generators were seeded only for functions that run for a block. `combine` went on from wherever its worker's last callback had left them.
+
+**Fix.** In `merge`, `merge_along` and `scan`, each value travels with the seeds of the first and the last block that it covers, and those seed `combine`. [Merges of arrays](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) remain.
+
+**Test.** `test_sharing.py::test_random_numbers_in_combine_depend_only_on_the_scripts_seed`
+
+**Cost.** Each value is about 60 bytes longer, and each call of `combine` seeds the generators, as a callback does.
