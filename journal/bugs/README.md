@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 374 bugs, 363 are fixed and 11 are open.
+Of 375 bugs, 364 are fixed and 11 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -419,6 +419,7 @@ Of 374 bugs, 363 are fixed and 11 are open.
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
 | [A coordinate of text from Zarr 3 could not be written again](text-coordinate-of-zarr-fails-any-output.md) | crash | 3 | fixed |
+| [Two of many blocks drew the same numbers from NumPy's global generator](two-of-many-blocks-draw-the-same-numbers.md) | wrong answer | 3 | fixed |
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
 
 ## Others

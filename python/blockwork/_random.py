@@ -88,7 +88,7 @@ def _seeder_of(generator: Any) -> Callable[[int], None]:
     if not isinstance(generator._bit_generator, np.random.MT19937):  # the only kind that it can seed
         return _seeder_of(generator._bit_generator)
     base = int(generator.randint(2**32, dtype="u4"))
-    return lambda seed: generator.seed((base ^ seed) % 2**32)
+    return lambda seed: generator.seed(divmod(base ^ seed, 2**32))  # one word would be the same in two of many blocks
 
 
 def _resetter_of(generator: Any) -> Callable[[], None]:
