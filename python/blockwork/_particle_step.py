@@ -56,6 +56,11 @@ def _is_on_sphere(x: Any, y: Any) -> bool:
     return any(in_degrees) or (_is_named(x, _ANGLES["x"]) and not _length_in(x))
 
 
+def _is_in_radians(axis: Any) -> bool:
+    """Its values count too, since np.degrees keeps the attribute."""
+    return bool(re.match(r"rad(ians?)?\b|radians?_", _units(axis), re.I)) and float(abs(axis).max()) < 7
+
+
 def _is_time(field: Any, dim: Hashable) -> bool:
     return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
 
@@ -109,10 +114,14 @@ def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
     if scale != 1:
         warn(f"the velocity is divided by 100, since its units are {_units(u)!r}. Arithmetic may keep "
              'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
-    if sphere:
-        return
     axes = u[u.dims[-1]], u[u.dims[-2]]
     speeds = [_length_in(field, r"(\s*/|[ .*]|s).+") for field in (u, v)]
+    for speed, axis in zip(speeds, axes):
+        if (sphere or speed) and _is_in_radians(axis):
+            raise BadInput(f"{axis.name} is in radians: convert it and the particles' positions to degrees, and "
+                           "correct its `units`")
+    if sphere:
+        return
     for field, speed, axis in zip((u, v), speeds, axes):
         if speed and _length_in(axis) not in (None, speed):
             raise BadInput(f"on a plane nothing is converted, but the velocity is in {_units(field)} and the "

@@ -151,3 +151,16 @@ def test_units_of_length_overrule_a_name_like_longitude(tmp_path):
     u = xr.DataArray(np.ones((3, 3)), metres, attrs={"units": "m/s"})
     ends = bw.advect(u, 0 * u, x=[10], y=[10], step=1, duration=100, processes=1, dir=tmp_path / "job")
     assert float(ends.x[0]) == pytest.approx(110)
+
+
+@pytest.mark.parametrize("names, speed", [(("lat", "lon"), ""), (("phi", "lambda"), "m/s")])
+def test_radians_are_not_taken_for_degrees_or_metres(tmp_path, names, speed):
+    def end_on(axis):
+        u = xr.DataArray(np.ones((3, 3)), {dim: (dim, axis, {"units": "radians"}) for dim in names},
+                         attrs={"units": speed})
+        return bw.advect(u, 0 * u, x=[0], y=[0], step=100, duration=100, sphere=True if axis[-1] > 1 else None,
+                         processes=1, dir=tmp_path / "job").x[0]
+
+    with pytest.raises(bw.BadInput, match="radians"):
+        end_on(np.radians([-40., 0, 40]))
+    assert end_on([-40., 0, 40]) == pytest.approx(np.degrees(100 / 6371e3))  # np.degrees has kept the attribute
