@@ -12,4 +12,4 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_dimensions.py::test_a_tile_that_a_callback_has_sorted_is_written_under_its_own_coordinates`, `test_and_a_step_finds_its_cells_where_they_belong`
 
-**Cost.** One comparison of each axis. A tile with a ghost layer, or with other values of a coordinate, is still matched by position.
+**Cost.** One comparison of each axis. A tile with other values of a coordinate is still matched by position. This fix [needed a mend](a-sorted-tile-gets-its-answer-upside-down.md).

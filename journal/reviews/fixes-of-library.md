@@ -27,3 +27,15 @@ I agree that 0 is right, as [the library's page](../../docs/library.md) says. Fi
 - Those two jobs therefore put no faults on a gather that waits for the last merge, which is now the usual plan.
 - A DataArray in a state is matched by its names, but by reading not by its coordinates, so one that a callback has sorted may be written reversed. It was, and [is fixed](../bugs/a-sorted-tile-is-written-upside-down.md).
 - The types that C++ refuses to save, and the units of `advect`, were only read. One `advect` on real altimetry was unchanged.
+
+**Later leads, and what came of them.**
+
+| Lead | Outcome |
+| --- | --- |
+| Random numbers in `combine` are not seeded. | [Fixed](../bugs/random-numbers-in-combine-differ-between-runs.md), but for [merges of arrays](../bugs/random-numbers-in-a-merge-of-arrays-differ-between-runs.md). |
+| NumPy's global generator gets a seed of 32 bits. | [Fixed](../bugs/two-of-many-blocks-draw-the-same-numbers.md). |
+| `advect` takes radians for degrees. | [Fixed](../bugs/advect-takes-radians-for-degrees.md). |
+| The coordinates of fields in C++ are not compared. | [Fixed](../bugs/cpp-fields-are-matched-upside-down.md), for reversed and transposed ones. |
+| A `const Array` from a callback dangles. | [Fixed](../bugs/a-const-array-from-a-callback-dangles.md). |
+| A lazy `idxmax("time").dt.dayofyear` is refused. | No bug. Without land it is right. With land, xarray declares int64 and computes NaN, which c3405da, by reading, cast to an integer. The refusal names the remedy. |
+| `interp(...).persist()` of float32 is refused. | No bug. It declares float32 and holds float64, which c3405da, by reading, rounded in silence. The refusal names the remedy. |

@@ -60,7 +60,8 @@ class AlgorithmSteps:
                                       getattr(cells, "coords", {}), "label", {})
         keep_labels = output is not None or receive_labels is not None
         types_found: collections.deque = collections.deque(maxlen=1)
-        step = LabelStep(self, cells, self._source(cells, types_found.append),
+        source = self._source(cells, types_found.append, answers_block=receive_labels is not None)
+        step = LabelStep(self, cells, source,
                          {name: self._source(field) for name, field in checked_measure(measure).items()},
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],

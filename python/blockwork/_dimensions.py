@@ -1,6 +1,6 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -58,6 +58,14 @@ def _is_reordered(a: Any, b: Any) -> bool:
         return False
     a, b = np.asarray(a, float), np.asarray(b, float)  # reversed, and rounded differently or staggered
     return bool((np.diff(a) * np.diff(b) < 0).all() and abs(a - b[::-1]).max() <= 0.6 * abs(np.diff(a)).max())
+
+
+def _runs_against(labels: Any, part: Any) -> bool:
+    """Whether a block's coordinate holds some of the grid's labels, but in another order."""
+    import pandas
+
+    labels, part = (one if isinstance(one, pandas.Index) else pandas.Index(one) for one in (labels, part))
+    return labels.nlevels == part.nlevels and _is_reordered(labels[labels.isin(part)], part)
 
 
 def _labels_key(source: Any, name: Hashable) -> Any:
@@ -163,6 +171,20 @@ class Dimensions:
                 places = own.get_indexer(whole[along])
                 cells = cells.isel({name: places}) if np.array_equal(np.sort(places), np.arange(len(own))) else cells
         return cells
+
+    def check_order(self, cells: Any, shape: Sequence[int], like: Any = None, ignored: Container[int] = ()) -> None:
+        """Raises BadInput if a block's DataArray, once `arranged`, runs against `like`, or else against the grid.
+
+        `shape` is the block's, without the ghosts, which may wrap around. `ignored` has numbers of axes.
+        """
+        for axis, (name, length) in enumerate(zip(getattr(cells, "dims", ()), shape)):
+            source = self._labelled.get(name, self.template) if like is None else like
+            if axis in ignored or length < 2 or source is None or (own := labels_of(cells, name)) is None:
+                continue
+            labels, ghosts = self._labels(source, name), (len(own) - length) // 2
+            if labels is not None and _runs_against(labels, own[ghosts:ghosts + length]):
+                raise BadInput(f"a block's DataArray has its {name} in another order than the grid, and cells are "
+                               "matched by position: sort the field before the job, and not in a callback")
 
     def check_labels_at_run(self, source: Any) -> None:
         """For a variable that need not span the grid. The one that does may be declared later."""

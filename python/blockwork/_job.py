@@ -511,14 +511,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             remote.check_unchanged()
         return results[0] if results else Result(self.grid, raw, identity)
 
-    def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None) -> Any:
+    def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None,
+                unordered_axes: Sequence[int] = (), answers_block: bool = False) -> Any:
         """The engine's Source for a step of the library: a variable, or an array in the state."""
         if hasattr(cells, "shape"):
             return _engine.Source(self._field(cells))
         if not (cells is None or isinstance(cells, str) or callable(cells)):
             raise BadInput("a step takes its cells from a variable, from the name of an array in the state or from a "
                            f"function of the state, and not from a {type(cells).__name__}")
-        return _sources.in_state(self._finder(cells), self.grid, note_type)
+        return _sources.in_state(self._finder(cells), self.grid, note_type, unordered_axes, answers_block)
 
     def _finder(self, field: _fields.Field | None) -> Callable[[Any, Any], Any]:
         """Takes the engine's block and a state, and gives the array that `field` names: the state itself, for None."""

@@ -254,6 +254,8 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
             if list(array.shape) not in (shape, ghost_shape):
                 raise ValueError(f"the field {name} has shape {array.shape}, but its block {tuple(shape)}, "
                                  f"or {tuple(ghost_shape)} with ghosts")
+            if like is not None:
+                grid._dimensions.check_order(cells, shape, like)
             if array.dtype.kind not in "biufc":
                 raise ValueError(f"the field {name} holds {array.dtype}, not numbers")
             arrays.append(cells_for_engine(array, list(array.shape) != shape))

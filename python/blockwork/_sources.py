@@ -1,6 +1,6 @@
 """Gives the cells of Python's arrays to the algorithms that are written in C++."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import Any
 
 import numpy as np
@@ -100,15 +100,24 @@ def input_of(variable: Any, grid: Grid) -> Any:
     return _engine.Input(grid.cells, np.empty(0, dtype), BroadcastReader(variable, grid, dtype))
 
 
-def in_state(finder: Callable[[Any, Any], Any], grid: Grid, note_type: Callable[[np.dtype], None]) -> Any:
-    """`finder(lent, state)` gives the array, whose own type is passed to `note_type`."""
+def in_state(finder: Callable[[Any, Any], Any], grid: Grid, note_type: Callable[[np.dtype], None],
+             unordered_axes: Container[int], answers_block: bool) -> Any:
+    """`finder(lent, state)` gives the array, whose own type is passed to `note_type`.
+
+    Along `unordered_axes`, the order of a block's cells makes no difference to the step. If it `answers_block` with
+    an array, that is matched to the state by position, so a sorted tile must not be put back in order.
+    """
     def find(state: Any, lent: Any) -> tuple[np.ndarray, bool]:
-        array = _fields.unmasked(grid._dimensions.in_place(finder(lent, state), lambda: Block(grid, lent).bounds))
+        cells = grid._dimensions.arranged(finder(lent, state))
+        if not answers_block:
+            cells = grid._dimensions.in_place(cells, lambda: Block(grid, lent).bounds)
+        array = _fields.unmasked(cells)
         in_window = grid.in_window(window) if (window := lent.window()) else grid
         shape, ghost_shape = in_window.shape(lent.id()), in_window.ghost_shape(lent.id())
         if array.shape not in (shape, ghost_shape):
             raise BadInput(f"a step was given an array of shape {array.shape}, but its block has shape {shape}, "
                            f"or {ghost_shape} with ghosts")
+        grid._dimensions.check_order(cells, shape, ignored=unordered_axes)
         note_type(array.dtype)
         return np.require(array, working_type(array.dtype), "CAE"), array.shape != shape
 

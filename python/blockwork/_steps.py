@@ -50,7 +50,7 @@ class StatisticsSteps:
     _plan: Any
     _open_scopes: list
     _identity: list[str]
-    _source: Callable[[Any], Any]
+    _source: Callable[..., Any]
     _field: Callable[[Any], Any]
     _callback: Callable[[Callable, int], Callable]
 
@@ -75,7 +75,7 @@ class StatisticsSteps:
         """
         fractions = _real_numbers(q, "q")
         interpolates = fractions.dtype.kind == "f"  # as in NumPy, for which the integers 0 and 1 are the extremes
-        found = _engine.quantile(self._plan, self._source(cells), fractions.astype(float).ravel().tolist(),
+        found = _engine.quantile(self._plan, self._in_any_order(cells), fractions.astype(float).ravel().tolist(),
                                  interpolates)
         return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()])
 
@@ -106,7 +106,7 @@ class StatisticsSteps:
             except (TypeError, ValueError) as error:
                 raise BadInput(f"cannot make {bins} bins in the range {range}: {error}") from None
         given = bins.astype(float).tolist() if bins.ndim else int(bins)
-        return NativeMerged(self.grid, _engine.histogram(self._plan, self._source(cells), given), tuple)
+        return NativeMerged(self.grid, _engine.histogram(self._plan, self._in_any_order(cells), given), tuple)
 
     def top(self, cells: Any, k: int) -> Merged:
         """Finds the `k` largest values, as `bw.top` does.
@@ -157,11 +157,15 @@ class StatisticsSteps:
             >>> job.run().get(anomaly)
             array([-3., -2.,  0.,  5.])
         """
-        source, names = self._source(cells), self.grid._dimensions.names()
+        names = self.grid._dimensions.names()
         if isinstance(dim, (int, list, tuple)):  # axes may also be given by number
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
         reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), cells)
+        # A block that receives its part gets it in the order in which it gave its cells.
+        unordered_axes = [axis for axis, name in enumerate(names)
+                          if by is None and (receive is not None or name not in reduction.dims)]
+        source = self._source(cells, unordered_axes=unordered_axes, answers_block=receive is not None)
         reduction.read_groups_with(self._field)
         self._identity.append(reduction.identity)
         self.grid._dimensions.check_labels_at_run(by)
@@ -175,6 +179,9 @@ class StatisticsSteps:
 
         _engine.reduce_to_blocks(self._plan, source, reduction.engine, receiver)
         return None
+
+    def _in_any_order(self, cells: Any) -> Any:
+        return self._source(cells, unordered_axes=range(len(self.grid.cells)))
 
     def _reduce_for_script(self, source: Any, reduction: _reduction.Reduction, *labels: Any) -> Answer:
         if self._open_scopes:

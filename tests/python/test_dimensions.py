@@ -188,3 +188,46 @@ def test_and_a_step_finds_its_cells_where_they_belong(run):
     job.load(lambda block: U[block.bounds].sortby("y", ascending=False))
     regions = job.label(above=62)
     assert run(job).get(regions).first_y.tolist() == [7]
+
+
+def job_that_has_sorted():
+    job = bw.Job.like(U, blocks={"x": 2})
+    job.load(lambda block: U[block.bounds].sortby("y", ascending=False))
+    return job
+
+
+def test_a_sorted_tile_receives_its_reduction_in_its_own_order(run):
+    job = job_that_has_sorted()
+    job.reduce(None, "mean", "x", receive=lambda tile, mean: tile - mean)
+    spread = job.merge(lambda tile: float(abs(tile).max()), max)
+    assert run(job).get(spread) == 3.5
+
+
+@pytest.mark.parametrize("declare", [
+    lambda job: job.label(above=62, receive_labels=lambda tile, labels: tile.where(labels >= 0)),
+    lambda job: job.reduce(None, "mean", ..., by=(U.y > 30).rename("north"), receive=lambda tile, mean: None)])
+def test_it_is_refused_by_other_steps_that_answer_its_block(run, declare):
+    declare(job := job_that_has_sorted())
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
+        run(job)
+
+
+@pytest.mark.parametrize("step", ["write_field", "top"])
+@pytest.mark.parametrize("rows", [lambda along: np.arange(along.stop, along.start - 2, -1) % 8,
+                                  lambda along: np.arange(7, -1, -1)[along]], ids=["ghosts", "of another block"])
+def test_so_is_one_that_cannot_be_put_back(run, tmp_path, step, rows):
+    job = bw.Job.like(U, blocks={"y": 2}, ghost={"y": 1}, periodic="y")
+    job.load(lambda block: U.isel(y=rows(block.bounds[0])))
+    job.top(None, 1) if step == "top" else job.write_field(tmp_path / "u.nc", like=U, u=lambda tile: tile)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
+        run(job)
+
+
+def test_ghosts_may_wrap_around_and_a_tile_may_have_other_labels(run, tmp_path):
+    job = bw.Job.like(U, blocks={"y": 1, "x": 2}, ghost={"y": 1}, periodic="y")
+    job.load(lambda block: U[:, block.bounds[1]].isel(y=np.arange(-1, 9) % 8))
+    job.write_field(tmp_path / "u.nc", like=U, u=lambda tile: tile,
+                    later=lambda tile: tile.assign_coords(y=tile.y + 10))
+    median = job.quantile(lambda tile: tile[::-1], 0.5)
+    assert run(job).get(median) == 31.5
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "u.nc").to_dataarray(), [U, U])
