@@ -39,3 +39,4 @@ I agree that 0 is right, as [the library's page](../../docs/library.md) says. Fi
 | A `const Array` from a callback dangles. | [Fixed](../bugs/a-const-array-from-a-callback-dangles.md). |
 | A lazy `idxmax("time").dt.dayofyear` is refused. | No bug. Without land it is right. With land, xarray declares int64 and computes NaN, which c3405da, by reading, cast to an integer. The refusal names the remedy. |
 | `interp(...).persist()` of float32 is refused. | No bug. It declares float32 and holds float64, which c3405da, by reading, rounded in silence. The refusal names the remedy. |
+| No test puts faults on a gather that waits for the last merge. | No bug seen: 18 runs on three machines, each with a death set for one of rounds 1 to 5, gave the right list. |

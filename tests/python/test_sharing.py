@@ -361,6 +361,8 @@ def test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too(run, lib
         lambda cells: np.ctypeslib.as_array(np.ctypeslib.as_ctypes(cells))[1:])
     view(ZEROS)
     test_an_array_that_many_blocks_take_becomes_each_ones_own(run, lambda _: view(ZEROS), lambda own: own)
+
+
 def test_seeds_that_differ_only_beyond_32_bits_give_other_numbers():
     """Among 65,536 blocks, two would have the same low bits in every other step."""
     seed = bw._random._seeder_of(generator := np.random.RandomState(1))
