@@ -183,3 +183,4 @@ These pages record what reviewers found. They are not decisions.
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |
 | [promises-after-the-first-fixes](reviews/promises-after-the-first-fixes.md) | The same, with faults of disks, ledgers and input. |
 | [promises-on-the-merged-fixes](reviews/promises-on-the-merged-fixes.md) | The same, with all groups of fixes together. No answer was wrong, but the audit did not pass. |
+| [promises-second-check](reviews/promises-second-check.md) | The same again, with a scene for nearly every promise that had gone unchecked. No answer was computed wrongly, but 27 promises were broken. |
