@@ -8,12 +8,12 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Cause.** Input is now compared by inode and time of change too, since a size and a time can be put back over other contents. No copy keeps those two.
 
-**Fix.** A job notes its input's stamps in `noted-input`. When a job on local machines is stopped or done, it hashes its smallest inputs, up to 64 MB, if they still have those stamps.
+**Fix.** A job notes its input's stamps in `noted-input`. When a job on local machines is stopped, or is done and not its program's first, it hashes its smallest inputs, up to 64 MB, if they still have those stamps.
 A resume that finds the same size, time and hash goes on under the old fingerprint. Each launch drops the hashes first, since a job that is killed may have read other contents than those that are put back.
 Without a hash, the refusal names the file and `resume --unchanged`, which now vouches for a file with its old size and time. It never overrules a hash that differs.
 A seal was not used: it says what was written, and not what the job has read.
 
 **Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
 
-**Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed and separate machines need `--unchanged`.
+**Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed, a first job that has finished and separate machines need `--unchanged`.
 Two cases are still refused, and keep their commit: a Python job that is not re-readable, and on separate machines a script in which a finished job has read the restored file.

@@ -178,7 +178,8 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
     if (may_hash_input && StopSignals::count() == 1) job.input_note.add_hashes(job.dir);
     throw;
   }
-  if (may_hash_input) job.input_note.add_hashes(job.dir);  // a later job may be stopped
+  // A later job may be stopped. Most programs have none, and their input is spared the requests.
+  if (may_hash_input && job.file.position.ordinal > 0) job.input_note.add_hashes(job.dir);
   turn.finish();
   return result;
 }
