@@ -217,9 +217,15 @@ class Translator:
             keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
             # The pool's threads must have ended before the workers are forked.
             with (self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]),
-                  concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool):
+                  concurrent.futures.ThreadPoolExecutor(self._thread_count()) as pool):
                 chunks = dask.threaded.get(dask.array.optimize(self._graph_for(name), keys), keys, pool=pool)
             self._computed[name] = dict(zip(keys, map(np.asarray, chunks)))
+
+    def _thread_count(self) -> int:
+        """netCDF4 is not safe for threads, and `from_array`, unlike xarray, puts no lock around it."""
+        sources = [source for name, layer in self._graph.layers.items() if name.startswith("original-")
+                   for source in layer.values()]
+        return 1 if any(type(one).__module__.startswith("netCDF4") for one in sources) else len(os.sched_getaffinity(0))
 
     def _is_worth_computing(self, name: str) -> bool:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]

@@ -1,6 +1,8 @@
 """Every way in for an array keeps its mask and its integers, or refuses it."""
 
 import contextlib
+import threading
+import time
 
 import dask.array
 import netCDF4
@@ -117,6 +119,19 @@ def test_a_packed_variable_of_netcdf4_has_the_type_that_it_unpacks_to():
     with pytest.raises(bw.BadInput, match="astype"):
         by_a_call(lazy := dask.array.from_array(variable, 2))
     assert by_a_call(lazy.astype("float64")) == variable[:].max()
+
+
+def test_a_bare_variable_of_netcdf4_is_read_on_one_thread():
+    threads = set()
+
+    def noting(chunk):
+        threads.add(threading.get_ident())
+        time.sleep(0.01)  # so that a pool would start another thread
+        return np.asarray(chunk)
+
+    lazy = dask.array.from_array(in_netcdf4(np.arange(8.)), 1).map_blocks(noting, meta=np.empty(0))
+    assert by_a_call(dask.array.zeros(4) + lazy.max()) == 7
+    assert len(threads - {threading.get_ident()}) == 1
 
 
 @pytest.mark.parametrize("dtype", ["f4", "i2", "i8"])
