@@ -61,6 +61,19 @@ def test_a_pause_of_a_minute_while_etcd_starts_costs_only_time(jobs):
     assert job.outcome()["answer"] == drill_answer("--rounds 4")
 
 
+def test_a_job_that_is_killed_while_etcd_starts_can_be_started_again(jobs, monkeypatch):
+    (jobs.folder / "bin").mkdir()
+    (jobs.folder / "bin/etcd").write_text(f"#!/bin/sh\n: > {jobs.folder}/started\nexec sleep 1000\n")
+    (jobs.folder / "bin/etcd").chmod(0o755)
+    command = words("drill --rounds 4 --machines 2 --processes 1 --ledger etcd --json --dir", jobs.folder / "job")
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", f"{jobs.folder}/bin:{os.environ['PATH']}")
+        job = jobs.spawn([BLOCKWORK, *command], jobs.folder / "job")
+    wait_until((jobs.folder / "started").exists, "the first member")
+    job.kill()
+    assert jobs.spawn([BLOCKWORK, *command], job.dir).outcome()["answer"] == drill_answer("--rounds 4")
+
+
 def test_a_host_name_that_means_loopback_on_its_own_machine_stands_for_its_network(jobs, cluster):
     hosts = [cluster.network.add_host() for _ in range(2)]
     assert blockwork("secret", jobs.folder / "key").returncode == 0
