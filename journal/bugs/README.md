@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 380 bugs, 368 are fixed and 12 are open.
+Of 381 bugs, 369 are fixed and 12 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
