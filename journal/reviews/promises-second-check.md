@@ -76,6 +76,12 @@ Two scenes allow more than a strict reading would. A launcher that waits for the
 | `make demo` in a fresh clone | 2641e33c | | passes |
 | `make test-wheel` in a fresh clone | f235e2e4 | | The wheel builds, and 11 tests pass. The 11 for Debian 11 did not run: the tester had set a `TMPDIR` that the root lacked |
 
+## After the next fixes
+
+At deef9b2f, `--seed 460400 --first all --seconds 0` ran each scene and story once, with no random trials. Its 43 trials met 83 faults, and showed no breach.
+The first bug above was gone. Of the second, status no longer says `saving`, but `commits` still rises with one disk. The stale catalog, the restored ledger and the etcd in the way still showed.
+The verdicts below are those of 2641e33c.
+
 ## Verdicts
 
 "Kept" means only that the run put the promise to the test, often in one form and not in every clause, and saw no breach. Bugs that other testers found on the same day are not counted here.
