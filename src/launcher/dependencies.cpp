@@ -54,15 +54,27 @@ std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dep
 }
 
 // What is there at the start, such as a library, each machine notes and compares for itself.
-std::string change_that_others_may_miss(const detail::Plan& plan, const std::string& changed,
-                                        std::vector<Dependency> earlier,
-                                        const std::vector<Dependency>& present) {
-  if (!plan.dependencies) return changed.starts_with(library_prefix) ? "" : changed;
+std::vector<Dependency> noted_by_workers(std::vector<Dependency> noted,
+                                         const std::vector<Dependency>& present) {
   std::set<std::string> names;
   for (const Dependency& one : present) names.insert(one.name);
-  std::erase_if(earlier, [&](const Dependency& one) { return names.contains(one.name); });
-  earlier.insert(earlier.end(), present.begin(), present.end());
-  return find_change(plan, earlier, present);
+  std::erase_if(noted, [&](const Dependency& one) { return names.contains(one.name); });
+  return noted;
+}
+
+std::string find_change_in_notes(const detail::Plan& plan, std::vector<Dependency> notes,
+                                 const std::vector<Dependency>& present) {
+  notes.insert(notes.end(), present.begin(), present.end());
+  return find_change(plan, std::move(notes), present);
+}
+
+// Samples are not passed on, since a launcher cannot try them once its job is running.
+Change change_that_others_may_miss(const detail::Plan& plan, const std::string& changed,
+                                   const std::vector<Dependency>& earlier,
+                                   const std::vector<Dependency>& present) {
+  if (!plan.dependencies) return {changed.starts_with(library_prefix) ? "" : changed};
+  const std::vector<Dependency> notes = noted_by_workers(earlier, present);
+  return {find_change_in_notes(plan, notes, present), notes};
 }
 
 [[noreturn]] void refuse(const EarlierLaunch& launch, const std::string& reason,
@@ -80,16 +92,16 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   if (changed.empty() && uncompared.empty()) return true;
 
   // The others may be about to take over this machine's blocks, so they are told at once.
-  const std::string unseen = launch.tell_others && !changed.empty()
-                                 ? change_that_others_may_miss(plan, changed, earlier, present)
-                                 : "";
+  const Change unseen = launch.tell_others && !changed.empty()
+                            ? change_that_others_may_miss(plan, changed, earlier, present)
+                            : Change();
   const auto tell_others = [&] {
-    if (!unseen.empty()) launch.tell_others(unseen);
+    if (!unseen.what.empty()) launch.tell_others(unseen);
   };
   tell_others();
   const EarlierWork work = launch.find_work();
   if (work == EarlierWork::none) {
-    if (!unseen.empty()) launch.tell_others("");
+    if (!unseen.what.empty()) launch.tell_others({});
     return false;
   }
   if (!changed.empty()) {
@@ -140,7 +152,7 @@ void check_dependencies(const PreparedJob& job) {
                          job.resume_command(/*drops_commit=*/true),
                          [&] { return find_earlier_work(job); }};
     if (job.file.node)
-      launch.tell_others = [&](const std::string& change) { report_change(job, change); };
+      launch.tell_others = [&](const Change& change) { report_change(job, change); };
     return check_dependencies(job.setup.plan, launch);
   }
   begin_dependencies(job);
@@ -158,6 +170,15 @@ void check_dependencies_after_from_start(const PreparedJob& job,
                                  ", once a machine that took part last has been given that";
   check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(), from_start,
                                       [] { return EarlierWork::saved; }});
+}
+
+bool is_change_here_too(const PreparedJob& job, const Change& change) {
+  const detail::Plan& plan = job.setup.plan;
+  if (change.notes.empty() || !plan.dependencies) return true;
+  std::vector<Dependency> notes = DependencyFile(job.dir.dependencies()).read();
+  notes.insert(notes.end(), change.notes.begin(), change.notes.end());
+  const std::vector<Dependency> present = dependencies_at_start(plan);
+  return !find_change_in_notes(plan, noted_by_workers(std::move(notes), present), present).empty();
 }
 
 }  // namespace bw

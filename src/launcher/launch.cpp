@@ -36,7 +36,7 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   const LedgerReading before = read_earlier_launches(job);
   check_dependencies_after_from_start(job, before.record);
   if (job.file.node && before.record) {
-    report_change(job, "");
+    report_change(job, {});
     ChangeReports(job).check_before_start(*before.record);
   }
   // The node must not start from an older record than this, which may have the outcome that a

@@ -6,7 +6,6 @@
 #include <thread>
 #include <utility>
 
-#include "launcher/dependencies.hpp"
 #include "runtime/fingerprint.hpp"
 #include "storage/ledger/registers.hpp"
 
@@ -56,21 +55,22 @@ std::unique_ptr<Registers> registers_of(const PreparedJob& job) {
 // One with no change withdraws the machine's earlier one, or if it has no machine, all of them.
 struct ChangeReport {
   std::string machine;
-  std::string change;
+  Change change;
 };
 
 std::string name_of_report(std::size_t number) { return fmt::format("change-{}", number); }
 
 // Applies the reports from number `count` on. Returns false if the ledger does not answer.
 bool read_reports(Registers& registers, std::size_t& count,
-                  std::map<std::string, std::string>& changes) {
+                  std::map<std::string, std::string>& changes,
+                  const std::function<bool(const Change&)>& counts) {
   for (;; ++count) {
     const std::optional<Bytes> bytes = registers.read(name_of_report(count));
     if (!bytes || bytes->empty()) return bytes.has_value();
     const auto [machine, change] = from_bytes<ChangeReport>(*bytes);
     if (machine.empty()) changes.clear();
     changes.erase(machine);
-    if (!change.empty()) changes[machine] = change;
+    if (!change.what.empty() && counts(change)) changes[machine] = change.what;
   }
 }
 
@@ -78,14 +78,16 @@ bool is_said_to_be_unchanged() { return std::getenv(unchanged_variable) != nullp
 
 }  // namespace
 
-void report_change(const PreparedJob& job, const std::string& change) {
+void report_change(const PreparedJob& job, const Change& change) {
   const bool withdraws_all = job.from_start || is_said_to_be_unchanged();
-  const ChangeReport report{withdraws_all ? "" : job.file.node->name, change};
+  ChangeReport report{withdraws_all ? "" : job.file.node->name, change};
+  if (to_bytes(report).size() > Registers::max_value_bytes) report.change.notes.clear();
+  const auto any = [](const Change&) { return true; };
   const std::unique_ptr<Registers> registers = registers_of(job);
   std::map<std::string, std::string> changes;
-  for (std::size_t count = 0; read_reports(*registers, count, changes);) {
+  for (std::size_t count = 0; read_reports(*registers, count, changes, any);) {
     const auto own = changes.find(report.machine);
-    if (withdraws_all ? changes.empty() : (own == changes.end() ? "" : own->second) == change)
+    if (withdraws_all ? changes.empty() : (own == changes.end() ? "" : own->second) == change.what)
       return;
     if (!registers->propose(name_of_report(count), to_bytes(report), Durable::yes)) return;
   }
@@ -95,7 +97,8 @@ bool ChangeReports::read() {
   // After a start from the start, a machine that was away has notes of the work that was dropped.
   if (!job_.file.node || job_.from_start || is_said_to_be_unchanged()) return true;
   if (!registers_) registers_ = registers_of(job_);
-  return read_reports(*registers_, count_, changes_);
+  return read_reports(*registers_, count_, changes_,
+                      [&](const Change& change) { return is_change_here_too(job_, change); });
 }
 
 void ChangeReports::refuse(const std::string& machine) const {

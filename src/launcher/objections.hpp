@@ -4,6 +4,7 @@
 // So that a job on an incomplete copy does not outvote the whole ones, such a machine leaves an
 // objection beside the ledger.
 
+#include "launcher/dependencies.hpp"
 #include "launcher/prepare.hpp"
 #include "protocol/registers.hpp"
 
@@ -19,9 +20,9 @@ void check_objections(const PreparedJob& job, const Record& record);
 // A machine notes only what its own blocks have used, so it may be the only one to see that a file
 // has changed. The others must not then take over its blocks. It says so beside the ledger, and
 // withdraws that with an empty `change`. Neither call waits for a ledger that does not answer.
-void report_change(const PreparedJob& job, const std::string& change);
+void report_change(const PreparedJob& job, const Change& change);
 
-// Follows those reports for one launch.
+// Follows those reports for one launch, but for those that do not hold on this machine.
 class ChangeReports {
  public:
   explicit ChangeReports(const PreparedJob& job) : job_(job) {}

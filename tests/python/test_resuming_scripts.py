@@ -847,3 +847,15 @@ def amend(result):
 ones("ones.nc", finish=amend)
 print(held("hold", bw.open("ones.nc", "ones")))""")
     assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+def test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others(jobs):
+    write(jobs, OWN_FILES.replace('pathlib.Path(f"weights/{block.id}").read_text()', 'os.getenv("WEIGHT", "1")'))
+    a, b = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, a)
+    wait_until(lambda: b"WEIGHT" in (b.dir / "noted-dependencies").read_bytes(), lambda: b.stderr)
+    b.kill()
+    returned = blockwork("resume", b.dir, env=os.environ | {"WEIGHT": "2"})
+    assert returned.returncode == 2 and "WEIGHT has changed" in returned.stderr, returned.stderr
+    (jobs.folder / "hold").unlink()
+    assert (a.wait(), a.stdout) == (0, "1\n"), a.stderr

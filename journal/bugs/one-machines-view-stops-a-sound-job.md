@@ -1,0 +1,19 @@
+# A machine that could not see its files stopped a sound job on all
+
+Group: identity. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** A tester of the fix by which [one machine's refusal stops the others](one-machine-refuses-and-the-rest-mix-old-and-new.md), which brought it.
+
+**How it showed.** A machine returned to a running job with another value of a variable in its environment. It was rightly refused. But the other machine, where nothing had changed, stopped with status 2 too.
+A disk that is not mounted yet after a reboot looks the same to the machine.
+
+**Cause.** A report said only that something had changed, and the others took its word.
+
+**Fix.** The report carries the machine's notes. Each launcher compares them, and its own, with what it sees, and passes over the report if all agree. It does so again before it writes an output.
+So a file that has been restored no longer needs the machine that reported it either.
+A report still stops the job unexamined if it is about a C++ sample, which cannot be tried once the job runs, or if the notes exceed 1 MB, which is some thousands of files on one machine.
+It also holds if each machine has its own copy of a noted file of over 1 MB, since the copies' times differ. The saved work is kept.
+
+**Test.** `test_resuming_scripts.py::test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
+
+**Cost.** A register `change-N` holds up to 1 MB. Each launcher that reads one looks at the files that it names.
