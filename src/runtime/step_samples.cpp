@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <deque>
 #include <set>
 #include <utility>
 
@@ -28,7 +29,7 @@ constexpr std::size_t max_samples_by_worker = 16;
 constexpr std::uint64_t max_sample_bytes = 4 << 20;
 constexpr std::uint64_t max_bytes_on_host = 32 << 20;
 constexpr std::string_view name_of_finding = "finding of a trial";
-constexpr int max_replays_of_step = 3;
+constexpr std::size_t max_replays_of_step = 3;
 constexpr std::size_t max_trials_of_sample = 8;
 constexpr Clock::duration max_time_for_further_trials = 30s;
 constexpr int max_wait_for_last_trials_ms = 10'000;
@@ -243,20 +244,40 @@ std::vector<detail::Dependency> findings_for(const detail::Plan& plan,
   return findings;
 }
 
-// Until the launcher has shut its end of the socket, and then once more.
+// Those that a resume runs again.
+std::vector<detail::Dependency> samples_to_try(const std::vector<detail::Dependency>& noted) {
+  std::map<std::uint32_t, std::size_t> count_by_step;
+  std::vector<detail::Dependency> chosen;
+  for (const detail::Dependency& one : noted) {
+    if (one.name != name_of_sample) continue;
+    const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
+    if (++count_by_step[sample.start.cursor.step] <= max_replays_of_step) chosen.push_back(one);
+  }
+  return chosen;
+}
+
+// Until the launcher has shut its end of the socket, and then once more. The samples of a step are
+// tried side by side, as they were taken, since the launcher waits for the last.
 void try_new_samples(const detail::Plan& plan, DependencyFile file, std::set<Hash> tried,
                      int launcher) {
+  std::deque<pid_t> running;
+  const auto wait_for_oldest = [&] {
+    while (waitpid(running.front(), nullptr, 0) < 0 && errno == EINTR) continue;
+    running.pop_front();
+  };
   std::uint64_t bytes_seen = 0;
   for (bool is_last = false; !is_last;) {
     pollfd end{launcher, POLLIN, 0};
     is_last = poll(&end, 1, 100) > 0;
     if (const std::uint64_t bytes = file.bytes(); std::exchange(bytes_seen, bytes) == bytes)
       continue;
-    for (const detail::Dependency& one : file.read()) {
-      if (one.name == name_of_sample && tried.insert(name_of(one)).second)
-        file.append(findings_for(plan, one));
+    for (const detail::Dependency& one : samples_to_try(file.read())) {
+      if (!tried.insert(name_of(one)).second) continue;
+      if (running.size() == max_replays_of_step) wait_for_oldest();
+      running.push_back(spawn({}, [&] { file.append(findings_for(plan, one)); }));
     }
   }
+  while (!running.empty()) wait_for_oldest();
 }
 
 }  // namespace
@@ -306,11 +327,8 @@ std::string find_changed_step(const detail::Plan& plan,
   }
   const Leeway leeway{.may_use_network = std::ranges::any_of(declared_input(plan), objects::is_url),
                       .may_change_shared_memory = true};  // no worker has it yet
-  std::map<std::uint32_t, int> replays;                   // by step
-  for (const detail::Dependency& one : earlier) {
-    if (one.name != name_of_sample) continue;
+  for (const detail::Dependency& one : samples_to_try(earlier)) {
     const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
-    if (++replays[sample.start.cursor.step] > max_replays_of_step) continue;
     known[{name_of(one), Reach::local_steps}].insert(sample.outcome);
     for (const Reach reach : {Reach::local_steps, Reach::merge}) {
       const std::set<std::uint64_t>& outcomes = known[{name_of(one), reach}];

@@ -100,3 +100,12 @@ def test_another_build_of_a_library_is_refused(jobs, stopped, monkeypatch):
     monkeypatch.setenv("LD_LIBRARY_PATH", str(BLOCKWORK.parent / "gain2"))
     assert jobs.resume(stopped).wait() == 2
     assert "another program" in jobs.latest.stderr
+
+
+def test_only_the_samples_that_a_resume_would_try_are_tried(jobs):
+    (jobs.folder / "go").touch()
+    job = jobs.start("--machines 4 --processes 1", program=SETTING_JOB)
+    assert job.wait() == 0
+    noted = (job.dir / "noted-dependencies").read_bytes()
+    # Each machine takes a sample of each step, and three steps give a finding.
+    assert noted.count(b"finding of a trial") <= 3 * 3
