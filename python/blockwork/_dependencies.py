@@ -36,14 +36,16 @@ _SESSION_VARIABLES = re.compile(
     r"(PBS|LSB|LSF|SGE|FLUX|OMPI|PMIX?|I_MPI|MPI|UCX|OMP|KMP|MKL|NUMBA|CUDA|ROCR|HIP|SSH|XDG|DBUS|LC|LD|CONDA|JPY|"
     r"JUPYTER|PYTEST|ASAN|AWS|AZURE|GOOGLE)_\w+|\w*(PATH|HOME|DISPLAY|TERM|COLOR|PROXY|TOKEN|SECRET|PASSWORD|CACHE|"
     r"THREADS|CPU|JOB|HOST)\w*|PYTHON\w*|(OLD)?PWD|USER(NAME)?|LOGNAME|SHELL|LANG(UAGE)?|COLUMNS|LINES|TE?MP|"
-    r"TMUX|NSLOTS|VIRTUAL_ENV|MPLBACKEND|KRB5\w+|_", re.I)
+    r"TMUX|NSLOTS|VIRTUAL_ENV|MPLBACKEND|MPLCONFIGDIR|\w*TE?MP_?(DIR|FOLDER)|KRB5\w+|_", re.I)
 _WRAPPERS = {"os", "collections.abc", "_collections_abc", "posixpath", "genericpath", "pathlib", "pathlib._abc",
              "pathlib._local"}
 # These libraries open files in C, which raises no event. But each path passes through this function.
 _TAKERS_OF_PATHS = {"netCDF4._netCDF4": "_tostr", "h5py._hl.files": "filename_encode"}
 _EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir",
-           "os.link", "os.symlink", "glob.glob/2", "pathlib.Path.glob", "sqlite3.connect"}
+           "os.link", "os.symlink", "glob.glob/2", "pathlib.Path.glob", "sqlite3.connect", "tempfile.mkstemp",
+           "tempfile.mkdtemp"}
 _EVENTS_OF_NATIVE_CODE = {"ctypes.dlsym", "os.posix_spawn", "os.system", "subprocess.Popen"}
+_REMARKS = {"scratch", "signal", "written series"}  # kinds of note that say how to compare the others
 _TESTS_OF_PRESENCE = {"exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"}
 
 # What callbacks have looked for since the last save, and whether they asked only for its presence.
@@ -89,6 +91,14 @@ def _is_same_file(path: str, size: int, modified: int, changed: int, checksum: i
         return about.st_size == size and (is_untouched or (checksum is not None and checksum_of_file(path) == checksum))
     except OSError:
         return was_recent  # the script had made it in a temporary folder
+
+
+def _contents_without(place: str, path: str) -> int:
+    """A checksum of a temporary file. A namelist, say, may hold the name of its folder, which is new in each launch."""
+    if os.path.getsize(path) > _MAX_HASHED_BYTES:
+        return checksum_of_file(path)
+    with open(path, "rb") as file:
+        return zlib.crc32(file.read().replace(os.fsencode(place), b"\0"))
 
 
 def _caller(frame: Any) -> tuple[Any, str]:
@@ -162,6 +172,8 @@ class Dependencies:
         self._began_ns = self.launched_ns - int((_identity.age_of_process_seconds() + 1) * 1e9)
         self._first_line_ns = self._began_ns + 1_020_000_000  # Python takes longer than 20 ms to start
         self._hidden_in_home = os.path.join(os.path.expanduser("~"), ".")
+        self._scratch = os.path.abspath(os.environ.get("TMPDIR") or "/tmp")
+        self._made_by_tempfile: set[str] = set()
         self._seen: set[tuple[str, str]] = set()
         # Callbacks reach more code than the fingerprint's walk meets, by way of libraries.
         files = _code.loaded_files()
@@ -177,6 +189,7 @@ class Dependencies:
         made = {key for kind, key, _ in entries if kind == "written series"}
         made |= {folder for path in made for folder in _folders_above(path)}
         signals = {key for kind, key, _ in entries if kind == "signal"}  # they come and go while the job runs
+        scratches = {key for kind, key, _ in entries if kind == "scratch"}
         for kind, key, value in entries:
             if kind in ("folder", "pattern"):
                 listing, holds_output, is_recent = value
@@ -187,12 +200,20 @@ class Dependencies:
             elif kind in ("absent file", "entry") and (key in signals or _listings.series_of(key) in made):
                 continue
             else:
-                is_same = kind in ("signal", "written series") or key in written or self._is_same(kind, key, value)
+                place = self._in_this_launch(key, scratches) if kind in ("file", "entry") else key
+                is_same = kind in _REMARKS or key in written or self._is_same(kind, place, value)
             if not is_same:
                 return ascii(key if kind == "value" else f"the {kind} {key}")[1:-1]
         if now := {key for kind, key, _ in entries if kind == "value"} ^ self._values.keys():
             return min(now)
         return ""
+
+    def _in_this_launch(self, path: str, scratches: Iterable[str]) -> str:
+        """A batch system gives each launch its own TMPDIR, and removes the last one."""
+        for scratch in scratches:
+            if f"{path}/".startswith(f"{scratch}/") and not os.path.exists(scratch):
+                return self._scratch + path.removeprefix(scratch)
+        return path
 
     def _is_same(self, kind: str, key: str, value: Any) -> bool:
         if kind == "package":
@@ -207,9 +228,10 @@ class Dependencies:
         if kind == "entry":
             return os.path.lexists(key)
         if kind == "temporary file":
-            variable, rest, size, checksum = value
-            return variable not in self._temporary or _is_same_file(
-                self._temporary[variable] + rest, size, 0, 0, checksum, was_recent=True)
+            variable, rest, checksum = value
+            with contextlib.suppress(KeyError, OSError):  # it was only for work that this launch has skipped
+                return _contents_without(self._temporary[variable], self._temporary[variable] + rest) == checksum
+            return True
         return _is_same_file(key, *value) if kind == "file" else self._values.get(key) == value
 
     def start_worker(self) -> None:
@@ -337,6 +359,8 @@ class Dependencies:
             if _is_analysts(_caller(frame)[0]) or not (
                     _is_searched(path) or frame.f_code.co_filename.startswith("<frozen importlib")):
                 self._on_read("folder", path)
+        elif event.startswith("tempfile."):
+            self._made_by_tempfile.add(path)
         elif event == "pathlib.Path.glob":
             self._on_pattern(os.path.join(path, arguments[1]))
         elif event == "glob.glob/2":
@@ -359,6 +383,9 @@ class Dependencies:
             _engine.note_dependency(*_entry(kind, key, value))
 
     def _on_write(self, path: str) -> None:
+        for place in path, *_folders_above(path):  # a note for each random name would fill the disk
+            if place in self._made_by_tempfile:
+                path = os.path.join(os.path.dirname(place), "#")
         self._note_once("written series", _listings.series_of(path))
         for written in path, os.path.dirname(path):
             if ("written", written) not in self._seen and _is_there(written):
@@ -401,6 +428,8 @@ class Dependencies:
         is_recent = about.st_ctime_ns > self._began_ns
         if about.st_ctime_ns > self.launched_ns:  # the job has made it
             return
+        if f"{path}/".startswith(f"{self._scratch}/"):
+            self._note_once("scratch", self._scratch)
         if kind == "entry" and not is_recent:
             _engine.note_dependency(*_entry(kind, path, None))
         elif kind == "file" and stat.S_ISREG(about.st_mode):
@@ -410,6 +439,6 @@ class Dependencies:
         """A temporary file has another name in each launch, so it is known by its variable."""
         for variable, place in self._temporary.items():
             if f"{path}/".startswith(f"{place}/") and state[3] is not None:
-                value = [variable, path.removeprefix(place), state[0], state[3]]
+                value = [variable, path.removeprefix(place), _contents_without(place, path)]
                 return _engine.note_dependency(*_entry("temporary file", f"`{variable}`{value[1]}", value))
         _engine.note_dependency(*_entry("file", path, state))

@@ -11,7 +11,7 @@ import os
 import re
 from collections.abc import Container
 
-_NUMBER = re.compile(r"[0-9a-f]{8,}|\d+")
+_NUMBER = re.compile(r"(?<=\btmp\.)[0-9A-Za-z]{10}\b|[0-9a-f]{8,}|\d+")  # the first is from mktemp
 _LOG = re.compile(r"\.(out|err|log|[oe]#)$")  # as a batch system makes one for each launch
 _MAX_INSPECTED_NAMES = 32  # at each end of a series
 

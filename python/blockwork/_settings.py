@@ -82,7 +82,7 @@ def _set_by(function: FunctionType) -> set[str]:
     """The globals into which a function puts what it is given."""
     try:
         nodes = _parse(textwrap.dedent(inspect.getsource(function)))
-    except OSError:
+    except (OSError, TypeError):  # it has no source, or wraps compiled code
         return set()
     own = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
     found = set()

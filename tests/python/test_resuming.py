@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 
 import netCDF4
 import numpy as np
@@ -41,9 +43,10 @@ print(job.run(dir="job", machines=2, processes=1, commit="every").get(total))
 class Stopped:
     """A job with a commit. `files` are those that it finds at first."""
 
-    def __init__(self, folder, definitions, files={}, **environment):
+    def __init__(self, folder, definitions, files={}, is_old=False, **environment):
         self.folder, self.environment = folder, environment
         self.write({"job.py": JOB.format(definitions), "setting.json": "1"} | files)
+        time.sleep(1.1 * is_old)  # a file of the last second is taken for one that the script has made
         done = subprocess.run([sys.executable, "job.py"], cwd=folder, env=self._environment(), capture_output=True,
                               text=True, timeout=TIMEOUT_SECONDS)
         if "stopped after a commit" not in done.stderr:
@@ -378,6 +381,52 @@ def value():
     assert job.answer() == job.answer() == 11
 
 
+@pytest.mark.parametrize("gain", ["1", "2"])
+def test_the_scratch_folder_of_a_batch_system_may_be_another_in_each_launch(tmp_path, gain):
+    job = Stopped(tmp_path, """
+def value():
+    assert os.path.isdir(os.environ["TMPDIR"])
+    return float(os.popen("cat $TMPDIR/gain").read())
+""", {"first/gain": "1"}, is_old=True, TMPDIR=str(tmp_path / "first"))
+    shutil.rmtree(tmp_path / "first")
+    job.write({"second/gain": gain})
+    job.environment |= {"TMPDIR": str(tmp_path / "second")}
+    assert job.answer() == 11 if gain == "1" else "gain has changed" in job.refusal()
+
+
+def test_the_folder_for_the_caches_of_matplotlib_may_be_another_in_each_launch(tmp_path):
+    job = Stopped(tmp_path, "def value():\n    import matplotlib\n    return len([matplotlib.get_cachedir()])",
+                  MPLCONFIGDIR=str(tmp_path / "first"))
+    job.environment |= {"MPLCONFIGDIR": str(tmp_path / "second")}
+    assert job.answer() == 11
+
+
+def test_the_notes_do_not_grow_with_the_temporary_files_of_callbacks(tmp_path):
+    Stopped(tmp_path, """
+import tempfile
+def value():
+    for _ in range(50):
+        with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile(prefix="tile"):
+            open(f"{folder}/cells", "w").close()
+            os.system("name=$(mktemp); echo > $name; rm $name")
+    return 1
+""")
+    assert (tmp_path / "job/noted-dependencies").read_bytes().count(b'["written') < 25
+
+
+def test_a_temporary_file_may_name_its_own_folder(tmp_path):
+    job = Stopped(tmp_path, """
+import pathlib, tempfile
+work = tempfile.TemporaryDirectory()
+pathlib.Path(work.name, "namelist").write_text(f"{setting} {work.name}/out")
+value = lambda: float(pathlib.Path(work.name, "namelist").read_text().split()[0])
+""")
+    job.write(setting(2))
+    assert "namelist has changed" in job.refusal()
+    job.write(setting(1))
+    assert job.answer() == 11
+
+
 @pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
 @pytest.mark.parametrize("value", [
     "sum(name.endswith('.txt') for name in os.listdir())",
@@ -417,6 +466,12 @@ def test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not
     assert "the setting physics." in job.refusal()
     job.write(setting(1))
     assert job.answer() == 11
+
+
+def test_a_script_may_call_a_wrapper_of_a_compiled_function(tmp_path):
+    files = package(1) | {"site-packages/physics/__init__.py": "import functools\n"
+                          "update = functools.wraps(abs)(lambda number: abs(number))"}
+    assert Stopped(tmp_path, "import physics\nphysics.update(1)\nvalue = lambda: 1", files).answer() == 11
 
 
 @pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")

@@ -1,0 +1,17 @@
+# A resume was refused because its scratch folder had another name
+
+Group: identity. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** A tester of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
+
+**How it showed.** Unchanged jobs were refused with status 2, and had been resumed before. One drew figures, with a new `MPLCONFIGDIR` in each launch. One checked that `$TMPDIR` exists, and one had
+another program read a file that was copied there, where the batch system gives each launch its own. One wrote a namelist into a `TemporaryDirectory`, with that folder's name in it.
+
+**Cause.** These names were compared as if they were input.
+
+**Fix.** The variables that name a folder for caches or temporary files describe the login. If the last launch's `TMPDIR` is gone, what was in it is compared with what is in the new one.
+A temporary file is compared without the name of its folder.
+
+**Test.** In `test_resuming.py`: `test_the_scratch_folder_of_a_batch_system_may_be_another_in_each_launch`, `test_the_folder_for_the_caches_of_matplotlib_may_be_another_in_each_launch`, `test_a_temporary_file_may_name_its_own_folder`
+
+**Cost.** None. A copy of over 1 MB still needs `--unchanged`, as anywhere else.
