@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 381 bugs, 369 are fixed and 12 are open.
+Of 387 bugs, 374 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -163,6 +163,7 @@ Of 381 bugs, 369 are fixed and 12 are open.
 | [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
+| [One machine's report of a change stops a sound job if the others cannot examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
@@ -178,9 +179,12 @@ Of 381 bugs, 369 are fixed and 12 are open.
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
+| [A script that called a wrapper of a compiled function could not run](a-wrapper-of-compiled-code-fails-the-search-for-settings.md) | crash | 2 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
 | [A `--from-start` that was ignored mixed old and new](an-ignored-from-start-mixes-old-and-new.md) | wrong answer | 2 | fixed |
+| [A resume was refused because its scratch folder had another name](another-scratch-folder-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | fixed |
+| [A machine that could not see its files stopped a sound job on all](one-machines-view-stops-a-sound-job.md) | broken promise | 2 | fixed |
 | [A script that skipped a finished call could not be resumed](resume-fails-if-a-finished-call-is-skipped.md) | broken promise | 2 | fixed |
 | [A resume missed a change to a database that a callback opened by a URI](resume-misses-a-database-that-is-opened-by-a-uri.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |
@@ -192,8 +196,10 @@ Of 381 bugs, 369 are fixed and 12 are open.
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
+| [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
+| [A job's notes grew with each temporary file of its callbacks](notes-grow-with-each-temporary-file.md) | broken promise | 3 | fixed |
 | [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
 

@@ -12,4 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_fingerprint.py::test_a_delayed_call_counts_by_what_it_computes`
 
+**Review.** A tester tried eight kinds of delayed call, such as methods, items and chunks of arrays. Each had the same digest twice, and another for another value.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ Group: identity. Kind: crash. Rank: 2. State: fixed.
 
 **Test.** `test_fingerprint.py::test_a_string_from_an_array_counts`
 
+**Review.** A tester tried empty and undecodable strings, bytes, keys and arrays of strings, and the script that first showed the bug. None failed.
+
 **Cost.** None.

@@ -16,4 +16,6 @@ A trial may still make an empty folder, and on a resume it may use the network i
 
 **Test.** `test_identity.py::test_a_resume_runs_no_callback_of_a_committed_round`, `test_trying_the_callbacks_appends_to_no_file`
 
+**Review.** A tester read the guard and ran its tests, and tried nothing else against it.
+
 **Cost.** A step that talks to a server, in a job without remote input, is no longer compared, like one that overwrites a file. Nor is one that opens a file to both read and append.

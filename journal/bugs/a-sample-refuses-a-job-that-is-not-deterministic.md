@@ -16,4 +16,6 @@ A sample is left as it was if its steps read the job's input, which is not read 
 
 **Test.** `test_identity.py::test_an_unchanged_job_that_is_not_deterministic_is_not_refused`. So that chance plays no part, its callback counts its calls.
 
-**Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for each of its machines, three times if they end in a merge, beside the job and without effects. Once it has delivered, a launcher waits up to 10 s for the last of them.
+**Review.** A tester read the change and timed a short job, which [waited 10 s for its trials](a-short-cpp-job-waits-for-needless-trials.md). That is fixed.
+
+**Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for up to three of its machines, three times if they end in a merge, beside the job and without effects. Once it has delivered, a launcher waits up to 10 s for the last of them.

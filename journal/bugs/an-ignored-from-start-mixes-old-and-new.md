@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_from_start_that_is_ignored_does_not_pass_over_a_change`
 
+**Review.** A tester read the change, and ran the script that first showed the bug, which passes.
+
 **Cost.** Such a machine waits once more to see whether the job is running.

@@ -15,4 +15,6 @@ committed work on the new file. They then refuse the restored one, and the job m
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_only_one_machine_can_see_stops_them_all`
 
+**Review.** The script that first showed the bug passes. A tester brought a machine back to a running job with another environment. [That stopped the sound job](one-machines-view-stops-a-sound-job.md), which is fixed for Python, and [open for C++](a-report-that-cannot-be-examined-stops-a-sound-job.md).
+
 **Cost.** The ledger has new registers, `change-N`. Up to 32 launchers read one twice a second at those times. A resume waits up to 10 s for a report to be withdrawn. A machine that returns to a running job and finds such a file changed now stops the job.

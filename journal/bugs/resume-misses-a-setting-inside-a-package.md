@@ -17,4 +17,6 @@ a table of start times then had the unchanged job refused. Dask and matplotlib k
 
 **Test.** `test_resuming.py::test_a_setting_that_a_package_passes_on_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
 
+**Review.** A tester gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
+
 **Cost.** The analyst's modules are parsed once more. A resume is refused for such a setting even if no callback uses it; `leave_out_of_fingerprint` takes its name.

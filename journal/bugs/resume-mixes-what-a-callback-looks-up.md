@@ -29,6 +29,10 @@ What is left:
 `test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
 
 **Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
+A later tester stopped and resumed 18 unchanged jobs, six of them also without root: matplotlib, numba, xarray with NetCDF and Zarr, SQLite, git, a compiler, Java and shell tools.
+[Scratch names were refused](another-scratch-folder-refuses-a-resume.md), and [the notes grew](notes-grow-with-each-temporary-file.md); both are fixed. Four that used to resume now need `--unchanged`, since what they use does differ:
+a temporary file with the time in it (`savemat`), a file opened with "w+" that has the time in it, a listing of the working directory after `fig2.png` had joined an old `fig1.png`,
+and a finished job whose callback had looked for a result that the script wrote later. Of eight kinds of call that were timed, `os.path.exists` lost most: a job that does nothing else took 2.6 s, and not 1.0.
 
 **Cost.** A worker hashes each small file that it opens, once. One of over 1 MB counts by its size and times, so the resume needs `--unchanged` if it was only copied or touched. An audit hook adds a call to `id()` and the like. The job's directory has a new file, `noted-dependencies`.
 Each open in compiled code takes about six more calls to the system. A program that a callback starts has `LD_PRELOAD`, `ASAN_OPTIONS` and `BLOCKWORK_OPEN_LOG` in its environment; one for 32 bits, or in a container, prints that it ignores the library.

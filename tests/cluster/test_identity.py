@@ -109,3 +109,15 @@ def test_only_the_samples_that_a_resume_would_try_are_tried(jobs):
     noted = (job.dir / "noted-dependencies").read_bytes()
     # Each machine takes a sample of each step, and three steps give a finding.
     assert noted.count(b"finding of a trial") <= 3 * 3
+
+
+@pytest.mark.known_issue("a-report-that-cannot-be-examined-stops-a-sound-job")
+def test_a_machine_that_returns_with_other_captured_values_does_not_stop_the_rest(jobs, start_node):
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
+    a.wait_for_commit(12)
+    b.kill()
+    (jobs.folder / "settings").write_text("2 2 2 2")  # a has captured the old ones
+    jobs.resume(b).wait()
+    (jobs.folder / "go").touch()
+    assert a.wait() == 0, a.stderr
