@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 387 bugs, 374 are fixed and 13 are open.
+Of 388 bugs, 375 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -81,6 +81,7 @@ Of 387 bugs, 374 are fixed and 13 are open.
 | [Local chunks that only Zarr read were land while their folder was away](chunks-that-only-zarr-reads-are-land-while-away.md) | wrong answer | 2 | fixed |
 | [A field after `coarsen`, `reindex` or a lag was refused as replaced](coarsen-or-reindex-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [What a proxy had compressed was taken for cells](compressed-reply-is-taken-for-cells.md) | wrong answer | 2 | fixed |
+| [Dates that moved between `Job.like` and `run` were missed](dates-that-move-after-job-like-are-missed.md) | wrong answer | 2 | fixed |
 | [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
 | [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
 | [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |

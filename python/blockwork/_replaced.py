@@ -81,6 +81,15 @@ def _is_recent(path: str) -> bool:
     return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
 
 
+def _has_recent_chunks(array: str) -> bool:
+    """One that is written in place changes at most the folder that it lies in."""
+    try:
+        return any(os.stat(os.path.join(folder, name)).st_ctime >= _start_of_process()
+                   for folder, _, files in os.walk(array) for name in ("", *files))
+    except FileNotFoundError:  # it is being written
+        return True
+
+
 def _is_netcdf(path: str) -> bool:
     with contextlib.suppress(OSError), open(path, "rb") as file:
         return file.read(4).startswith((b"CDF", b"\x89HDF"))
@@ -145,10 +154,8 @@ def changed_axis(leaf: Any, path: str, file: Callable[[], Any]) -> str | None:
     """
     is_recent = _is_recent(path)
     for name, opened in (axes_as_opened(leaf) or {}).items():
-        # Chunks that are written in place change only the folders that they lie in.
-        folders = os.walk(os.path.join(os.path.dirname(path), name)) if os.path.isdir(path) else ()
         with contextlib.suppress(*NOT_RECOGNISED):
-            if is_recent or any(os.stat(folder).st_ctime >= _start_of_process() for folder, _, _ in folders):
+            if is_recent or (os.path.isdir(path) and _has_recent_chunks(os.path.join(os.path.dirname(path), name))):
                 if _is_other_axis(opened, file().variable(name)):
                     return name
     return None

@@ -127,15 +127,15 @@ class Files:
         with contextlib.suppress(*NOT_RECOGNISED):
             self._files.update(zip(paths, _engine.Dataset(paths).files()) if paths else ())
         check, file_of = functools.cache(ReplacementCheck), functools.cache(self._file_with_coordinates)
+        leaves = {}
         for variable in (variable for source in sources for variable in _variables_of(source)):
             for stack in stacks_under(getattr(variable, "_data", None)):
-                if id(stack[-1]) in self._checked:
-                    continue
-                if path := self._path_if_replaced(variable, stack, check):
+                if id(stack[-1]) not in self._checked and (path := self._path_if_replaced(variable, stack, check)):
                     raise BadInput(f"{path} was replaced after xarray had opened it: open it again. (If you have "
                                    "only changed its scale or fill value in the script, call .drop_encoding())")
-                self._refuse_other_axes(stack[-1], file_of)
-                self._checked[id(stack[-1])] = stack[-1]
+                self._checked[id(stack[-1])] = leaves[id(stack[-1])] = stack[-1]
+        for leaf in leaves.values():  # each time, since a store can be rewritten in place with no change to its headers
+            self._refuse_other_axes(leaf, file_of)
         for source in filter(_variables_of, sources):
             for array in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
                 if not getattr(array, "coords", None) or not (view := self.view_of(array)):

@@ -386,6 +386,17 @@ def test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own(change)
         bw.reduce(changed, "mean", "x", processes=1)
 
 
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_so_are_dates_that_move_in_place_once_the_job_has_been_made(run, chunks):
+    forecast(1).to_zarr("latest.zarr")
+    job = bw.Job.like(sst := xr.open_zarr("latest.zarr", chunks=chunks).sst)
+    job.load(sst)
+    for name in "sst", "time":
+        zarr.open_array(f"latest.zarr/{name}", mode="r+")[:] += 1
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        run(job)
+
+
 @pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("options", [{}, {"decode_times": False}, {"decode_cf": False}, {"mask_and_scale": False},
                                      {"decode_times": xr.coders.CFDatetimeCoder(use_cftime=True)},
