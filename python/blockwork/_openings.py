@@ -64,17 +64,20 @@ def _note(dataset: Any) -> None:
 
 
 def _watch(api: Any) -> None:
-    if (create_indexes := getattr(api, "_maybe_create_default_indexes", None)) is None:
+    # Older versions lack the first. Their backends have loaded the coordinates by the time that the second is called.
+    names = "_maybe_create_default_indexes", "_protect_dataset_variables_inplace"
+    if (name := next((name for name in names if hasattr(api, name)), None)) is None:
         return
+    plain = getattr(api, name)
 
-    @functools.wraps(create_indexes)
-    def create_indexes_and_note(*arguments: Any, **keywords: Any) -> Any:
-        dataset = create_indexes(*arguments, **keywords)
+    @functools.wraps(plain)
+    def call_and_note(*arguments: Any, **keywords: Any) -> Any:
+        dataset = plain(*arguments, **keywords)
         with contextlib.suppress(Exception):  # the script's own work must not fail for a note
-            _note(dataset)
+            _note(arguments[0] if dataset is None else dataset)
         return dataset
 
-    api._maybe_create_default_indexes = create_indexes_and_note
+    setattr(api, name, call_and_note)
 
 
 when_imported("xarray.backends.api", _watch)

@@ -15,7 +15,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _census_copy
+from blockwork import _census_copy, _openings
 from blockwork._xarray import Files
 from web_server import serving
 
@@ -384,6 +384,17 @@ def test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own(change)
     forecast(2).to_zarr("latest.zarr", mode="w")
     with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
         bw.reduce(changed, "mean", "x", processes=1)
+
+
+def test_so_are_they_with_an_xarray_whose_backends_load_the_coordinates():
+    api = types.SimpleNamespace(_protect_dataset_variables_inplace=lambda dataset, cache: None)
+    _openings._watch(api)
+    forecast(1).to_zarr("latest.zarr")
+    opened = xr.Dataset(xr.backends.ZarrBackendEntrypoint().open_dataset("latest.zarr").variables)
+    api._protect_dataset_variables_inplace(opened, True)
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        bw.reduce(opened.sst, "mean", "x", processes=1)
 
 
 @pytest.mark.parametrize("chunks", [None, {}])
