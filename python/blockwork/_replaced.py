@@ -124,13 +124,15 @@ def _has_other_cells(leaf: Any, stored: Any, boxes: Iterator[tuple[slice, ...]])
     return False
 
 
-def _decoded_like(ours: Any, stored: Any) -> np.ndarray:
+def _decoded_like(ours: Any, stored: Any, time_unit: str | None = None) -> np.ndarray:
     import xarray
 
     cells = View(stored, ((),)).read([0], stored.shape())
     attributes = {name: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
                   for name, (kind, value) in stored.attributes().items() if kind != "other"}
     times = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
+    if time_unit:
+        times.time_unit = time_unit
     return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", cells, attributes), decode_times=times,
                                                  decode_timedelta=ours.dtype.kind == "m",
                                                  mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
@@ -143,8 +145,11 @@ def _has_other_units(ours: Any, stored: Iterable[Any]) -> bool:
 
 
 def _is_other_axis(opened: Axis, stored: Any) -> bool:
-    now = _decoded_like(opened, stored)
-    return _has_other_units(opened, [stored]) or (now.dtype.kind == opened.dtype.kind and not opened.is_start_of(now))
+    # Fractions of a day are rounded by the unit that the script asked for, which need not be the one that it got.
+    units = ("ns", "us", "ms", "s") if opened.dtype.kind == "M" else (None,)
+    return _has_other_units(opened, [stored]) or all(
+        now.dtype.kind == opened.dtype.kind and not opened.is_start_of(now)
+        for now in (_decoded_like(opened, stored, unit) for unit in units))
 
 
 def changed_axis(leaf: Any, path: str, file: Callable[[], Any]) -> str | None:

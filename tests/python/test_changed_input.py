@@ -424,6 +424,14 @@ def test_a_store_that_has_only_grown_is_not_taken_for_another(version, options):
     assert bw.reduce(sst.isel(member=0), "max", processes=1) == 3
 
 
+@pytest.mark.filterwarnings("ignore:Can.t decode floating point")
+def test_nor_is_one_whose_fractions_of_days_were_decoded_more_coarsely():
+    days = "time", [0, 25000.123456789, 25001.3], {"units": "days since 1950-01-01"}
+    forecast(1).assign_coords(time=days).to_zarr("latest.zarr")
+    sst = xr.open_zarr("latest.zarr", chunks=None, decode_times=xr.coders.CFDatetimeCoder(time_unit="s")).sst
+    assert bw.reduce(sst, "max", processes=1) == 3
+
+
 def test_a_mean_that_dask_computes_does_not_get_the_old_dates():
     forecast(1).to_zarr("latest.zarr")
     sst = opened_forecast()
