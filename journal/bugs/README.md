@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 390 bugs, 377 are fixed and 13 are open.
+Of 391 bugs, 378 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -73,6 +73,7 @@ Of 390 bugs, 377 are fixed and 13 are open.
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A large array on a web server was not watched](brief-404s-become-land-in-a-large-web-store.md) | wrong answer | 2 | fixed |
+| [Beside a cluster of Dask, the census copied a store that was away as land](census-beside-a-dask-cluster-copies-land.md) | wrong answer | 2 | fixed |
 | [A seam was missed if the sampled rows lacked coordinates](census-misses-a-seam-outside-its-sample.md) | wrong answer | 2 | fixed |
 | [The census of a Dataset guessed what xarray had lost](census-of-a-dataset-guesses-what-it-has-lost.md) | wrong answer | 2 | fixed |
 | [The census of a changed Dataset took unmasked land for water](census-of-a-dataset-takes-land-for-water.md) | wrong answer | 2 | fixed |

@@ -6,10 +6,13 @@ And `xr.merge` keeps one of two coordinates of the same name, which is all that 
 from its v. So fields from different files go into different files again, each with its own.
 """
 
+import concurrent.futures
+import contextlib
 import os
 import re
+import sys
 import warnings
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -178,8 +181,32 @@ class Description:
                 if dates and name in self._fields:
                     stored.coordinates = f"{getattr(stored, 'coordinates', '')} {dates}"
                 if with_fields or name not in self._fields:
-                    for index in _slices(variable.shape):
-                        stored[index] = form.pack(variable[index].values)
+                    with _reading_here(variable) as read:
+                        for index in _slices(variable.shape):
+                            stored[index] = form.pack(read(variable[index]))
+
+
+@contextlib.contextmanager
+def _reading_here(variable: Any) -> Iterator[Callable[[Any], np.ndarray]]:
+    """Gives what reads a part of it. In Dask's other processes, no `Watch` would see Zarr miss a chunk."""
+    if not _is_computed_elsewhere(variable._data):
+        yield lambda part: part.values
+        return
+    import dask.threaded
+
+    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        yield lambda part: part.compute(scheduler=dask.threaded.get, pool=pool).values
+
+
+def _is_computed_elsewhere(data: Any) -> bool:
+    """And need not be, as an array must that was persisted on a cluster."""
+    if not hasattr(data, "dask"):
+        return False
+    import dask.threaded
+
+    if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
+        return False
+    return not ("distributed" in sys.modules and sys.modules["distributed"].futures_of(data))
 
 
 def _as_axis(variable: Any) -> Any:

@@ -501,6 +501,30 @@ def test_a_dataset_is_watched_while_the_census_copies_it(monkeypatch, fault):
         bw.census(part, processes=1)
 
 
+def test_it_is_watched_beside_a_cluster_of_dask_too(script):
+    currents()
+    job = script("""
+        import os, distributed, xarray as xr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            os.rename("a.zarr", "away" if with_fields else "a.zarr")
+            try:
+                return plain(self, folder, with_fields)
+            finally:
+                os.rename("away" if with_fields else "a.zarr", "a.zarr")
+
+        if __name__ == "__main__":
+            with distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=None):
+                part = xr.open_zarr("a.zarr").isel(time=slice(7))
+                print(*{len(bw.census(one, processes=1)) for one in (part, part.persist(), part.compute())})
+                Description.write = write
+                bw.census(part, processes=1)
+        """)
+    done = subprocess.run([sys.executable, job], capture_output=True, text=True)
+    assert int(done.stdout) > 0 and done.returncode == 2 and "changed while it was" in done.stderr, done.stderr
+
+
 def test_nor_is_a_store_copied_that_is_away_all_along():
     part = currents().isel(time=slice(7))
     with out_of_sight(), pytest.raises(bw.BadInput, match="a.zarr"):
