@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_dataset_is_watched_while_the_census_copies_it`, `test_nor_is_a_store_copied_that_is_away_all_along`, `test_a_remote_dataset_is_watched_while_the_census_copies_it`
 
-**Cost.** Two listings of each local array, or two more requests for each remote chunk. A local store may not be appended to during the copy.
+**Cost.** Two listings of each local array, or two more requests for each remote chunk. A remote store may not be appended to during the copy.

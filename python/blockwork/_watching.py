@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -38,7 +39,24 @@ def _version_of(array: Any, lists_remote: bool) -> tuple[Any, Iterable[str]]:
         return files, ()
     if not files[0].keys() & _DOCUMENTS:
         raise BadInput(f"{_name_of(array)}: cannot be read, and nor can the metadata of its array; restore the store")
-    return hash(frozenset(files[0].items())), [os.path.join(array.path, name) for name in files[0]]
+    return files, [os.path.join(array.path, name) for name in files[0]]
+
+
+def _stacks_read_for(lazy: Any) -> Iterable[list[Any]]:
+    """Without the files of a series that lie outside a slice of it."""
+    if not hasattr(lazy, "__dask_keys__"):
+        return _identity.stacks_under(lazy)
+    from dask.core import flatten
+
+    needs, needed = lazy.dask.get_all_dependencies(), set()
+    waiting = list(flatten(lazy.__dask_keys__()))
+    while waiting:
+        if (key := waiting.pop()) not in needed:
+            needed.add(key)
+            waiting += needs.get(key, ())
+    layers = {name: layer for name, layer in lazy.dask.layers.items()
+              if name.startswith("original-") and not needed.isdisjoint(layer)}
+    return _identity.stacks_under(types.SimpleNamespace(dask=types.SimpleNamespace(layers=layers)))
 
 
 def _name_of(array: Any) -> str:
@@ -53,8 +71,8 @@ class Watch:
     """Of the files and stores beneath some lazy arrays, from when each is first read.
 
     Args:
-        lists_remote: whether to list all chunks of a remote array, as is needed if the engine reads it. Otherwise only
-            those count that Zarr fetches, which may be a few of millions.
+        lists_remote: whether all chunks of an array count, as they must if the engine reads it. Otherwise only those
+            count that Zarr fetches, which may be a few of millions, in a store that is growing.
     """
 
     def __init__(self, lists_remote: bool) -> None:
@@ -62,12 +80,13 @@ class Watch:
         self._versions: dict[int, tuple[Any, Any]] = {}  # by its id, an array and its version
         self._listed: dict[int, dict[str, Any]] = {}  # by the id of a store, the array to which each key belongs
         self._fetched: dict[int, tuple[Any, dict[str, Any]]] = {}  # likewise an array, and the versions of keys
+        self._asked_for: dict[int, set[str]] = {}  # likewise, the keys of the chunks that Zarr has asked for
 
     @contextlib.contextmanager
     def reading(self, lazy_arrays: Iterable[Any]) -> Iterator[None]:
         """Meanwhile, Zarr takes no chunk for the fill value that was there. Call `check` afterwards."""
         kinds = set()
-        for stack in (stack for lazy in lazy_arrays for stack in _identity.stacks_under(lazy)):
+        for stack in (stack for lazy in lazy_arrays for stack in _stacks_read_for(lazy)):
             array = stack[-1]._array if type(stack[-1]).__name__ == "ZarrArrayWrapper" else stack[-1]
             store = _stamps.unwrapped(array.store) if hasattr(array, "metadata") and hasattr(array, "store") else None
             if id(array) not in self._versions:
@@ -85,12 +104,15 @@ class Watch:
         self._versions[id(array)] = array, version
         if store is not None:
             self._listed.setdefault(id(store), {}).update(dict.fromkeys(keys, array))
+            self._asked_for.setdefault(id(store), set())
             if version and not self._lists_remote and _stamps.is_remote(store):
                 self._fetched.setdefault(id(store), (array, {}))
 
     def _guarded(self, plain_get: Any) -> Any:
         async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
             owner = self._listed.get(id(store), {}).get(key)
+            if id(store) in self._asked_for and not os.path.basename(key).startswith((".z", "zarr.json")):
+                self._asked_for[id(store)].add(key)
             if id(store) in self._fetched:
                 array, versions = self._fetched[id(store)]
                 owner = array if versions.setdefault(key, await _stamps.version_if_present(store, key)) else None
@@ -101,9 +123,18 @@ class Watch:
 
         return get
 
+    def _has_changed(self, array: Any, version: Any) -> bool:
+        if isinstance(version, list) and version and not self._lists_remote and hasattr(array, "store"):
+            prefix, folder = os.path.join(array.path, ""), next(_identity.paths_of_leaf(array))
+            names = [key.removeprefix(prefix) for key in self._asked_for.get(id(array.store), ())
+                     if key.startswith(prefix)]
+            if names:  # or else they were read elsewhere
+                return any(_local_files(os.path.join(folder, name)).get("") != version[0].get(name) for name in names)
+        return version is not None and _version_of(array, self._lists_remote)[0] != version
+
     def check(self) -> None:
         for array, version in self._versions.values():
-            if version is not None and _version_of(array, self._lists_remote)[0] != version:
+            if self._has_changed(array, version):
                 raise _changed(array)
         for array, versions in self._fetched.values():
             now = _stamps.versions_of(_stamps.unwrapped(array.store), versions)

@@ -501,6 +501,40 @@ def test_a_dataset_is_watched_while_the_census_copies_it(monkeypatch, fault):
         bw.census(part, processes=1)
 
 
+@pytest.mark.parametrize("kind", ["store", "series"])
+def test_what_lies_outside_the_slice_that_it_copies_may_grow(monkeypatch, kind):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        if with_fields:
+            sea[["u", "v"]].drop_vars(["x", "y"]).to_zarr("a.zarr", append_dim="time")
+            os.utime("2.nc")
+        return plain(self, folder, with_fields)
+
+    sea = currents().compute()
+    for name in "1.nc", "2.nc":
+        sea.to_netcdf(name)
+    whole = xr.open_zarr("a.zarr") if kind == "store" else xr.open_mfdataset(
+        ["1.nc", "2.nc"], combine="nested", concat_dim="time")
+    expected = bw.census(part := whole.isel(time=slice(7)), processes=1)
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    assert len(bw.census(part, processes=1)) == len(expected) > 0
+
+
+def test_but_a_file_within_that_slice_may_not(monkeypatch):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        if with_fields:
+            with open("2.nc", "ab") as file:
+                file.write(bytes(8))
+        return plain(self, folder, with_fields)
+
+    sea = currents()
+    for name in "1.nc", "2.nc":
+        sea.to_netcdf(name)
+    whole = xr.open_mfdataset(["1.nc", "2.nc"], combine="nested", concat_dim="time")
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="2.nc changed while it was being read"):
+        bw.census(whole.isel(time=slice(9)), processes=1)
+
+
 def test_it_is_watched_beside_a_cluster_of_dask_too(script):
     currents()
     job = script("""

@@ -1,0 +1,15 @@
+# The census of a slice was refused if its store grew meanwhile
+
+Group: input. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md), which brought it.
+
+**How it showed.** A day was appended to a local store while the census copied its first week. It was refused as changed, though it had given the right catalog before. So was a slice of a series whose last file was touched.
+
+**Cause.** All files beneath the Dataset were compared, whether or not the copy had read them.
+
+**Fix.** Of a local array, only the chunks that Zarr has asked for are compared with the listing. Of a series, only the files beneath the slice are watched.
+
+**Test.** `test_changed_input.py::test_what_lies_outside_the_slice_that_it_copies_may_grow`
+
+**Cost.** The listing of each local array is kept in memory during the copy. A remote array still may not grow meanwhile.
