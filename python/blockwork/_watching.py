@@ -1,9 +1,11 @@
 """Watches input that the script's own process reads, which no job does: for a copy, or for a mean before the job."""
 
 import contextlib
+import functools
 import os
+import threading
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from . import _identity, _stamps
@@ -11,6 +13,9 @@ from ._errors import BadInput
 from ._retries import repeated_async
 
 _DOCUMENTS = "zarr.json", ".zarray"
+
+_guards: dict[type, tuple[Callable, list[Callable]]] = {}  # by a class of stores, its plain `get` and what wraps that
+_lock = threading.Lock()
 
 
 def _local_files(path: str) -> dict[str, tuple[int, ...]]:
@@ -67,6 +72,24 @@ def _changed(array: Any) -> BadInput:
     return BadInput(f"{_name_of(array)} changed while it was being read: open it again, and start a new job")
 
 
+@contextlib.contextmanager
+def _guarding(kind: type, guarded: Callable) -> Iterator[None]:
+    """Wraps the `get` of a class of stores. Threads may begin and end that in any order."""
+    def change(wrappers_by: Callable[[list, Callable], None]) -> None:
+        with _lock:
+            get, wrappers = _guards.setdefault(kind, (kind.get, []))
+            wrappers_by(wrappers, guarded)
+            kind.get = functools.reduce(lambda inner, wrapper: wrapper(inner), wrappers, get)
+            if not wrappers:
+                del _guards[kind]
+
+    change(list.append)
+    try:
+        yield
+    finally:
+        change(list.remove)
+
+
 class Watch:
     """Of the files and stores beneath some lazy arrays, from when each is first read.
 
@@ -95,8 +118,7 @@ class Watch:
                 kinds.add(next(kind for kind in type(store).__mro__ if "get" in vars(kind)))
         with contextlib.ExitStack() as guards:
             for kind in kinds:  # and not the store itself, which Dask may pickle
-                guards.callback(setattr, kind, "get", kind.get)
-                kind.get = self._guarded(kind.get)
+                guards.enter_context(_guarding(kind, self._guarded))
             yield
 
     def _add(self, array: Any, store: Any) -> None:

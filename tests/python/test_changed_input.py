@@ -16,6 +16,7 @@ import pytest
 import xarray as xr
 import zarr
 from blockwork import _census_copy, _openings
+from blockwork._watching import Watch
 from blockwork._xarray import Files
 from web_server import serving
 
@@ -557,6 +558,17 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
         """)
     done = subprocess.run([sys.executable, job], capture_output=True, text=True)
     assert int(done.stdout) > 0 and done.returncode == 2 and "changed while it was" in done.stderr, done.stderr
+
+
+def test_two_copies_are_watched_though_the_first_to_begin_ends_first():
+    u, plain_get = currents().u.data, zarr.storage.LocalStore.get
+    with contextlib.ExitStack() as first:  # as in two threads
+        first.enter_context(Watch(lists_remote=False).reading([u]))
+        with Watch(lists_remote=False).reading([u]):
+            first.close()
+            with out_of_sight(), pytest.raises(bw.BadInput, match="changed"):
+                u[0].compute()
+    assert zarr.storage.LocalStore.get is plain_get
 
 
 def test_nor_is_a_store_copied_that_is_away_all_along():
