@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 393 bugs, 380 are fixed and 13 are open.
+Of 394 bugs, 381 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -77,6 +77,7 @@ Of 393 bugs, 380 are fixed and 13 are open.
 | [A seam was missed if the sampled rows lacked coordinates](census-misses-a-seam-outside-its-sample.md) | wrong answer | 2 | fixed |
 | [The census of a Dataset guessed what xarray had lost](census-of-a-dataset-guesses-what-it-has-lost.md) | wrong answer | 2 | fixed |
 | [The census of a changed Dataset took unmasked land for water](census-of-a-dataset-takes-land-for-water.md) | wrong answer | 2 | fixed |
+| [The census of a Dataset that was persisted on a cluster never began](census-of-a-persisted-dataset-hangs.md) | hang | 2 | fixed |
 | [The census passed a reversed grid whose longitudes had been wrapped or rounded](census-of-a-reversed-grid-with-wrapped-longitudes.md) | wrong answer | 2 | fixed |
 | [The census of a slice was refused if its store grew meanwhile](census-of-a-slice-of-a-growing-store-is-refused.md) | broken promise | 2 | fixed |
 | [A chunk that was out of sight was still land, if Zarr read it or the array was not declared](chunk-out-of-sight-is-land-by-another-route.md) | wrong answer | 2 | fixed |

@@ -45,6 +45,7 @@ def _files_behind(variable: Any, name: str) -> list[str]:
     for chunk in range(len(variable.chunks[0])):
         key, steps = (variable.data.name, chunk) + (0,) * (variable.ndim - 1), []
         while needs[key]:
+            require(len(steps) < 3)  # a chunk that was persisted on a cluster depends on itself
             steps.append(key[0].split("-")[0])
             (key,) = needs[key]
         roots += [key] if key not in roots[-1:] else []

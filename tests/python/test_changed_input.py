@@ -556,7 +556,7 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
                 Description.write = write
                 bw.census(part, processes=1)
         """)
-    done = subprocess.run([sys.executable, job], capture_output=True, text=True)
+    done = subprocess.run([sys.executable, job], capture_output=True, text=True, timeout=300)
     assert int(done.stdout) > 0 and done.returncode == 2 and "changed while it was" in done.stderr, done.stderr
 
 
