@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 394 bugs, 381 are fixed and 13 are open.
+Of 396 bugs, 383 are fixed and 13 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -71,6 +71,7 @@ Of 394 bugs, 381 are fixed and 13 are open.
 | [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
 | [A few seconds of 503s failed a job whose store was read by fsspec](503s-fail-a-job-that-fsspec-reads.md) | broken promise | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
+| [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A large array on a web server was not watched](brief-404s-become-land-in-a-large-web-store.md) | wrong answer | 2 | fixed |
 | [Beside a cluster of Dask, the census copied a store that was away as land](census-beside-a-dask-cluster-copies-land.md) | wrong answer | 2 | fixed |
@@ -98,6 +99,7 @@ Of 394 bugs, 381 are fixed and 13 are open.
 | [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |
 | [A callback's own read of declared remote input took another version](values-of-declared-remote-input-are-of-another-version.md) | wrong answer | 2 | fixed |
 | [A variable behind two links was read from the wrong file](variable-behind-a-soft-link-is-read-from-the-wrong-file.md) | wrong answer | 2 | fixed |
+| [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
 | [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |

@@ -8,6 +8,7 @@ from its v. So fields from different files go into different files again, each w
 
 import concurrent.futures
 import contextlib
+import functools
 import os
 import re
 import sys
@@ -20,6 +21,7 @@ import numpy as np
 from . import _urls
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
+from ._retries import repeated
 
 # The names that the census looks for by itself: see docs/spec/grids.md.
 VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
@@ -183,7 +185,7 @@ class Description:
                 if with_fields or name not in self._fields:
                     with _reading_here(variable) as read:
                         for index in _slices(variable.shape):
-                            stored[index] = form.pack(read(variable[index]))
+                            stored[index] = form.pack(repeated(functools.partial(read, variable[index])))
 
 
 @contextlib.contextmanager

@@ -18,6 +18,7 @@ import numpy as np
 from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _versions
 from ._errors import BadInput
 from ._packing import PACKING
+from ._retries import repeated
 from ._watching import Watch
 from ._xarray import Files
 
@@ -131,7 +132,7 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
     def points(source: Any) -> np.ndarray:
         x, y = (source.variables[name] for name in names)
         first = (0,) * (x.ndim - 2)
-        return x[first].values.astype(float) + 1j * y[first].values
+        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values)
 
     names = model.coordinate_names()
     if dataset.variables[names[0]].ndim < 2 or min((ours := points(dataset)).shape) < 2:
@@ -188,7 +189,7 @@ def _cells_on(land: Any, plane: Any) -> np.ndarray:
 def _refuse_lost_land(dataset: Any, field: Any, description: _census_copy.Description) -> None:
     """xarray gives a value to land that it does not mask, and after arithmetic nothing says which value that is."""
     is_computed = "dtype" not in field.encoding
-    plane = field[(0,) * (field.ndim - 2)].compute()
+    plane = repeated(field[(0,) * (field.ndim - 2)].compute)
     ours = plane.values
     if is_computed and field.dtype.kind == "f" and (abs(ours[np.isfinite(ours)]) > _LEAST_FILL).any():
         raise BadInput(f"xarray does not mask the land of {field.name}, which holds a fill value. Pass the paths "

@@ -25,6 +25,7 @@ import numpy as np
 from . import _fields
 from ._datasets import selection_of
 from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
+from ._retries import repeated
 
 Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
 Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they are known
@@ -218,7 +219,8 @@ class Translator:
             # The pool's threads must have ended before the workers are forked.
             with (self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]),
                   concurrent.futures.ThreadPoolExecutor(self._thread_count()) as pool):
-                chunks = dask.threaded.get(dask.array.optimize(self._graph_for(name), keys), keys, pool=pool)
+                graph = dask.array.optimize(self._graph_for(name), keys)
+                chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
             self._computed[name] = dict(zip(keys, map(np.asarray, chunks)))
 
     def _thread_count(self) -> int:

@@ -1,6 +1,7 @@
 """Repeats a request of fsspec or urllib that has met a passing fault, for as long as the engine would its own."""
 
 import asyncio
+import gc
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -46,7 +47,11 @@ def repeated(ask: Callable[[], Any]) -> Any:
         try:
             return ask()
         except Exception as error:
-            time.sleep(_next_pause(error, pauses))
+            pause = _next_pause(error, pauses)
+        # The attempt may have left a file of HDF5 half open. If fsspec's thread collected that, it would wait for
+        # h5py's lock, which the next attempt holds while it waits for that thread.
+        gc.collect()
+        time.sleep(pause)
 
 
 async def repeated_async(ask: Callable[[], Awaitable]) -> Any:

@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import types
+import weakref
 
 import blockwork as bw
 import numpy as np
@@ -15,7 +16,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _census_copy, _openings
+from blockwork import _census_copy, _openings, _retries
 from blockwork._watching import Watch
 from blockwork._xarray import Files
 from web_server import serving
@@ -634,3 +635,51 @@ def test_503s_do_not_fail_a_job_whose_store_fsspec_reads(tmp_path, script, monke
     with serving(tmp_path, fault=lambda path: 503 if "sst/c/" in path and next(asked) % 4 < 3 else None) as url:
         done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
     assert done.stdout == ("3.0\n" if field == "sst" else "1.0\n"), done.stderr
+
+
+def test_what_a_failed_attempt_has_left_is_collected_before_the_next(monkeypatch):
+    """Or else fsspec's thread may close a file of HDF5, while this one holds h5py's lock and waits for it."""
+    def attempt():
+        if left:
+            return left[0]()
+        half_open = xr.Dataset()
+        half_open.attrs["itself"] = half_open
+        left.append(weakref.ref(half_open))
+        raise ConnectionError
+
+    left = []
+    monkeypatch.setattr(_retries, "_pauses_seconds", lambda: [0])
+    gc.disable()
+    try:
+        assert _retries.repeated(attempt) is None
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("call", ["len(bw.census(sea, processes=1))",
+                                  "bw.reduce(sea.u - sea.u.mean('time'), 'max', processes=1)"], ids=["copy", "mean"])
+def test_nor_does_a_503_fail_the_scripts_own_read_of_a_file(tmp_path, script, monkeypatch, call):
+    def fault(_):
+        with contextlib.suppress(FileNotFoundError):
+            os.remove("fail once")
+            return 503
+
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "60")
+    currents().to_netcdf("a.nc", engine="netcdf4")
+    job = script(f"""
+        import os, sys, fsspec, xarray as xr, blockwork as bw
+
+        def fail_once(part):
+            if part.size and not os.path.exists("has failed"):
+                open("has failed", "w"), open("fail once", "w")
+                file.fs.cat_file(file.path)
+            return part
+
+        file = fsspec.open(sys.argv[1], headers={{"Authorization": "Bearer x"}}).open()
+        sea = xr.open_dataset(file, engine="h5netcdf", chunks={{}})
+        sea["u"] = sea.u.copy(data=sea.u.data.map_blocks(fail_once, meta=sea.u.data._meta))
+        print({call} > 0)
+        """)
+    with serving(tmp_path, fault=fault) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.nc"], capture_output=True, text=True)
+    assert "True" in done.stdout and os.path.exists("has failed"), done.stderr
