@@ -15,3 +15,5 @@ It misses a chunk that stays away until the worker's last callback has ended. If
 **To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script.
 
 **Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job`
+
+**Review.** A tester had three workers fill a sparse store, while each also read the whole of it. That was not refused.

@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, its last case
 
+**Review.** A tester reran the case that was found, which passed.
+
 **Cost.** That of the other fix.

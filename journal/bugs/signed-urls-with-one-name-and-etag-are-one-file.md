@@ -13,4 +13,6 @@ Such a URL that xarray has opened is read by xarray's own library, with its own 
 
 **Test.** `test_changed_input.py::test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file`, `test_nor_are_they_in_jobs`
 
+**Review.** A tester ran a job and a census on a link with `Expires` and `Signature` that xarray had opened. The answers were those from before the fix, and the job's directory did not hold the signature.
+
 **Cost.** Once such a link has been opened with a renewed signature, variables from the earlier opening must be opened again.
