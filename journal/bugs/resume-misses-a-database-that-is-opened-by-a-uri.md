@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming.py::test_a_database_that_a_callback_opens_by_a_uri_counts`
 
+**Review.** A tester opened databases in memory, a temporary one, a new one, and one by `file://localhost`. Each job ran. No resume was tried.
+
 **Cost.** None.
