@@ -6,6 +6,7 @@ import time
 import pytest
 from cluster import Cluster, alive
 from harness import send_signal, wait_until
+from outputs import Writing
 
 either_victim = pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
 # A firewall may let probes through and nothing else. Their answers must not keep a machine in the job.
@@ -60,6 +61,19 @@ def test_two_followers_lose_each_other(cluster, load, verdict):
     one, other = cluster.hosts_besides(cluster.coordinator())
     cluster.network.partition([one], [other], verdict=verdict)
     assert cluster.finish()["recoveries"] > 0
+
+
+def test_a_coordinator_that_waits_for_a_second_store_gives_way_to_two_that_cannot_reach_it(cluster):
+    """It hears half of the machines that were announced, so by their count it is no minority."""
+    first, second, spare = cluster.build(Writing(flaw="one-off"))
+    del cluster.machines[spare.name]
+    cluster.network.partition([first.host], [second.host, spare.host])
+    first.start()
+    cluster.wait_for(lambda status: status["state"] == "paused")
+    second.start()
+    spare.start()
+    cluster.machines[spare.name] = spare
+    assert cluster.finish()["coordinator"] != first.name
 
 
 def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_reaches(cluster, load):

@@ -152,7 +152,8 @@ void LeaderElection::challenge_other_side(Duration wait) {
       (is_in_sample_ && std::ranges::any_of(record.view->members, is_here, &Member::node));
   const std::size_t machines =
       std::max<std::size_t>(context_.settings.machines, record.view->members.size());
-  if (!is_known && (is_paused || 2 * std::size_t{status.heard} < machines) &&
+  const bool needs_others = is_paused || status.awaits_second_store;
+  if (!is_known && (needs_others || 2 * std::size_t{status.heard} < machines) &&
       time_since_heard() > context_.timeouts().first_contact() + wait)
     return make_address_known();
   if (!is_in_sample_ && !is_outsider) return;
