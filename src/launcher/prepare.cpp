@@ -321,6 +321,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   JobFile file = describe_job(options, handover);
   if (file.node) warn_of_ignored_options(options, file);
   Settings settings = settings_for(options, file);
+  settings.may_be_last_survivor = file.first_node && file.machines == 2 && !plan.rereadable;
   check_plan(plan, settings);
   check_limits(file);
   check_memory(plan, options, file);

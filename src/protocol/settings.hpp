@@ -40,8 +40,13 @@ struct Settings {
   Timeouts timeouts{};
   // This much of the output in flight hides the round trips without flooding a replica's link.
   std::uint64_t output_window_bytes = std::uint64_t{32} << 20;
+  // For a program's later job whose input is not re-readable, if only two machines survived the job
+  // before. One that has died since must not stop the program, any more than if it had died then.
+  bool may_be_last_survivor = false;
 
   bool has_relays() const { return machines > relay_width; }
+  // Whether a machine that begins the job alone goes ahead, and keeps one replica.
+  bool may_begin_alone() const { return machines == 1 || may_be_last_survivor; }
 };
 
 }  // namespace bw

@@ -221,6 +221,27 @@ for gate in "first", "second":
     assert survivor.wait() == 0, survivor.stderr
 
 
+def test_a_death_between_two_jobs_does_not_leave_the_second_waiting_for_a_store(jobs):
+    (jobs.folder / "analysis.py").write_text("""
+import os, pathlib, time, blockwork as bw
+for _ in range(2):
+    job = bw.Job(blocks=2)
+    job.load(lambda: 1)
+    total = job.merge(int, lambda a, b: a + b)
+    total = job.run().get(total)
+    while not os.path.exists("go"):
+        pathlib.Path(f"between-{os.getpid()}").touch()
+        time.sleep(0.02)
+print(total)
+""")
+    nodes = start_nodes(jobs, "ab")
+    pid = int(wait_until(lambda: next(jobs.folder.glob("between-*"), None), "the first job").name.split("-")[1])
+    victim, survivor = sorted(nodes, key=lambda node: pid in node.processes())
+    victim.kill()
+    (jobs.folder / "go").touch()
+    assert survivor.wait() == 0 and survivor.stdout == "2\n", survivor.stderr
+
+
 def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")

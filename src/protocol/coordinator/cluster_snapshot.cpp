@@ -60,7 +60,7 @@ bool ClusterSnapshot::is_any_present(const std::function<bool(const Heartbeat&)>
 // all machines but one must not replace a commit that has two replicas.
 std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
   if (targets >= 2) return 2;
-  return view.members.size() == 1 && settings.machines == 1 ? targets : 0;
+  return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
 }
 
 bool ClusterSnapshot::is_commit_at_risk() const {

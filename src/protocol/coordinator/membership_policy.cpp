@@ -22,7 +22,7 @@ bool may_start(const ClusterSnapshot& cluster) {
 // commit. So it is not loaded while that commit cannot be made. Once it has been loaded, nothing is
 // gained by waiting.
 bool could_not_save_input(const ClusterSnapshot& cluster, const View& first) {
-  if (cluster.plan.rereadable || cluster.settings.machines == 1) return false;
+  if (cluster.plan.rereadable || cluster.settings.may_begin_alone()) return false;
   return std::ranges::count_if(first.members, [&](const Member& member) {
            return cluster.detector.peers().at(member.node.name).heartbeat->takes_replicas;
          }) < 2;
