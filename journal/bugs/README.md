@@ -5,12 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 396 bugs, 383 are fixed and 13 are open.
+Of 399 bugs, 385 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [Input that is not re-readable is still loaded where it cannot be saved](input-is-still-loaded-where-it-cannot-be-saved.md) | broken promise | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -25,6 +26,7 @@ Of 396 bugs, 383 are fixed and 13 are open.
 | [Machines that were up before their ledger, after a loss of power, deleted the commit](power-loss-and-a-late-ledger-delete-the-commit.md) | lost data | 1 | fixed |
 | [A job on a reused ledger exited with 0, and left the earlier job's catalog](reused-ledger-keeps-the-earlier-output.md) | wrong answer | 1 | fixed |
 | [A killed launcher's marker made a machine's own disk look shared](stale-marker-makes-a-disk-look-shared.md) | lost data | 1 | fixed |
+| [One death between two jobs stopped a script on two machines](a-death-between-two-jobs-stops-a-script.md) | hang | 2 | fixed |
 | [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
 | [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
@@ -44,6 +46,7 @@ Of 396 bugs, 383 are fixed and 13 are open.
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
+| [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
 
 ## Missing or changed input is never taken for data
 

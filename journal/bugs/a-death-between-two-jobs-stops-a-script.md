@@ -13,4 +13,6 @@ A script's first job still waits, and so does a later one that expects three or 
 
 **Test.** `test_several_jobs.py::test_a_death_between_two_jobs_does_not_leave_the_second_waiting_for_a_store`
 
+**Review.** None by another. Its author ran four scripts on two machines through 57 random faults, and no promise was broken.
+
 **Cost.** That input has one copy until another machine joins, also if the other was only late. With one machine, no job can keep both promise 7 and promise 29.

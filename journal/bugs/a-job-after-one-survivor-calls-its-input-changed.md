@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_several_jobs.py::test_a_job_that_one_survivor_begins_still_stamps_files_by_their_contents`
 
+**Review.** A tester read it, and ran its test and the script that first showed it.
+
 **Cost.** A lone survivor goes on hashing input that may be a copy.

@@ -15,4 +15,6 @@ The one replica is still written. It replaces no commit with two, and it keeps i
 
 **Test.** `test_several_jobs.py::test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving`
 
+**Review.** A tester read it, and ran its test. A death just after the first job, and not within it, [still stopped the script](a-death-between-two-jobs-stops-a-script.md).
+
 **Cost.** None.

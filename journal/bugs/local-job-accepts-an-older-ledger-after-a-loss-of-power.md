@@ -12,4 +12,6 @@ Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
 **Test.** `test_s3_ledger.py::test_an_older_ledger_is_refused_without_the_files_that_were_never_synced`
 
+**Review.** A tester read it, and ran its test. Twelve local jobs with a ledger in a bucket ended well.
+
 **Cost.** In such a job, one synced file for each commit that the launcher sees. The nodes do not wait for it.

@@ -12,4 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_one_machine_that_has_caught_up_after_sigterm_says_that_it_has_saved`
 
+**Review.** A tester read it, and ran its test.
+
 **Cost.** None.

@@ -12,5 +12,7 @@ Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
 **Test.** `test_operator.py::test_a_restored_ledger_is_refused_without_the_files_that_were_never_synced`. The path of a machine that joins through a peer has no test.
 
+**Review.** A tester killed machines at random, emptied their unsynced copies, and resumed them, also after `--from-start`. The right ledger was never refused.
+
 **Cost.** A small file is synced up to twice a second on each machine, outside the node. On a slow disk, the launcher's display and its answer to a signal lag by that much.
 A commit that no launcher had seen yet is still unknown, and a job on local machines syncs no copy.

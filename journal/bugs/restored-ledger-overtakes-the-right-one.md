@@ -13,4 +13,8 @@ That also covers a job that finished without a commit. A running launcher makes 
 
 **Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it`, and `lineage_test.cpp`.
 
+**Review.** A tester looked for a false "the ledger has gone back", and saw none. Six jobs on two to four machines with etcd, which committed in every round, met over 100 faults:
+kills, pauses, cuts, lost answers of the ledger, emptied copies of the record, and `--from-start` on some machines. Machines that had been down during `restart` or `--from-start` joined again.
+A restored ledger was refused, accepted with `--from-start`, and resumed after that. Thirteen trials of the check of the promises, with 139 faults, broke none.
+
 **Cost.** The record's format has changed, and it grows by 16 bytes for each coordinator that saves something, up to 1,024 of them. For a machine that was away for longer than that, only the count is compared.

@@ -7,6 +7,7 @@ import disks
 import pytest
 from cluster import Cluster, alive
 from harness import wait_until
+from outputs import Writing
 from shim import FOR_EVER
 
 
@@ -141,3 +142,15 @@ def test_a_disk_that_never_answers(cluster, drill, victim):
     victim(cluster).shim.slow_syncs(FOR_EVER, "/pack")
     assert cluster.finish()["recoveries"] > 0
     assert cluster.events("store-stalled")
+
+
+@pytest.mark.known_issue("input-is-still-loaded-where-it-cannot-be-saved")
+def test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input(cluster):
+    _, full = cluster.build(Writing(flaw="one-off"), 2)
+    full.start()
+    cluster.coordinator()
+    full.kill()
+    full.host.fill_disk()
+    cluster.start().release()
+    wait_until(lambda: cluster.events("store-failing"), "the full disk to be noticed")
+    assert not wait_until(cluster.status, "a status")["machines"], "input was loaded that only one machine can save"

@@ -81,6 +81,21 @@ def test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input(jobs, start_
     node.wait_for(lambda status: status["committed_round"] is not None)
 
 
+@pytest.mark.known_issue("input-is-still-loaded-where-it-cannot-be-saved")
+def test_nor_does_one_that_starts_the_job_again_alone(jobs, start_node):
+    (record := jobs.folder / "record").mkdir()
+    (record / "hold").touch()
+    command = words(BLOCKWORK.parent / "audit_job", record, "1000 one-off")
+    ash, birch = (start_node(name, command, machines=2) for name in NAMES[:2])
+    wait_until(lambda: ", committed" in ash.stderr, "the launcher to see a commit")
+    ash.kill()
+    birch.kill()
+    again = jobs.spawn([BLOCKWORK, "resume", ash.dir, "--from-start"], ash.dir)
+    status = again.wait_for(lambda status: "not re-readable" in status.get("reason", "") or (
+        status["state"] == "running" and status["round"] > 0 and status["committed_round"] is None))
+    assert status["state"] == "paused", "rounds ran on input that only one machine has"
+
+
 def test_a_rehearsed_death_strikes_a_machine_that_has_no_blocks(jobs, start_node):
     """m2 does not get the one block, and only a machine's own launcher can kill it."""
     command = [BLOCKWORK, *"drill --blocks 1,1,1 --rounds 100000000 --kill m2@5".split()]
