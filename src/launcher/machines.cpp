@@ -56,6 +56,7 @@ Machines::Machines(const JobDir& dir, const JobFile& file, const detail::Plan& p
         .log = dir.log(name),
         .dependencies = dir.dependencies(),
         .pids = pids_.all().subspan(i * each, each),
+        .launch_tag = launch_tag_,
         .log_claims = log_claims_.all(),
         .first_worker = i * file.processes,
         .profiles = &profiles_,
@@ -85,7 +86,9 @@ Machines::~Machines() {
   const Clock::time_point deadline = Clock::now() + Timeouts::role_timeout;
   while (end_strays([](pid_t) { return false; }) && Clock::now() < deadline)
     std::this_thread::sleep_for(Timeouts::lock_poll);
-  if (sweeper_ != 0 && kill(sweeper_, SIGKILL) == 0) wait_for(sweeper_);
+  // The program may have reaped it, and its id may be another's by now.
+  if (sweeper_ != 0 && waitpid(sweeper_, nullptr, WNOHANG) == 0 && kill(sweeper_, SIGKILL) == 0)
+    wait_for(sweeper_);
   prctl(PR_SET_CHILD_SUBREAPER, was_reaper_);
 }
 
@@ -123,19 +126,23 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
     for (Machine& machine : machines_) {
       machine.node = spawn(kept, [&] { run_node(job, machine.setup, theirs.get()); });
     }
-    sweeper_ = start_sweeper(pids_.all());
+    sweeper_ = start_sweeper(launch_tag_, are_nodes_killed_[0]);
   };
   job.plan.around_forks ? job.plan.around_forks(fork_nodes) : fork_nodes();
+  sweeper_gauge_.emplace(sweeper_);
   sampler_.emplace(profiles_, machines_.size(), job.plan.steps.size());
   measure_memory();
 }
 
 // The launcher measures the memory of the nodes, since that can take so long that a node would miss
-// heartbeats. The launcher's own memory is charged to the local machines in equal parts.
+// heartbeats. The launcher's own memory is charged to the local machines in equal parts, and so is
+// the sweeper's share of the same pages.
 void Machines::measure_memory() {
   const Clock::time_point start = Clock::now();
-  if (!events_ || start < next_measurement_) return;
-  const std::uint64_t own_bytes = launcher_gauge_.read(*machines_.front().setup.memory).bytes;
+  if (!sweeper_gauge_ || start < next_measurement_) return;
+  const MachineMemory& first = *machines_.front().setup.memory;
+  const std::uint64_t own_bytes =
+      launcher_gauge_.read(first).bytes + sweeper_gauge_->read(first).bytes;
   for (Machine& machine : machines_) {
     if (machine.node == 0) continue;
     const MachineMemory& memory = *machine.setup.memory;
@@ -272,6 +279,7 @@ void Machines::kill_all() {
   for (const Machine& machine : machines_) {
     if (machine.node != 0) kill(machine.node, SIGKILL);  // its workers follow
   }
+  are_nodes_killed_[0] = true;
 }
 
 }  // namespace bw

@@ -67,7 +67,10 @@ class Machines {
   Fd events_;
   Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
   int was_reaper_ = 0;
+  std::uint64_t launch_tag_ = random_number();
   pid_t sweeper_ = 0;  // see start_sweeper
+  std::optional<ProcessGauge> sweeper_gauge_;
+  SharedArray<std::atomic<bool>> are_nodes_killed_{1};
 };
 
 }  // namespace bw

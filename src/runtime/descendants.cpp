@@ -9,7 +9,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <set>
 #include <sstream>
 #include <thread>
 
@@ -20,19 +19,26 @@
 namespace bw {
 namespace {
 
-// A worker leaves its id in a limit that Linux does not enforce, which passes through every fork
-// and exec. A process group would do as much, but would hide the worker from Ctrl-Z.
-constexpr rlim_t first_mark = rlim_t{1} << 40;
-constexpr rlim_t marks = rlim_t{1} << 31;
+// A worker leaves a mark in a limit that Linux does not enforce, which passes through every fork
+// and exec. A process group would do as much, but would hide the worker from Ctrl-Z. The mark has
+// the worker's id in its low bits. Ids are used again, so the launch's random tag lies above it.
+constexpr rlim_t first_mark = rlim_t{1} << 62;
+constexpr rlim_t process_ids = rlim_t{1} << 22;
+constexpr rlim_t tags = rlim_t{1} << 39;
 
 pid_t this_worker = 0;
 thread_local pid_t forking_thread = 0;
 
-std::optional<pid_t> worker_of(pid_t process) {
+std::optional<rlim_t> mark_of(pid_t process) {
   rlimit limit{};
-  if (prlimit(process, RLIMIT_LOCKS, nullptr, &limit) != 0 || limit.rlim_cur - first_mark >= marks)
-    return std::nullopt;
-  return static_cast<pid_t>(limit.rlim_cur - first_mark);
+  if (prlimit(process, RLIMIT_LOCKS, nullptr, &limit) != 0) return std::nullopt;
+  const rlim_t mark = limit.rlim_cur - first_mark;
+  return mark < tags * process_ids ? std::optional(mark) : std::nullopt;
+}
+
+std::optional<pid_t> worker_of(pid_t process) {
+  const std::optional<rlim_t> mark = mark_of(process);
+  return mark ? std::optional(static_cast<pid_t>(*mark % process_ids)) : std::nullopt;
 }
 
 // This grows whenever a child is reaped, since each has had some page faults.
@@ -73,26 +79,23 @@ void after_fork_in_child() {
   if (forking_thread == this_worker) prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
-// Returns whether there were any, since they may have forked meanwhile. A worker in a container may
-// have the same id as one of ours.
-bool kill_descendants_of(const std::set<pid_t>& workers) {
+// Signals the launch's workers and all that descends from them. Returns whether any was alive.
+bool signal_launch(std::uint64_t tag, int signal) {
   std::error_code ignored;
-  const fs::path own_ids = fs::read_symlink("/proc/self/ns/pid", ignored);
-  bool has_killed = false;
+  bool is_any_alive = false;
   for (const auto& entry : fs::directory_iterator("/proc", ignored)) {
     const auto process =
         static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    if (process <= 0 || process == getpid() || !workers.contains(worker_of(process).value_or(-1)))
-      continue;
-    if (fs::read_symlink(entry.path() / "ns/pid", ignored) != own_ids) continue;
-    has_killed |= thread_state(process, process) != 'Z' && kill(process, SIGKILL) == 0;
+    const std::optional<rlim_t> mark = process > 0 ? mark_of(process) : std::nullopt;
+    if (!mark || *mark / process_ids != tag % tags) continue;
+    is_any_alive |= kill(process, signal) == 0 && thread_state(process, process) != 'Z';
   }
-  return has_killed;
+  return is_any_alive;
 }
 
 }  // namespace
 
-pid_t start_sweeper(std::span<const std::atomic<pid_t>> pids) {
+pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed) {
   const pid_t launcher = getpid();
   return spawn({}, [&] {
     prctl(PR_SET_NAME, "bw-sweeper");  // so that it is not killed by the launcher's name
@@ -103,20 +106,23 @@ pid_t start_sweeper(std::span<const std::atomic<pid_t>> pids) {
     close_descriptors(0);              // nobody must wait for it to close a pipe or a file
     // The signal comes when the thread that forked ends, which may be before its process does.
     const timespec patience{.tv_sec = 1, .tv_nsec = 0};
-    while (getppid() == launcher) sigtimedwait(&all, nullptr, &patience);
-    const std::set<pid_t> workers(pids.begin(), pids.end());
+    while (getppid() == launcher) {
+      sigtimedwait(&all, nullptr, &patience);
+      if (are_nodes_killed && !signal_launch(tag, 0)) _exit(0);
+    }
+    // Those that it kills may have forked meanwhile.
     const Clock::time_point deadline = Clock::now() + Timeouts::role_stall_timeout;
-    while (kill_descendants_of(workers) && Clock::now() < deadline)
+    while (signal_launch(tag, SIGKILL) && Clock::now() < deadline)
       std::this_thread::sleep_for(Timeouts::lock_poll);
     _exit(0);
   });
 }
 
-void take_charge_of_descendants() {
+void take_charge_of_descendants(std::uint64_t tag) {
   this_worker = getpid();
   rlimit limit{};
   getrlimit(RLIMIT_LOCKS, &limit);
-  limit.rlim_cur = first_mark + this_worker;
+  limit.rlim_cur = first_mark + tag % tags * process_ids + this_worker;
   setrlimit(RLIMIT_LOCKS, &limit);
   // Unlike an ignored signal, a handler does not pass to another program.
   std::signal(SIGTERM, on_sigterm);

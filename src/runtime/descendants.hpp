@@ -5,13 +5,13 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
-#include <span>
 
 namespace bw {
 
-// Every worker calls this first.
-void take_charge_of_descendants();
+// Every worker calls this first. `tag` is a random number that the workers of one launch share.
+void take_charge_of_descendants(std::uint64_t tag);
 
 // A worker calls this now and then, between callbacks. A child that was reaped before the last two
 // calls is not taken to have been ended by a SIGTERM that comes now.
@@ -24,8 +24,9 @@ bool is_in_worker();  // or in a process that one has forked
 bool end_strays(const std::function<bool(pid_t worker)>& is_live);
 
 // A launcher that is killed cannot call that. So this forks a process which waits for the caller's
-// death, and then kills all that descends from the workers in `pids`, which is shared memory.
-// Otherwise the caller must kill and reap it.
-pid_t start_sweeper(std::span<const std::atomic<pid_t>> pids);
+// death, and then kills all that descends from workers with that tag. Otherwise the caller must
+// kill and reap it. Once the flag in shared memory is set, it ends when there is nothing left to
+// kill, since `finish` may wait for all of the launcher's children.
+pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed);
 
 }  // namespace bw

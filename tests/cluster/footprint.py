@@ -21,6 +21,11 @@ def _children(pid):
     return []
 
 
+def _is_sweeper(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/comm").read_bytes() == b"bw-sweeper\n"
+
+
 class Footprint:
     """Follows a launcher until it exits. Its local machines each bear an equal part of it."""
 
@@ -31,7 +36,11 @@ class Footprint:
 
     def _follow(self, process, machines):
         while process.returncode is None and (launcher := _size(process.pid)):
-            for node in _children(process.pid):
+            nodes = _children(process.pid)
+            for sweeper in list(filter(_is_sweeper, nodes)):  # it has a share of the launcher's pages
+                launcher += _size(sweeper)
+                nodes.remove(sweeper)
+            for node in nodes:
                 size = launcher / machines + _size(node) + sum(map(_size, _children(node)))
                 self._peaks[node] = max(self._peaks[node], size)
             time.sleep(0.01)

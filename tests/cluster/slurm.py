@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import BLOCKWORK, TIMEOUT_SECONDS, children, process_table, send_signal, wait_until, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, process_table, send_signal, wait_until, words
 
 CONFIG = """
 ClusterName=test
@@ -121,7 +121,7 @@ class Slurm:
         while Path(f"/proc/{node_pid}/comm").read_text().strip() != "slurmstepd":
             node_pid = parents[node_pid]
         doomed = generation = [node_pid]
-        while generation := children(*generation):
+        while generation := [pid for pid, parent in parents.items() if parent in generation]:
             doomed = doomed + generation
         assert set(doomed) <= set(self.processes())
         send_signal([self._daemons[node].pid, *doomed], signal.SIGKILL)

@@ -1,7 +1,9 @@
 """What callbacks start, and what they leave behind."""
 
 import re
+import resource
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -154,3 +156,53 @@ job.run()
     wait_until(lambda: re.search(r"round [1-9]", job.stderr), "the launcher to show a round")
     send_signal([job.process.pid, *set(job.processes()) - {job.process.pid}, child], signal.SIGTERM)
     assert job.wait() == 1 and "set it back" not in job.stderr, job.stderr
+
+
+def test_finish_can_wait_for_all_children(jobs, script):
+    job = jobs.spawn([sys.executable, script("""
+import contextlib, os, subprocess
+import blockwork as bw
+def finish(result):
+    subprocess.Popen(["true"])
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.wait()
+job = bw.Job(blocks=1)
+job.load(lambda: 0)
+job.run(finish=finish)
+"""), "--dir", jobs.folder / "job"], jobs.folder / "job")
+    assert job.wait() == 0, job.stderr
+
+
+HELD_IN_FINISH = """
+import os, resource, subprocess, time
+import blockwork as bw
+def load():
+    subprocess.Popen(["sleep", "1000"])
+    return os.getpid(), resource.getrlimit(10)[0]  # RLIMIT_LOCKS
+def finish(result):
+    print(*result.get(worker), flush=True)
+    time.sleep(1000)
+job = bw.Job(blocks=1)
+job.load(load)
+worker = job.merge(lambda state: state, max)
+job.run(finish=finish)
+"""
+
+
+def test_a_launcher_that_is_killed_in_finish_takes_its_own_programs_with_it_and_no_others(jobs, script):
+    """Ids are used again, so the workers of two launches must differ in more than those."""
+    path, launchers, marks = script(HELD_IN_FINISH), [], []
+    for dir in jobs.folder / "a", jobs.folder / "b":
+        launchers.append(job := jobs.spawn([sys.executable, path, "--processes", "1", "--dir", dir], dir))
+        worker, mark = map(int, wait_until(lambda: job.stdout.endswith("\n") and job.stdout, "finish").split())
+        marks.append((worker, mark))
+    (first_worker, _), (second_worker, second_mark) = marks
+    namesake = subprocess.Popen(["sleep", "1000"])  # as if the second job's worker had had the id of the first's
+    try:
+        resource.prlimit(namesake.pid, 10, (second_mark - second_worker + first_worker, resource.RLIM_INFINITY))
+        launchers[0].process.kill()
+        wait_until(lambda: not launchers[0].processes(), "all its processes to end")
+    finally:
+        namesake.terminate()
+    assert namesake.wait() == -signal.SIGTERM

@@ -28,3 +28,18 @@ def test_arrays_wait_on_the_disk(jobs, script):
     peak = Footprint(job.process).peak_mb()
     assert job.wait() == 0, job.stderr
     assert json.loads(job.stdout)["spilled_bytes"] > 0 and peak <= 160
+
+
+def test_all_of_a_large_script_counts_against_the_limit(jobs, script):
+    job = jobs.start(script("""
+import numpy as np
+import blockwork as bw
+table = np.ones(400 << 17)
+job = bw.Job(blocks=300)
+job.load(lambda: np.ones(1 << 17), rereadable=True)
+job.merge(np.sum, max)
+job.run()
+"""), "--processes 1 --memory 560M", program=sys.executable)
+    peak = Footprint(job.process).peak_mb()
+    assert job.wait() == 0, job.stderr
+    assert peak <= 560

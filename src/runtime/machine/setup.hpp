@@ -74,6 +74,7 @@ struct MachineSetup {
   fs::path dependencies{};  // the host's DependencyFile
   // Shared with the launcher: the node's pid, then those of its present workers.
   std::span<std::atomic<pid_t>> pids;
+  std::uint64_t launch_tag = 0;  // see take_charge_of_descendants
   // Shared with every worker of the host, among which this machine's begin at `first_worker`.
   std::span<std::atomic<std::uint64_t>> log_claims;
   std::size_t first_worker = 0;
