@@ -14,7 +14,7 @@
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
-//   etcd-is-starting   until job.json is written: etcd/ and secret are ours, and hold nothing yet
+//   job-is-starting   until job.json is written: the ledger and secret are ours, and hold nothing
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores, each marked with the run that it serves
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
@@ -143,7 +143,7 @@ class JobDir {
   fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path input_note() const { return path_ / "noted-input"; }
   fs::path program_lock() const { return path_ / "program-lock"; }
-  fs::path etcd_is_starting() const { return path_ / "etcd-is-starting"; }
+  fs::path is_starting() const { return path_ / "job-is-starting"; }
   fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 

@@ -213,10 +213,10 @@ std::vector<std::string> comparable(std::vector<std::string> command) {
   return command;
 }
 
-// Starting etcd takes a second, and a launcher may have been killed in it.
-void remove_unborn_etcd(const JobDir& dir) {
-  if (dir.holds_job() || !storage::status_of(dir.etcd_is_starting())) return;
-  for (const fs::path& path : {dir.etcd(), dir.secret(), dir.etcd_is_starting()})
+// A launcher may have been killed, or have found the disk full, before it wrote job.json.
+void remove_unborn_job(const JobDir& dir) {
+  if (dir.holds_job() || !storage::status_of(dir.is_starting())) return;
+  for (const fs::path& path : {dir.etcd(), dir.ledger(), dir.secret(), dir.is_starting()})
     fs::remove_all(through_held(path));
 }
 
@@ -234,7 +234,7 @@ bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file,
   } else if (place.resumed && holds_job) {
     check_same_job(dir, file, in_doubt);
   } else {
-    remove_unborn_etcd(dir);
+    remove_unborn_job(dir);
     dir.check_unused();
   }
   for (const std::string& other : place.others_from_start) JobDir(other).mark_from_start();
@@ -344,7 +344,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
 
   // The ledger is checked before job.json is written, so that a mistake in its options leaves
   // nothing in the way of the next try.
-  if (file.own_etcd && !was_here_before) replace_file(dir.etcd_is_starting(), "", Durable::yes);
+  if (!file.node && !was_here_before)
+    replace_file(dir.is_starting(), "", file.own_etcd ? Durable::yes : Durable::no);
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
@@ -360,7 +361,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
     file.node_instances.push_back(instance.value);
   }
   write_job_file(dir, file, input_note, was_here_before);
-  if (file.own_etcd) fs::remove(through_held(dir.etcd_is_starting()));
+  if (!file.node) fs::remove(through_held(dir.is_starting()));
 
   return {.dir = std::move(dir),
           .file = file,
