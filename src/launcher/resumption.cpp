@@ -99,12 +99,20 @@ void hand_over_stores(const PreparedJob& job, const std::optional<Record>& recor
   }
 }
 
-// Whether the coordinator is a process that this machine had not heard of when it stopped.
-bool was_resumed_since(const std::optional<Record>& seen, const Record& record) {
+// Whether the coordinator is a process that this machine had not heard of when it stopped. It may
+// have died before it had copied any record. Then nobody has gone on while it is still a member.
+bool was_resumed_since(const PreparedJob& job, const std::optional<Record>& seen,
+                       const Record& record) {
+  if (!seen) {
+    return std::ranges::none_of(record.view->members, [&](const Member& member) {
+      return member.alive &&
+             std::ranges::count(job.file.node_instances, member.node.instance.value) > 0;
+    });
+  }
   const NodeInstanceId coordinator = record.view->coordinator.instance;
   const auto is_it = [&](const Member& member) { return member.node.instance == coordinator; };
-  return !seen || (seen->view->coordinator.instance != coordinator &&
-                   std::ranges::none_of(seen->view->members, is_it));
+  return seen->view->coordinator.instance != coordinator &&
+         std::ranges::none_of(seen->view->members, is_it);
 }
 
 // Launchers remove the staged pieces of a run that is over, so no block may keep what it has made.
@@ -133,7 +141,7 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   bool has_moved = false;
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
-    has_moved = is_running || (job.file.node && was_resumed_since(seen, record));
+    has_moved = is_running || (job.file.node && was_resumed_since(job, seen, record));
     return !has_moved && ask_to_start_over(record);
   });
   return !has_moved;

@@ -319,3 +319,25 @@ def test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it
     resumed = jobs.resume(ash)
     wait_until(lambda: resumed.process.poll() is not None or ", committed" in resumed.stderr, "it to end or to join")
     assert "the ledger has gone back" in resumed.stderr
+
+
+def test_from_start_acts_on_machines_that_died_before_they_had_copied_the_record(jobs, probe, nodes):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        for name in "last-record", "epoch-record":
+            (node.dir / name).unlink(missing_ok=True)
+    probe.clear("slow")
+    again = [jobs.resume(node, "--from-start") for node in nodes]
+    assert probe.answer() in [node.outcome().get("answer") for node in again]
+    assert starts_over(jobs) > 0
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("sync", [1, 2], ids=["of the secret", "of job.json"])
+def test_a_job_that_is_killed_before_it_has_described_itself_can_be_started_again(jobs, sync):
+    command = words("drill --rounds 4", LAYOUT, "--json --dir", jobs.folder / "job")
+    kill = words(f"strace -o /dev/null -e inject=fsync,fdatasync:signal=KILL:when={sync}")
+    subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert (jobs.folder / "job/ledger").exists() and not (jobs.folder / "job/job.json").exists()
+    assert jobs.spawn([BLOCKWORK, *command], jobs.folder / "job").outcome()["answer"] == drill_answer("--rounds 4")
