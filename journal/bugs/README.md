@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 399 bugs, 385 are fixed and 14 are open.
+Of 404 bugs, 390 are fixed and 14 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -357,7 +357,10 @@ Of 399 bugs, 385 are fixed and 14 are open.
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
+| [A `finish` that waited for all children never returned](finish-waits-for-the-sweeper.md) | hang | 3 | fixed |
+| [All machines ignored `--from-start` if none had a copy of the record](from-start-is-ignored-without-a-copy-of-the-record.md) | broken promise | 3 | fixed |
 | [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |
+| [A job that was killed before it had written `job.json` could not be started again](killed-before-job-json-is-written.md) | broken promise | 3 | fixed |
 | [A job that was killed while its etcd started could be neither run again nor resumed](killed-while-own-etcd-starts.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
@@ -367,6 +370,8 @@ Of 399 bugs, 385 are fixed and 14 are open.
 | [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
 | [A program with a static OpenMP hung in round 0](static-openmp-hangs-the-job.md) | hang | 3 | fixed |
 | [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | fixed |
+| [The sweeper of a killed launcher killed a worker of another job](sweeper-kills-a-worker-of-another-job.md) | broken promise | 3 | fixed |
+| [The sweeper's share of a script's memory was not counted](sweepers-memory-is-not-counted.md) | broken promise | 3 | fixed |
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |

@@ -12,4 +12,6 @@ Group: security. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_security.py::test_a_pipe_in_place_of_netcdfs_settings_hangs_nothing`
 
+**Review.** A tester read the change, and saw no fault in it.
+
 **Cost.** None. A pipe that is made between the check and the library's first use still hangs it.

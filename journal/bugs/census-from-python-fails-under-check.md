@@ -12,4 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_census_that_passes_the_check_gives_its_catalog`
 
+**Review.** A tester read the change and ran the first script again, which passes.
+
 **Cost.** None.

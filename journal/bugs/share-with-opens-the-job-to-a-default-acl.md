@@ -12,4 +12,6 @@ Group: security. Kind: security. Rank: 3. State: fixed.
 
 **Test.** `test_security.py::test_sharing_with_a_group_lets_in_nobody_whom_a_default_acl_names`
 
+**Review.** A tester read the change and ran the first script again, which passes. By reading, an empty directory loses its ACLs even if the group is then refused.
+
 **Cost.** None. The ACLs of NFS version 4 are not touched.

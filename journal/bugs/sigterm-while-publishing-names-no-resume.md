@@ -12,4 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_sigterm_while_a_job_is_published_names_the_command_that_resumes`
 
+**Review.** A tester read the change and ran the first script again, which passes. By reading, the handler would wait on a standard error that is a full pipe.
+
 **Cost.** None. The staging areas stay until the resume, and `--json` prints nothing for such a stop.

@@ -12,4 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_node.py::test_a_job_of_an_earlier_version_is_refused_and_not_waited_for`
 
+**Review.** A tester read the change and ran the first script again, which passes. By reading, a damaged `job.json` is not taken for an earlier version's.
+
 **Cost.** Three more small reads as a node starts.

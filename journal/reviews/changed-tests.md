@@ -434,3 +434,17 @@ A reviewer who wrote none of these read them. **The audit's checker accepts more
 | The order of the stages of `make test` | 4952682f | As strict. The same stages run with the same commands, and one that never ran still fails the whole. The timed tests no longer have compilers beside them, a load that no test asked for. Below 16 cores they never had. |
 | Three tests of a missing piece have input that is not re-readable | ad8cf2f3 | As strict. They demand the same failure where it is still promised, and three other tests demand the right output where the job now runs again. |
 | The simulator's `pauses.cpp` allows the wait for a second store | eb70748c | Looser only for that wait. It still needs a fault. A job that stays in it is excused by almost any fault of the network, though, which is how [a needless wait](../bugs/waiting-coordinator-keeps-out-two-that-could-begin.md) could pass. |
+
+## With the sweeper, and with lost pieces (2027-01-06)
+
+A reviewer who wrote none of these changes read them. The audit and the soak were not run. **Two helpers had become looser, and the reviewer mended them.** Nobody else has read those two mends.
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `children()` in `tests/cluster/harness.py` leaves out the sweeper and the samples' process | ca79a72b, a1a6d896 | As strict where it picks nodes and workers, and the check for processes that are left over does not use it. But `Slurm.kill_node` did, so those two outlived the node that it killed. **Mended:** it kills all descendants again. |
+| `children()` in `bench/harness.py` | the same | Right for picking and pausing machines. `watch_memory` now misses the sweeper's share of the launcher's pages, so its figures are a little low. |
+| `Footprint`, which was not changed | ca79a72b | **Had become looser:** it took the sweeper for a machine, and so hid [a bug](../bugs/sweepers-memory-is-not-counted.md). **Mended.** |
+| `test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_missing`, `test_an_earlier_output_does_not_stand_in_for_a_missing_piece` and `test_a_resume_checks_the_pieces_and_removes_what_was_abandoned` use one-off input | ad8cf2f3 | As strict. The faults and assertions are the same, and a failure is now right only for such input. Three tests demand a right output from re-readable input. None of those has an earlier output in place, or a damaged piece in a bucket. |
+| `tests/audit/trials.py` meters the census by time | 1d7514de | No fault, limit or check changed, but the pace did. Where a status takes under 0.15 s it is the same. Elsewhere the census gets no more sends in a second than at 0.15 s, so a fault that waits for the clock meets as much of the job. The harness held the job back, so the old form was wrong. Accepted. |
+| `tests/soak/promises` syncs an old disk | 2641e33c | As strict. The harness's own unsynced writes are no state that Blockwork could leave. |
+| It gives a corrupted disk the whole command | 2641e33c | Accepted, but a little narrower. `resume` cannot know the command without `job.json`, and the machine must still join. But the flag is never cleared, so that machine is given neither `resume` nor `--from-start` for the rest of the trial. |

@@ -115,3 +115,9 @@ The tests of all 18 open pages were run at that commit, and failed as expected. 
 | [slow-copy-lands-on-a-later-store](../bugs/slow-copy-lands-on-a-later-store.md) | 6, 78 |
 | [stalled-leader-runs-the-scripts-end-too](../bugs/stalled-leader-runs-the-scripts-end-too.md) | 117 |
 | [status-waits-for-a-hung-ledger-disk](../bugs/status-waits-for-a-hung-ledger-disk.md) | 73 |
+
+## Two leads, followed up
+
+- The ignored `--from-start` of seed 460287 [was a bug](../bugs/from-start-is-ignored-without-a-copy-of-the-record.md), and is fixed. Its case was made by hand; the seed was not run again.
+- A machine whose disk has no room for the next job's directory does exit with 2, and says "No space left on device". It never joins that job, and a first job is refused in the same way, so this was left as it is.
+  With one of three disks out of inodes, the others gave the right answer. With all three, all exited with 2, and `resume` gave the right answer once there was room.
