@@ -8,6 +8,7 @@
 #include "launcher/joining.hpp"
 #include "launcher/lease_keeper.hpp"
 #include "runtime/fingerprint.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw {
 namespace {
@@ -25,6 +26,21 @@ struct Publication {
 };
 
 std::int64_t wall_clock_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// Launches cannot always be told apart, so a shared result may be from before the files were
+// changed. Workers find that out, but none runs for a job that is done.
+bool is_job_still_to_be_done(const LedgerPlace& ledger) try {
+  const std::optional<Ledger::Entry> entry = storage::blocking_ledger(ledger)->read(0);
+  return entry && (entry->version == 0 || !decode_record(entry->record).is_done());
+} catch (const Malformed&) {  // the node says so
+  return false;
+}
+
+std::vector<Bytes> compute_all(std::size_t parts, const ComputePart& compute) {
+  std::vector<Bytes> results;
+  for (std::size_t part = 0; part < parts; ++part) results.push_back(compute(part));
+  return results;
+}
 
 }  // namespace
 
@@ -114,14 +130,14 @@ std::optional<Bytes> SharedWork::await(std::size_t part, RoleLease& lease, Time 
 }
 
 std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const ComputePart& compute) {
-  if (!has_several_hosts() || detail::running_job != 0) {
-    std::vector<Bytes> results;
-    for (std::size_t part = 0; part < parts; ++part) results.push_back(compute(part));
-    return results;
-  }
+  if (!has_several_hosts() || detail::running_job != 0) return compute_all(parts, compute);
   const NodeOptions node = *Handover::from_environment().node;
   const Bytes work = to_bytes(topic, parts, program_contents());
   return from_bytes<std::vector<Bytes>>(agree_on(node, work, [&](storage::Registers& registers) {
+    // The program's later jobs go on sharing, although the first is then done.
+    static bool may_share = false;
+    may_share = may_share || is_job_still_to_be_done(node.ledger);
+    if (!may_share) return to_bytes(compute_all(parts, compute));
     return to_bytes(SharedWork(registers, node.name, compute, {}).run(work, parts));
   }));
 }

@@ -1,5 +1,6 @@
 """Machines that join a job through their peers, and not through the ledger."""
 
+import os
 import re
 import socket
 
@@ -67,6 +68,17 @@ def test_a_peer_does_not_bring_a_machine_into_another_job(jobs, start):
     assert FALLBACK in other_secret.stderr and FALLBACK not in other_input.stderr
     (jobs.folder / "linger").unlink()
     assert peer.outcome()["sum"] == other_ledger.outcome()["sum"] == total
+
+
+def test_a_machine_that_a_peer_had_served_takes_no_index_from_before_the_job_ended(jobs, start):
+    paths, total = write_days(jobs.folder, 8, format="NETCDF3_CLASSIC")
+    program = [JOB, "sst", *paths]
+    assert delivered([start(number, program, machines=4) for number in range(4)])["sum"] == total
+    old = paths[3].stat()
+    paths[3].write_bytes(paths[4].read_bytes())
+    os.utime(paths[3], ns=(old.st_atime_ns, old.st_mtime_ns))
+    for again in [start(number, program, machines=4) for number in (1, 2, 3)]:  # one at least holds no result
+        assert again.wait() == 2, again.stdout + again.stderr
 
 
 def test_a_job_is_resumed_through_its_peer(jobs, start):
