@@ -201,7 +201,7 @@ NodeEvent Machines::wait(std::chrono::milliseconds timeout,
     if (event->record) heard.record = std::move(event->record);
     heard.ended = heard.ended || event->ended;
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-    timeout = heard.ended ? 0ms : std::max(left, 0ms);
+    timeout = heard.ended || heard.record ? 0ms : std::max(left, 0ms);
   }
   return heard;
 }

@@ -22,7 +22,7 @@ class Machines {
   void warn_of_faults_not_reached(const std::vector<Fault>& faults) const;
 
   // Waits, and returns the latest that the nodes have reported. It returns early on a signal, a
-  // refusal or an outcome. News of the output log is given to `on_output` as soon as it comes.
+  // refusal or a record. News of the output log is given to `on_output` as soon as it comes.
   NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
 
   void note_evictions(const View& view);  // for the profile

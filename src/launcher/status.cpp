@@ -96,11 +96,16 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   return quarantines;
 }
 
-void remember_shown(const JobDir& dir, const Record& record) {
+void remember_shown(const JobDir& dir, const Record& record, bool is_running) {
   if (!dir.is_own()) return;
   // A ledger that has gone back must not wipe out the proof of that.
   const std::optional<Record> known = last_known(dir).record;
-  if (known && known->run == record.run && !can_follow(record, *known)) return;
+  for (const std::optional<Record>& copy : {known, read_record_copy(dir.epoch_record())}) {
+    if (copy && copy->run == record.run && !can_follow(record, *copy)) return;
+  }
+  // Where a job has stopped, another's ledger may have been put in the place of its own.
+  if (!is_running && (!known || known->run != record.run || known->version == record.version))
+    return;
   try {
     write_record_copy(dir.shown_record(), record);
   } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): a full disk
@@ -231,7 +236,7 @@ Status look_up_status(const JobDir& dir) {
     running = is_changing.value_or(true);
   }
 
-  if (answers && running && ledger->latest().record) remember_shown(dir, *ledger->latest().record);
+  if (answers && ledger->latest().record) remember_shown(dir, *ledger->latest().record, running);
   Status status = as_shown(status_of(answers ? ledger->latest() : last_known(dir)), job);
   status.running = running;
   status.ledger_answers = answers && !is_too_slow;

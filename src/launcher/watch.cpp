@@ -49,12 +49,9 @@ class Watch {
     Clock::time_point next_profile = Clock::now() + 500ms;
     while (true) {
       const bool any_running = machines_.any_running();
-      NodeEvent event = machines_.wait(any_running ? poll_interval : 0ms,
-                                       [&](Hash head) { outputs_.follow(head); });
-      if (event.refusal) throw_failure(event.refusal->kind, event.refusal->reason);
-      if (event.record) ledger_.learn(std::move(*event.record));
+      const bool has_ended = follow_nodes(any_running ? poll_interval : 0ms);
       if (job_.etcd) job_.etcd->supervise();
-      const Status status = look(event.ended || !any_running || polls_ledger());
+      const Status status = look(has_ended || !any_running || polls_ledger());
       // Workers do not wait for the disk, and only saved work needs this file.
       if (status.record && (status.record->commit || status.record->outcome)) dependencies_.sync();
       display_.show(as_shown(status, job_.file), machines_.completion(),
@@ -79,6 +76,21 @@ class Watch {
   }
 
  private:
+  // Each record is copied as it comes, since a ledger that loses a commit is known only by these
+  // copies. Returns whether a node has told of the job's end.
+  bool follow_nodes(std::chrono::milliseconds timeout) {
+    const Clock::time_point deadline = Clock::now() + timeout;
+    while (true) {
+      NodeEvent event = machines_.wait(timeout, [&](Hash head) { outputs_.follow(head); });
+      if (event.refusal) throw_failure(event.refusal->kind, event.refusal->reason);
+      if (!event.record) return event.ended;
+      ledger_.learn(std::move(*event.record));
+      take_in_record();
+      timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+      if (event.ended || timeout <= 0ms || StopSignals::count() > 0) return event.ended;
+    }
+  }
+
   // In a large job only the first few members do. The others show what their nodes pass on.
   bool polls_ledger() const {
     constexpr int max_pollers = 32;
@@ -108,8 +120,7 @@ class Watch {
     }
   }
 
-  Status look(bool reads_ledger) {
-    const bool answers = ledger_.latest().ended() || !reads_ledger || ledger_.refresh();
+  void take_in_record() {
     const std::optional<Record>& record = ledger_.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
       throw BadInput(
@@ -139,6 +150,11 @@ class Watch {
         log_.write(Event::record_not_copied, error.what());
       }
     }
+  }
+
+  Status look(bool reads_ledger) {
+    const bool answers = ledger_.latest().ended() || !reads_ledger || ledger_.refresh();
+    take_in_record();
     Status status = status_of(ledger_.latest());
     status.ledger_answers = answers;
     // The record alone does not say when a recovery is over.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import stat
 import subprocess
 
@@ -309,6 +310,51 @@ def test_a_restored_ledger_is_refused_without_the_files_that_were_never_synced(j
     shutil.rmtree(jobs.folder / "ledger")
     right.rename(jobs.folder / "ledger")
     assert probe.answer() in [resumed.outcome().get("answer") for resumed in [jobs.resume(node) for node in nodes]]
+
+
+def test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll(probe, start_node):
+    """Polls are 500 ms apart, and no two commits would then be noted within less."""
+    nodes = [start_node(name, probe.command("--commit 1"), machines=2) for name in NAMES[:2]]
+    nodes[0].wait_for_commit()
+    times = set()
+
+    def two_are_close():
+        times.add((nodes[0].dir / "epoch-record").stat().st_mtime)
+        return any(0 < one - other < 0.4 for one in times for other in times)
+
+    wait_until((nodes[0].dir / "epoch-record").exists, "the first copy")
+    wait_until(two_are_close, "two copies in quick succession")
+
+
+def commit_behind_the_launchers_backs(jobs, probe, start_node):
+    """Returns two killed machines, and a backup of the ledger from before the commits that only their nodes saw."""
+    ledger, backup = jobs.folder / "ledger", jobs.folder / "backup"
+    probe.set("hold")
+    nodes = [start_node(name, probe.command("--json --commit 10"), machines=2) for name in NAMES[:2]]
+    probe.wait_until_held()
+    wait_until(lambda: all((node.dir / "last-record").exists() for node in nodes), "the launchers to see the job")
+    copy_records(ledger, backup)
+    for node in nodes:
+        node.process.send_signal(signal.SIGSTOP)
+    probe.clear("hold")
+    wait_until(lambda: sum(note["event"] == "commit" for node in nodes for note in node.events()) > 2, "commits")
+    for node in nodes:
+        node.kill()
+    probe.clear("slow")
+    return nodes, backup
+
+
+@pytest.mark.parametrize("is_shown", [
+    True, pytest.param(False, marks=pytest.mark.known_issue("restored-ledger-hides-a-commit-that-no-launcher-saw"))])
+def test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit(jobs, probe, start_node, is_shown):
+    (ash, _), backup = commit_behind_the_launchers_backs(jobs, probe, start_node)
+    if is_shown:
+        assert ash.wait_for(lambda status: status["committed_round"])
+    shutil.rmtree(jobs.folder / "ledger")
+    backup.rename(jobs.folder / "ledger")
+    resumed = jobs.resume(ash)
+    wait_until(lambda: resumed.process.poll() is not None or ", round " in resumed.stderr, "it to end or to go on")
+    assert "the ledger has gone back" in resumed.stderr
 
 
 def test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it(jobs, probe, start_node):
