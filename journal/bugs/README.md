@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 407 bugs, 392 are fixed and 15 are open.
+Of 408 bugs, 393 are fixed and 15 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -44,6 +44,7 @@ Of 407 bugs, 392 are fixed and 15 are open.
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
 | [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |
 | [A job that started with one of its machines did not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | fixed |
+| [The last survivor of a script counted commits that had one copy](last-survivor-counts-commits-with-one-copy.md) | broken promise | 3 | fixed |
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |

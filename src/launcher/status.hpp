@@ -55,7 +55,7 @@ std::optional<bool> is_status_changing(LedgerClient& ledger, Clock::time_point d
 
 Status status_of(const LedgerReading& reading);
 // The last survivor of a program begins its next job as a job of one machine, and keeps one replica
-// to resume from. But the user has asked for several, so that must not be shown as saving.
+// to resume from. But the user has asked for several, so that must not count as saved.
 Status as_shown(Status status, const JobFile& job);
 
 // Finds the status of a job that another process runs or ran. It takes under two seconds, whichever

@@ -216,7 +216,8 @@ for gate in "first", "second":
         status = json.loads(blockwork("status --json", jobs.folder / "a/job-2").stdout or "{}")
         return status.get("round", 0) > 10 and status
 
-    assert not wait_until(status_of_second_job, "some rounds of the second job")["saving"]
+    status = wait_until(status_of_second_job, "some rounds of the second job")
+    assert not status["saving"] and status["commits"] == 0 and status["unsaved_rounds"] == status["round"]
     (jobs.folder / "second").touch()
     assert survivor.wait() == 0, survivor.stderr
 
