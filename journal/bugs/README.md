@@ -5,12 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 408 bugs, 393 are fixed and 15 are open.
+Of 410 bugs, 394 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
 | [Input that is not re-readable is still loaded where it cannot be saved](input-is-still-loaded-where-it-cannot-be-saved.md) | broken promise | 3 | open |
 | [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
@@ -47,6 +48,7 @@ Of 408 bugs, 393 are fixed and 15 are open.
 | [The last survivor of a script counted commits that had one copy](last-survivor-counts-commits-with-one-copy.md) | broken promise | 3 | fixed |
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
+| [Input that is not re-readable was loaded again without a word](one-off-input-is-loaded-again-without-a-word.md) | broken promise | 3 | fixed |
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |

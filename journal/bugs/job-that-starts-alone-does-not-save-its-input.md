@@ -12,7 +12,7 @@ No wrong answer was seen. But a source that can be read only once would be gone,
 
 **Fix.** Such a job loads nothing until two of its machines take replicas. It is paused meanwhile, and says why. A coordinator that waits so counts as a side, so that two machines that cannot reach it take its role.
 
-A job that loses all disks but one while it is loading still goes on, and saves as soon as it has two again. Its input has left the source by then, so a wait would protect nothing, and one death would stop a job of two machines (promise 7).
+A job that loses all disks but one while it is loading still goes on, and saves as soon as it has two again. Its input has left the source by then, so a wait would protect nothing, and one death would stop a job of two machines (promise 7). That is [an open bug](a-lone-survivor-runs-on-input-with-no-second-copy.md).
 
 **Test.** `test_node.py::test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input`. The simulator's `pauses.cpp` allows this pause only while there is no second store within reach.
 

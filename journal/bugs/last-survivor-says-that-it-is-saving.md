@@ -11,7 +11,7 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 **Fix.** Status and the terminal say that nothing is being saved, as for any job that is down to one machine.
 
 The one replica is still written. It replaces no commit with two, and it keeps input that is not re-readable from being loaded twice. So such a job does not
-[wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which would let one death stop a script on two machines for good (promise 7). Its input then has one copy, where promise 29 asks for two: with one machine left, no job can keep both promises.
+[wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which would let one death stop a script on two machines for good (promise 7). Its input then has one copy, where promise 29 asks for two: with one machine left, [no job can keep both promises](a-lone-survivor-runs-on-input-with-no-second-copy.md).
 
 **Test.** `test_several_jobs.py::test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving`
 

@@ -120,6 +120,20 @@ class Watch {
     }
   }
 
+  // Until the first commit, a lost block can only be loaded again. That commit may have been made
+  // between the last record that was seen and the recovery.
+  void warn_of_second_load(const Record& record) {
+    const std::optional<Record>& before = seen_ ? seen_ : at_launch_;
+    // A machine that joins late cannot tell when the earlier recoveries were.
+    const bool was_saved = before ? before->commit != nullptr : job_.file.node && record.commit;
+    if (job_.setup.plan.rereadable || was_saved ||
+        record.counters.recoveries <= (before ? before->counters.recoveries : 0))
+      return;
+    display_.announce(
+        "the input is not re-readable, and was not yet known to be saved when blocks were lost: "
+        "they may be loaded a second time");
+  }
+
   void take_in_record() {
     const std::optional<Record>& record = ledger_.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
@@ -134,6 +148,7 @@ class Watch {
             "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
             "trusted");
       }
+      warn_of_second_load(*record);
       seen_ = record;
       outputs_.on_record(*record);
       note_part_taken(job_, *record);
@@ -220,6 +235,7 @@ class Watch {
   ChangeReports reports_{job_};
   std::optional<std::uint64_t> commits_at_start_;
   std::optional<Milestone> synced_;
+  const std::optional<Record> at_launch_ = ledger_.latest().record;
   std::optional<Record> seen_;
   Reached before_signal_;
   std::optional<Stopping> stopping_;

@@ -6,6 +6,7 @@
 // does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 // With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
+// With `one-off`, the input is not re-readable, and loading waits until INPUT.repaired exists.
 // With `spin`, blocks crawl by computing. Otherwise they sleep. On `snail` they then take no
 // more processor time than elsewhere, but another process has their core.
 // A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
@@ -87,17 +88,19 @@ void run(const bw::RunOptions& options) {
   const std::string input = options.arguments.at(1);
   const std::string mischief = options.arguments.at(2);
   const bool dice = mischief == "dice";
+  const bool is_one_off = mischief == "one-off";
   const bw::Links ring(block_count, [](bw::BlockId block) {
     return std::vector{bw::BlockId((block.value + 1) % block_count)};
   });
 
   bw::Job<Word> job(options, bw::Grid{.cells = 10 * block_count, .blocks = block_count});
   job.load(
-      [](const bw::Block& block) {
+      [=](const bw::Block& block) {
+        while (is_one_off && !exists(input + ".repaired")) std::this_thread::sleep_for(10ms);
         if (block.id().value % 4 == 1) suffer_defect("load");
         return Word{block.id().value};
       },
-      bw::Rereadable{{input}});
+      is_one_off ? std::nullopt : std::optional(bw::Rereadable{{input}}));
   job.repeat(std::stoi(options.arguments.at(0)), [&] {
     job.exchange<Word>(
         ring,

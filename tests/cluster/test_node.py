@@ -96,6 +96,29 @@ def test_nor_does_one_that_starts_the_job_again_alone(jobs, start_node):
     assert status["state"] == "paused", "rounds ran on input that only one machine has"
 
 
+def lose_one_of_two_machines_while_loading(jobs, start_node):
+    """The job has one-off input. It is seen to begin with both, and no block is loaded until one is dead."""
+    probe = Probe(jobs, mischief="one-off").set("slow")
+    ash, birch = (start_node(name, probe.command("--json"), machines=2) for name in NAMES[:2])
+    wait_until(lambda: "running, round 0" in ash.stderr, "the job to begin")
+    birch.kill()
+    probe.set("repaired")
+    return ash
+
+
+def test_a_job_says_so_if_it_loads_one_off_input_again(jobs, start_node):
+    ash = lose_one_of_two_machines_while_loading(jobs, start_node)
+    wait_until(lambda: "recovery 1" in ash.stderr, "the recovery")
+    assert "not re-readable" in ash.stderr
+
+
+@pytest.mark.known_issue("a-lone-survivor-runs-on-input-with-no-second-copy")
+def test_a_lone_survivor_runs_no_round_on_unsaved_input(jobs, start_node):
+    ash = lose_one_of_two_machines_while_loading(jobs, start_node)
+    status = ash.wait_for(lambda status: status["round"] > 0 or "reason" in status)
+    assert status["round"] == 0, "rounds ran on input that only one machine has"
+
+
 def test_a_rehearsed_death_strikes_a_machine_that_has_no_blocks(jobs, start_node):
     """m2 does not get the one block, and only a machine's own launcher can kill it."""
     command = [BLOCKWORK, *"drill --blocks 1,1,1 --rounds 100000000 --kill m2@5".split()]
