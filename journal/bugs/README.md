@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 410 bugs, 394 are fixed and 16 are open.
+Of 411 bugs, 395 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -279,6 +279,7 @@ Of 410 bugs, 394 are fixed and 16 are open.
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
 | [`bw.census` failed under `--check`](census-from-python-fails-under-check.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
+| [A new store waited for ever for an earlier version's ledger in etcd or a bucket](earlier-ledger-in-etcd-or-a-bucket-is-waited-for.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
 | [`--from-start` was refused at a job that reads an earlier one's output](from-start-is-refused-by-a-script-that-reads-its-own-output.md) | broken promise | 3 | fixed |
 | [Python ignored Ctrl-C for up to 45 s while an object store did not answer](interrupt-is-ignored-while-an-object-store-is-silent.md) | broken promise | 3 | fixed |

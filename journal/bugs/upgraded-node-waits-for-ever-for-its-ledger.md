@@ -8,7 +8,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Cause.** The census asks the ledger for the machines' resources before the launcher looks at the store, and a value with the earlier checksum counted as no answer.
 
-**Fix.** `node` refuses a store of the earlier layout before it starts the program. A ledger in a directory is known by the earlier checksum, and refused too. A machine with a new store still cannot tell an earlier version's ledger in etcd or an object store from a damaged one.
+**Fix.** `node` refuses a store of the earlier layout before it starts the program. A ledger in a directory is known by the earlier checksum, and refused too. So is [one in etcd or an object store](earlier-ledger-in-etcd-or-a-bucket-is-waited-for.md).
 
 **Test.** `test_node.py::test_a_job_of_an_earlier_version_is_refused_and_not_waited_for`
 

@@ -1,6 +1,7 @@
 #include "launcher/joining.hpp"
 
 #include "runtime/machine/greeter.hpp"
+#include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 Agreed offered;
 std::optional<Secret> secret;
 Fd greets_on;
+bool is_ledger_version_known = false;
 
 // These are forgotten at each launch.
 bool has_asked = false;
@@ -48,6 +50,21 @@ void ask_once(const NodeOptions& node) {
 }
 
 }  // namespace
+
+void check_ledger_version(const NodeOptions& node) {
+  if (is_ledger_version_known || node.ledger.endpoints.empty()) return;
+  ask_once(node);
+  if (greeting) return;
+  const std::optional<bool> is_earlier = node.ledger.is_in_object_store()
+                                             ? storage::is_earlier_object_ledger(node.ledger)
+                                             : storage::is_earlier_etcd_ledger(node.ledger);
+  if (is_earlier.value_or(false)) {
+    throw BadInput("the ledger of " + node.ledger.key +
+                   " was written by an earlier version of Blockwork, and only that can resume its "
+                   "job; for a new job, use another --job");
+  }
+  is_ledger_version_known = is_earlier.has_value();
+}
 
 Bytes agree_on(const NodeOptions& node, const Bytes& topic,
                const std::function<Bytes(storage::Registers&)>& agree) {

@@ -8,6 +8,10 @@
 
 namespace bw {
 
+// Throws BadInput if an earlier version of Blockwork has written this ledger in etcd or an object
+// store. It asks nothing once it knows, or if a peer answers. check_ledger covers a directory.
+void check_ledger_version(const NodeOptions& node);
+
 // Returns what a peer has for `topic`. If there is none, it returns what `agree` does, and offers
 // that to other machines. All calls of `agree` before a launch share one connection.
 Bytes agree_on(const NodeOptions& node, const Bytes& topic,

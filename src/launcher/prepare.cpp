@@ -351,6 +351,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
   // A resume may have other keys to a store, or even another server.
   if (!was_here_before || file.ledger.is_in_object_store()) check_ledger(file.ledger);
+  if (!was_here_before && file.node) check_ledger_version(*file.node);
   warn_if_unencrypted(file.ledger);
   if (!was_here_before && !file.node) Secret::create(dir.secret());
   const Secret secret = secret_for(dir, file);

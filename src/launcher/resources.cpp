@@ -45,6 +45,7 @@ Resources resources_of_cluster(storage::Registers& registers, const NodeOptions&
     return entry ? std::optional(entry->version > 0) : std::nullopt;
   };
   for (bool has_said = false;;) {
+    check_ledger_version(node);
     if (const auto agreed = agree_on_resources(registers, node.name, own, has_begun))
       return *agreed;
     if (!std::exchange(has_said, true)) say("the ledger does not answer; waiting for it");

@@ -1,5 +1,7 @@
 """`blockwork node`: one command for each machine."""
 
+import base64
+import http.client
 import json
 import re
 import shutil
@@ -235,6 +237,34 @@ def test_a_job_of_an_earlier_version_is_refused_and_not_waited_for(jobs, start_n
             "0100000001000000 009c3c9d17000000 0001000000"))
     node = start_node(name, census, machines=1)
     assert node.wait() == 2 and "earlier version" in node.stderr
+
+
+@pytest.mark.parametrize("key", ["registers/resources-0", "record"])
+@pytest.mark.parametrize("kind", ["etcd", "s3"])
+def test_so_is_its_ledger_in_etcd_or_a_bucket(jobs, request, kind, key):
+    value = bytes.fromhex("b7774c646772310a 0100000000000000 2be823582a7eb93d 8fc4f3e4877dae30 1500000000000000"
+                          "0100000001000000 009c3c9d17000000 0001000000")
+    if kind == "s3":
+        ledger = "s3://bucket/ledgers"
+        request.getfixturevalue("s3").put(f"{ledger}/blockwork/old/{key.replace('record', 'record-00000001')}", value)
+    else:
+        with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
+            ledger, peers = (f"http://127.0.0.1:{free.getsockname()[1]}" for free in (one, other))
+        etcd = jobs.spawn(words("env -i ETCD_UNSUPPORTED_ARCH=arm64 etcd --data-dir etcd --listen-client-urls", ledger,
+                                "--advertise-client-urls", ledger, "--listen-peer-urls", peers), jobs.folder / "etcd")
+        wait_until(lambda: "serving insecure" in etcd.stderr or "serving client" in etcd.stderr, "etcd")
+        name = "blockwork/old/record" if key == "record" else f"blockwork/old/{key}/record"
+        put = {"key": base64.b64encode(name.encode()).decode(), "value": base64.b64encode(value).decode()}
+        connection = http.client.HTTPConnection(ledger.removeprefix("http://"))
+        connection.request("POST", "/v3/kv/put", json.dumps(put))
+        assert connection.getresponse().status == 200
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    census = [BLOCKWORK, *words("census --synthetic 2,1,64,64 -o eddies.csv")]
+    program = Probe(jobs).command() if key == "record" else census  # only the census asks for resources
+    node = jobs.spawn(words(BLOCKWORK, "node --machines 1 --name ash --store ash --listen 127.0.0.2 --secret secret",
+                            "--job old --ledger", ledger, "--", *program), jobs.folder / "ash")
+    wait_until(lambda: node.process.poll() is not None or "does not answer" in node.stderr, "it to end or to wait")
+    assert "earlier version" in node.stderr and node.wait() == 2
 
 
 def test_a_job_json_of_the_users_own_is_not_overwritten(jobs, start_node):

@@ -32,6 +32,11 @@ void check_ledger_directory(const std::filesystem::path& dir);
 void check_etcd_place(const LedgerPlace& place);
 void check_object_store(const LedgerPlace& place);
 
+// Whether an earlier version of Blockwork has written the ledger, which would pass for a damaged
+// one. They return nothing if it does not answer.
+std::optional<bool> is_earlier_etcd_ledger(const LedgerPlace& place);
+std::optional<bool> is_earlier_object_ledger(const LedgerPlace& place);
+
 // Turns a BlockingLedger into a Ledger. It runs the calls on threads, and completes one that
 // outlasts `deadline` as unanswered.
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,

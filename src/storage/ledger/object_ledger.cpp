@@ -202,6 +202,16 @@ void check_object_store(const LedgerPlace& place) {
   }
 }
 
+std::optional<bool> is_earlier_object_ledger(const LedgerPlace& place) {
+  return if_answered([&]() -> std::optional<bool> {
+    const objects::Client client{{patience}};
+    const std::string folder = folder_of(place) + place.key + "/";
+    auto found = client.get(folder + numbered_name(record_prefix, 1));
+    if (!found) found = client.get(folder + "registers/resources-0");
+    return found && is_of_earlier_version(Bytes::copy_of(found->bytes));
+  });
+}
+
 std::shared_ptr<BlockingLedger> object_ledger(const LedgerPlace& place, OnRefusal on_refusal) {
   return std::make_shared<ObjectLedger>(place, std::move(on_refusal));
 }

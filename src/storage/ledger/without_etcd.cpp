@@ -17,6 +17,7 @@ namespace {
 }  // namespace
 
 void check_etcd_place(const LedgerPlace&) { refuse(); }
+std::optional<bool> is_earlier_etcd_ledger(const LedgerPlace&) { refuse(); }
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace&) { refuse(); }
 std::unique_ptr<Registers> etcd_registers(const LedgerPlace&) { refuse(); }
 

@@ -139,6 +139,19 @@ void check_etcd_place(const LedgerPlace& place) {
   }
 }
 
+std::optional<bool> is_earlier_etcd_ledger(const LedgerPlace& place) {
+  check_etcd_place(place);
+  Gateway gateway(place, Timeouts::first_etcd_read);
+  for (const std::string& key : {place.key, place.key + "/registers/resources-0"}) {
+    const auto answer =
+        gateway.call(transaction_path, read_request(EtcdKeys(key), 0), Clock::now() + call_time);
+    const std::optional<EtcdReply> reply = answer.body ? parse_reply(*answer.body) : std::nullopt;
+    if (!reply) return std::nullopt;
+    if (!reply->record.bytes.empty()) return is_of_earlier_version(reply->record.bytes);
+  }
+  return false;
+}
+
 std::shared_ptr<BlockingLedger> etcd_ledger(const LedgerPlace& place) {
   check_etcd_place(place);
   return std::make_shared<EtcdLedger>(place);
