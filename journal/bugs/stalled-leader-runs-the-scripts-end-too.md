@@ -9,10 +9,9 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 **Cause.** A stalled machine cannot be told from a dead one, and the script's own code asks nobody before it writes.
 
 **Fix.** A thread wakes no earlier than the script does, but a signal is handled before the script's next instruction. So the leader keeps a timer of the kernel, which each renewal of its lease puts off.
-If it fires and there is a successor, the script's thread waits in the handler. It goes on if the program reaches another job or the successor falls silent, and the process exits if the program has ended.
+If it fires and there is a successor, the script's thread waits in the handler. It goes on if the program reaches another job or it has taken the role back, and the process exits if the program has ended.
 The stall is then like a death, and the end must still be safe to repeat.
 
 **Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, and the one after it.
 
 **Cost.** The signal `SIGRTMAX-2` is taken on separate machines. A system call that was under way still completes, and the script's other threads and children are not held.
-Locks that the script holds stay held while it waits.

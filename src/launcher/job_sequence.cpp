@@ -54,6 +54,26 @@ bool is_in_sight(const std::shared_ptr<Output>& output) {
   return fs::exists(output->path(), ignored);
 }
 
+// The program shows no progress, and may take any time. A leader that has been replaced watches its
+// successor as any machine does, and must claim the role again before it goes on: that successor
+// may only have stalled too.
+std::jthread keep_leading(const SequenceDir& dir, int job, const RoleLease& held,
+                          LeaderGuard& guard) {
+  const std::shared_ptr<Registers> registers = dir.registers_of(job);
+  const RoleLease::Entry& own = held.entries().back();
+  return at_each_renewal([dir, job, &guard, registers, renewal = held.renewal().while_alive(),
+                          lease = RoleLease(*registers, SequenceDir::leader_role(), own.machine,
+                                            own.process)]() mutable {
+    if (guard.put_off()) return renewal.tick(*registers, lease_clock(), 0);
+    if (dir.has(job, Fate::continued) || dir.has(job, Fate::ended)) return;
+    lease.refresh(lease_clock());
+    if (!lease.has_lapsed(lease_clock()) || lease.try_take(lease_clock()) != RoleLease::Answer::yes)
+      return;
+    renewal = lease.renewal().while_alive();
+    guard.on_taken_back(lease.entries().size());
+  });
+}
+
 }  // namespace
 
 JobSequence* JobSequence::of_this_process() {
@@ -321,12 +341,7 @@ RoleLease::Answer JobSequence::try_to_lead() {
   keeper_ = {};
   guard_.reset();
   guard_ = dir_.guard_leader(job_, *lease_);
-  // The program shows no progress, and may take any time.
-  keeper_ = keep_lease(
-      lease_->renewal(), [dir = dir_, job = job_] { return dir.registers_of(job); },
-      [guard = guard_.get(), count = std::uint64_t{0}]() mutable {
-        return guard->put_off() ? ++count : count;
-      });
+  keeper_ = keep_leading(dir_, job_, *lease_, *guard_);
   return answer;
 }
 

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <csignal>
 
 #include "core/linux.hpp"
@@ -27,11 +28,13 @@ int guard_signal() { return SIGRTMAX - 2; }
 
 }  // namespace
 
-LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& successor)
+LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim)
     : folder_(open(through_held(folder).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
-      leases_(successor.parent_path()),
-      successor_(successor),
-      process_(getpid()) {
+      leases_(claims.parent_path()),
+      claims_(claims),
+      claim_(claim),
+      process_(getpid()),
+      own_lock_("WRITE " + std::to_string(process_) + " ") {
   struct sigaction action {};
   action.sa_handler = on_signal;  // it stays, since a signal may still be on its way at the end
   action.sa_flags = SA_RESTART;
@@ -71,7 +74,9 @@ bool LeaderGuard::put_off() const {
 }
 
 bool LeaderGuard::has_successor() const {
-  return last_sign_of_life() != 0 && has(successor_.c_str());
+  std::array<char, 128> name{};
+  std::to_chars(name.data() + claims_.copy(name.data(), 64), &name.back(), claim_ + 1);
+  return last_sign_of_life() != 0 && has(name.data());
 }
 
 // Opening a folder makes an NFS client forget the names that were absent in it.
@@ -97,15 +102,38 @@ void LeaderGuard::on_signal(int /*signal*/) {
   errno = saved_errno;
 }
 
-// A successor's own successor comes after one timeout, so this waits for two.
+// Shared locks do not count: HDF5 takes one on each file that it reads.
+bool LeaderGuard::holds_a_lock() const {
+  const Fd locks(open("/proc/locks", O_RDONLY | O_CLOEXEC));
+  std::array<char, 1024> text{};
+  std::size_t matched = 0;
+  for (ssize_t count = 0; (count = read(locks.get(), text.data(), text.size())) > 0;) {
+    for (const char next : std::string_view(text.data(), count)) {
+      if (next != own_lock_[matched]) matched = 0;
+      if (next == own_lock_[matched] && ++matched == own_lock_.size()) return true;
+    }
+  }
+  return false;
+}
+
+// If a successor falls silent, some machine takes the role after one timeout. This gives up after
+// two, since the thread that would do so here may need a mutex that the interrupted code holds.
 void LeaderGuard::wait_for_successors() const {
   constexpr int polls_in_silence = 2 * Timeouts::role_stall_timeout / LeaseRenewal::interval;
-  std::int64_t sign = 0;
+  constexpr int signs_of_a_live_one = 8;  // a claim of our own changes the folder a few times
+  int signs = 0;
+  std::int64_t sign = last_sign_of_life();
   for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
     if (has("ended"))
       end(has("failed") ? 1 : 0,
           "blockwork: this machine stalled, and the program has ended on another\n");
-    if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) polls = 0;
+    if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) {
+      if (!has_successor()) return;  // this machine has taken the role back
+      if (++signs == signs_of_a_live_one && holds_a_lock()) {
+        end(1, "blockwork: this machine stalled with a file locked, so it leaves\n");
+      }
+      polls = 0;
+    }
     if (poll(nullptr, 0, LeaseRenewal::interval / 1ms) < 0 && errno == EINTR) {
       end(1, "blockwork: stopped by a signal, while another machine runs the program\n");
     }

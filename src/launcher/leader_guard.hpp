@@ -5,8 +5,9 @@
 // A thread that watched the lease would wake no earlier than the program does. So a timer of the
 // kernel signals the program's own thread unless it is put off, and the handler runs before that
 // thread's next instruction. If there is a successor, the handler waits as any other machine does:
-// it returns if the program reaches another job or the successors fall silent, and it ends the
-// process if the program has ended.
+// it returns if the program reaches another job or this machine leads again, and it ends the
+// process if the program has ended. It also does so rather than wait with a file locked, since the
+// successor runs the same code and may need that lock.
 
 #include "base/fd.hpp"
 #include "runtime/system.hpp"
@@ -16,15 +17,16 @@ namespace bw {
 // It guards the thread that makes it. A process has one at a time.
 class LeaderGuard {
  public:
-  // `folder` is the job's in the SequenceDir, and `successor` the file there that says that this
-  // leader has been replaced.
-  LeaderGuard(const fs::path& folder, const fs::path& successor);
+  // `folder` is the job's in the SequenceDir, and `claims` how the names of the claims there begin.
+  // They end with a number, and this leader's is `claim`.
+  LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
   // Call it before each renewal of the lease, from any thread. False if there is a successor, whose
   // signs of life must then be the only ones.
   bool put_off() const;
+  void on_taken_back(std::size_t claim) { claim_ = claim; }  // likewise from any thread
 
  private:
   static void on_signal(int signal);
@@ -32,12 +34,15 @@ class LeaderGuard {
   bool has(const char* name) const;
   bool has_successor() const;
   std::int64_t last_sign_of_life() const;
+  bool holds_a_lock() const;
   void wait_for_successors() const;
 
   Fd folder_;
   std::string leases_;  // these two are within it
-  std::string successor_;
+  std::string claims_;
+  std::atomic<std::size_t> claim_;
   pid_t process_;
+  std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
   int timer_ = -1;
   mutable std::atomic<bool> has_waited_ = false;
 };

@@ -8,6 +8,9 @@
 
 namespace bw {
 
+// Calls `tick` on a thread once in each LeaseRenewal::interval, until it throws or the thread ends.
+std::jthread at_each_renewal(std::function<void()> tick);
+
 // Renews a lease for as long as it lives, on a thread of its own. That thread calls `open` once, if
 // the role lasts long enough to need it, and `progress` often.
 std::jthread keep_lease(LeaseRenewal renewal, std::function<std::unique_ptr<Registers>()> open,

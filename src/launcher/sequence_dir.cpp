@@ -133,8 +133,8 @@ std::string SequenceDir::leader(int job) const {
 }
 
 std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease& held) const {
-  const std::string next = fmt::format("{}-{}", leader_role().name, held.entries().size() + 1);
-  return std::make_unique<LeaderGuard>(folder_of(job), fs::path("leader") / next);
+  return std::make_unique<LeaderGuard>(folder_of(job), "leader/" + leader_role().name + "-",
+                                       held.entries().size());
 }
 
 void SequenceDir::forget_leaders(int job) const {

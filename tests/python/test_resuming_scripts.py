@@ -561,6 +561,38 @@ def test_a_machine_that_stalls_between_two_jobs_takes_part_in_the_second(jobs):
     assert [leader.wait(), other.wait()] == [0, 0] and leader.stdout + other.stdout == "was held\n"
 
 
+def test_a_machine_that_stalls_with_a_file_locked_does_not_keep_its_successor_waiting(jobs):
+    write_with_gap(jobs, """
+import fcntl
+held("never")
+pathlib.Path(f"end-{os.getpid()}").touch()
+with open("log", "a") as log:
+    fcntl.flock(log, fcntl.LOCK_EX)
+    pause()
+    print("the end")""")
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    wait_until((jobs.folder / f"end-{other.process.pid}").exists, "the other to take over")
+    leader.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "gap").unlink()
+    assert (other.wait(), other.stdout) == (0, "the end\n")
+    assert (leader.wait(), leader.stdout) == (1, "") and "with a file locked" in leader.stderr
+
+
+def test_the_end_is_finished_once_if_the_successor_stalls_in_it_too(jobs):
+    write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    paused_node(jobs, [other]).process.send_signal(signal.SIGSTOP)
+    (jobs.folder / "gap").unlink()
+    for node in leader, other:
+        node.process.send_signal(signal.SIGCONT)
+        assert node.wait() == 0, node.stderr
+    assert leader.stdout + other.stdout == "the end\n"
+
+
 def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
     write(jobs, CHAIN)
     advice = stop(jobs, start(jobs))
