@@ -144,4 +144,15 @@ bool call_with_deadline(std::function<void()> call) {
   return true;
 }
 
+bool call_within(std::chrono::steady_clock::duration time, std::function<void()> call) {
+  Helper helper;
+  std::future<void> result = helper.run(std::move(call));
+  if (result.wait_for(time) != std::future_status::ready) {
+    helper.abandon();
+    return false;
+  }
+  result.get();
+  return true;
+}
+
 }  // namespace bw

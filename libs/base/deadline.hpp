@@ -27,7 +27,11 @@ std::string describe_timeout();
 // must own whatever it touches. What it throws is passed on.
 [[nodiscard]] bool call_with_deadline(std::function<void()> call);
 
-// The same, but it throws an Error that names the file.
+// For a call that can be done without. It has only the given time, pauses included.
+[[nodiscard]] bool call_within(std::chrono::steady_clock::duration time,
+                               std::function<void()> call);
+
+// As call_with_deadline, but it throws an Error that names the file.
 template <class Error>
 void wait_for_storage(const std::string& path, std::function<void()> call) {
   if (call_with_deadline(std::move(call))) return;

@@ -7,6 +7,7 @@
 
 #include "base/deadline.hpp"
 #include "launcher/dependencies.hpp"
+#include "launcher/stop_signals.hpp"
 #include "objects/client.hpp"
 #include "storage/ledger/checked_value.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 // A job that is stopped has little time, and its input may be terabytes.
 constexpr std::int64_t max_hashed_bytes = 64 << 20;
 constexpr std::size_t max_hashed_files = 4096;
+constexpr std::chrono::seconds time_after_a_signal(5);
 
 // Then another version means other contents.
 bool is_versioned_by_contents(const std::string& path) {
@@ -57,17 +59,20 @@ std::vector<FileStamp> InputNote::first_stamps() const {
   return stamps;
 }
 
-std::optional<std::uint64_t> InputNote::hash_if_unchanged(std::size_t index) const try {
+std::optional<std::uint64_t> InputNote::hash_if_unchanged(
+    std::size_t index, std::optional<Clock::time_point> deadline) const try {
   const std::string& path = path_of(index);
   Rereadable one{.inspected = {{path, entries_[index].last}}};
   if (index >= input_.files.size() && input_.checks.contains(path)) {
     one.checks.emplace(path, input_.checks.at(path));
   }
   const auto hash = std::make_shared<std::optional<std::uint64_t>>();
-  wait_for_storage<JobFailed>(path, [one, hash] {
+  const auto read = [one, hash] {
     *hash = hash_of_contents(one.inspected[0].first, one.inspected[0].second);
     if (*hash) detail::check_unchanged(one);
-  });
+  };
+  if (!deadline) wait_for_storage<JobFailed>(path, read);
+  if (deadline && !call_within(*deadline - Clock::now(), read)) return std::nullopt;
   return *hash;
 } catch (const BadInput&) {
   return std::nullopt;
@@ -113,12 +118,14 @@ void InputNote::add_hashes(const JobDir& dir) try {
   std::iota(by_size.begin(), by_size.end(), 0);
   std::ranges::stable_sort(by_size, {}, [&](std::size_t i) { return entries_[i].last.bytes; });
   by_size.resize(std::min(by_size.size(), max_hashed_files));
+  std::optional<Clock::time_point> deadline;
+  if (StopSignals::count() > 0) deadline = Clock::now() + time_after_a_signal;
   std::int64_t bytes = 0;
   for (const std::size_t i : by_size) {
     if (objects::is_url(path_of(i))) continue;
     bytes += entries_[i].last.bytes;
-    if (bytes > max_hashed_bytes) break;
-    entries_[i].contents = hash_if_unchanged(i);
+    if (bytes > max_hashed_bytes || (deadline && Clock::now() >= *deadline)) break;
+    entries_[i].contents = hash_if_unchanged(i, deadline);
   }
   write(dir, Durable::no);
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a resume then needs --unchanged

@@ -27,6 +27,7 @@ class InputNote {
   // Call it before the machines start. Throws JobFailed.
   void write(const JobDir& dir, Durable durable) const;
   // Call it once all of the job's machines have ended. It reads only small input, and never throws.
+  // After a signal it gives up soon, since hung storage may be why the job is being stopped.
   void add_hashes(const JobDir& dir);
 
  private:
@@ -37,7 +38,8 @@ class InputNote {
   };
 
   const std::string& path_of(std::size_t index) const;
-  std::optional<std::uint64_t> hash_if_unchanged(std::size_t index) const;
+  std::optional<std::uint64_t> hash_if_unchanged(
+      std::size_t index, std::optional<Clock::time_point> deadline = {}) const;
 
   Rereadable input_;
   std::vector<Entry> entries_;

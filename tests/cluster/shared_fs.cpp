@@ -11,6 +11,7 @@
 //   served    Only /dev/shm does.
 //   unlisted  Listing a directory named "sst" never returns.
 //   stalls    A read of over 64 KB never returns, as on a hard mount whose server has gone.
+//   unread    Nor does a plain read of a file named "input".
 
 #include <dirent.h>
 #include <dlfcn.h>
@@ -121,6 +122,11 @@ dirent* readdir(DIR* directory) {
 ssize_t preadv(int file, const iovec* buffers, int count, off_t offset) {
   while (has("stalls") && buffers[0].iov_len > 64 << 10) pause();
   return original(preadv, "preadv")(file, buffers, count, offset);
+}
+
+ssize_t read(int file, void* buffer, size_t bytes) {
+  while (has("unread") && path_of(file).ends_with("/input")) pause();
+  return original(read, "read")(file, buffer, bytes);
 }
 
 int link(const char* from, const char* to) noexcept {

@@ -652,6 +652,17 @@ def test_restored_input_that_cannot_be_vouched_for_needs_the_users_word(jobs, hi
     assert printed(jobs, advice) == "was held\n"
 
 
+def test_a_job_whose_input_cannot_be_read_stops_without_its_hash(jobs, monkeypatch):
+    write(jobs, 'print(held("hold", "input"))')
+    (jobs.folder / "input").write_text("on a server that has gone")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "libshared_fs.so"))
+        patch.setenv("SHARED_FS", "unread")
+        patch.setenv("BLOCKWORK_INPUT_TIMEOUT", "100000")
+        launcher = start(jobs)
+    assert printed(jobs, stop(jobs, launcher)) == "was held\n"
+
+
 def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs):
     write(jobs, 'HOME = os.path.dirname(HOME)\nones("ones.nc")\nheld("never")')
     blockwork("secret", jobs.folder / "secret").check_returncode()
