@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 414 bugs, 398 are fixed and 16 are open.
+Of 415 bugs, 399 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -289,6 +289,7 @@ Of 414 bugs, 398 are fixed and 16 are open.
 | [One Ctrl-C sometimes counted as two, so a census in Python saved nothing](one-ctrl-c-counts-twice.md) | broken promise | 3 | fixed |
 | [The other machines exited with 0 when a script failed between its jobs](others-exit-0-when-the-leader-fails-between-jobs.md) | broken promise | 3 | fixed |
 | [The printed command failed below a folder with a space in its name](printed-resume-command-breaks-on-a-space.md) | broken promise | 3 | fixed |
+| [A script could not remove its job's temporary directory on a network file system](program-lock-keeps-a-directory-from-being-removed.md) | crash | 3 | fixed |
 | [A `blockwork` command that a resumed script ran was refused](resume-is-inherited-by-a-child-process.md) | broken promise | 3 | fixed |
 | [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | fixed |
 | [A resume whose ledger was absent went on with another run's output](resume-without-its-ledger-reads-another-runs-output.md) | wrong answer | 3 | fixed |

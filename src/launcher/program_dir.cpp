@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -76,7 +77,7 @@ class ProgramDir {
     --running_;
     const JobDir dir(place.dir);
     has_unfinished_job_ |= !is_done && dir.holds_job();
-    if (is_done && !has_unfinished_job_ && dir_) lock_program();
+    if (is_done && !has_unfinished_job_ && dir_) lock_program(place);
     if (has_unfinished_job_) program_lock_ = {};  // the user may be told to resume at once
     if (!is_done || !place.is_new) return;
     if (getpid() != process_) return dir.remove_stores();  // a forked child may skip its exit
@@ -192,14 +193,25 @@ class ProgramDir {
     hold(dir.path());
   }
 
-  // This kind of lock does not pass to the program's children, which may outlive it. Where there
-  // are no locks, the program goes on without.
-  void lock_program() {
+  // The lock must not pass to the program's children, which may outlive it. Where there are no
+  // locks, the program goes on without.
+  //
+  // A directory that the code names may be a temporary one, and NFS cannot remove it while a file
+  // in it is open. So that directory is locked itself, although only this host may see such a lock.
+  void lock_program(const JobPlace& place) {
     if (program_lock_ || getpid() != process_ || !dir_->holds_job()) return;
-    program_lock_ = storage::File(dir_->program_lock(), O_RDWR | O_CREAT);
     struct flock lock {};
-    lock.l_type = F_WRLCK;
-    fcntl(program_lock_.fd(), F_SETLK, &lock);
+    lock.l_type = F_RDLCK;
+    if (dir_->path() != place.position.named_dir) {
+      program_lock_ = storage::File(dir_->program_lock(), O_RDWR | O_CREAT);
+      fcntl(program_lock_.fd(), F_SETLK, &lock);
+      return;
+    }
+    // The kind above would be dropped whenever the directory is listed, but this one is inherited.
+    [[maybe_unused]] static const int is_registered =
+        pthread_atfork(nullptr, nullptr, [] { of_this_process().program_lock_ = {}; });
+    program_lock_ = storage::File(dir_->path(), O_RDONLY | O_DIRECTORY);
+    fcntl(program_lock_.fd(), F_OFD_SETLK, &lock);
   }
 
   void hold(const fs::path& dir) {
@@ -256,10 +268,13 @@ fs::path program_dir_of(const JobDir& dir, const JobFile& file) {
 }
 
 bool is_program_running(const JobDir& program_dir) {
-  const storage::File file(program_dir.program_lock(), O_RDONLY);
-  struct flock lock {};
-  lock.l_type = F_RDLCK;
-  return file && fcntl(file.fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  const auto is_locked = [](const fs::path& path) {
+    const storage::File file(path, O_RDONLY);
+    struct flock lock {};
+    lock.l_type = F_WRLCK;
+    return file && fcntl(file.fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  };
+  return is_locked(program_dir.program_lock()) || is_locked(program_dir.path());
 }
 
 std::vector<fs::path> jobs_in(const JobDir& program_dir) {

@@ -830,6 +830,33 @@ def test_a_program_is_not_resumed_while_it_runs_between_two_jobs(jobs):
     assert printed(jobs, ["resume", "job"]) == "began anew\n"
 
 
+# NFS cannot remove a directory while a file in it is open.
+def test_a_directory_that_the_code_names_is_locked_without_a_file_in_it_being_open(jobs):
+    write_with_gap(jobs, """
+ones("ones.nc", dir="own")
+os.listdir("own")
+if not os.getenv("AGAIN"):
+    if os.fork() == 0:  # it outlives the program
+        os.setsid()
+        os.closerange(0, 3)
+        while os.path.exists("hold"):
+            time.sleep(0.05)
+        os._exit(0)
+    pause()
+print("the end")""")
+    paused_node(jobs, [launcher := start(jobs)])
+    try:
+        open_files = [file.resolve() for file in pathlib.Path(f"/proc/{launcher.process.pid}/fd").iterdir()]
+        assert not [file for file in open_files if jobs.folder.resolve() / "own" in file.parents]
+        again = ["env", "AGAIN=1", BLOCKWORK, "resume", "own"]
+        assert (second := jobs.spawn(again, launcher.dir)).wait() == 2 and "still running" in second.stderr
+        launcher.process.kill()
+        launcher.process.wait()
+        assert (third := jobs.spawn(again, launcher.dir)).wait() == 0, third.stderr
+    finally:
+        (jobs.folder / "hold").unlink()
+
+
 @pytest.mark.parametrize("ledger", ["restored", "used again"])
 def test_another_ledger_vouches_for_no_finished_jobs_output(jobs, ledger):
     write_with_gap(jobs, 'ones("ones.nc")\npause()\nprint("the end")')
