@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 415 bugs, 399 are fixed and 16 are open.
+Of 416 bugs, 399 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -227,6 +227,7 @@ Of 415 bugs, 399 are fixed and 16 are open.
 | --- | --- | --- | --- |
 | [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | open |
 | [A job that reads an output to which `finish` has added cannot be resumed](resume-rewrites-an-amended-output-and-strands-the-next-job.md) | lost data | 2 | open |
+| [A script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
 | [Ctrl-C on `job 2>&1 | tee log` killed the launcher before it had saved](ctrl-c-through-a-pipe-saves-nothing.md) | crash | 1 | fixed |

@@ -580,6 +580,24 @@ with open("log", "a") as log:
     assert (leader.wait(), leader.stdout) == (1, "") and "with a file locked" in leader.stderr
 
 
+@pytest.mark.known_issue("a-stall-while-a-script-writes-netcdf-fails-it")
+def test_a_script_outlives_a_stall_while_it_writes_netcdf_itself(jobs):
+    write_with_gap(jobs, """
+import netCDF4
+held("never")
+with netCDF4.Dataset("own.nc", "w"):
+    pause()
+print("the end")""")
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: other.process.poll() is not None or (jobs.folder / f"paused-{other.process.pid}").exists(),
+               "the other to take over")
+    leader.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "gap").unlink()
+    assert 0 in [leader.wait(), other.wait()] and leader.stdout + other.stdout == "the end\n"
+
+
 def test_the_end_is_finished_once_if_the_successor_stalls_in_it_too(jobs):
     write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
     leader = paused_node(jobs, nodes := start_nodes(jobs))
