@@ -15,3 +15,5 @@ Left to try: store those chunks in a fixed order, and give an output that is wri
 **To avoid it.** Remove and rename outputs only after the script's last job.
 
 **Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed` passes. `test_so_is_one_that_had_opened_the_output_that_it_removes` is expected to fail.
+
+**Review.** A tester ran the first case again. The scripts that remove or protect their output were resumed, and the one that renames it was still refused.

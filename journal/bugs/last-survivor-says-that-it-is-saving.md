@@ -17,4 +17,6 @@ The one replica is still written. It replaces no commit with two, and it keeps i
 
 **Review.** A tester read it, and ran its test. A death just after the first job, and not within it, [still stopped the script](a-death-between-two-jobs-stops-a-script.md).
 
+**Review.** A tester read the change, and saw its test fail without it.
+
 **Cost.** None.

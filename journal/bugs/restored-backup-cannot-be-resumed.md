@@ -15,5 +15,7 @@ A seal was not used: it says what was written, and not what the job has read.
 
 **Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
 
+**Review.** A tester changed the cells, coordinates or scale of NetCDF, Zarr and NumPy input under its old size and time, in 16 cases. Each resume was refused, and went on from the commit once the old contents were back. With the input's storage paused, [a stop took over 45 s](a-stopped-job-waits-to-hash-hung-input.md), which was mended.
+
 **Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed, a first job that has finished and separate machines need `--unchanged`.
 Two cases are still refused, and keep their commit: a Python job that is not re-readable, and on separate machines a script in which a finished job has read the restored file.

@@ -12,4 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_slurm.py::test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused`
 
+**Review.** A tester ran the first case again, and it now ends with the refusal. The test fails without the fix.
+
 **Cost.** None. The job has one more store afterwards, so later resumes need as many nodes.
