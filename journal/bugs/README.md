@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 416 bugs, 399 are fixed and 17 are open.
+Of 416 bugs, 400 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -394,7 +394,6 @@ Of 416 bugs, 399 are fixed and 17 are open.
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
-| [Random numbers in the `combine` or `finish` of a merge of arrays differ from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
@@ -454,6 +453,7 @@ Of 416 bugs, 399 are fixed and 17 are open.
 | [A Dask array over a variable of netCDF4 sometimes crashed the script](dask-over-netcdf4-crashes-the-script.md) | crash | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
 | [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |

@@ -1,18 +1,17 @@
-# Random numbers in the `combine` or `finish` of a merge of arrays differ from run to run
+# Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run
 
-Group: library. Kind: broken promise. Rank: 3. State: open.
+Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The fix of [the same bug in other merges](random-numbers-in-combine-differ-between-runs.md).
 
 **How it showed.** A `merge_arrays` whose `combine` called `np.random.rand` gave other numbers on four workers than on one, although the script had seeded NumPy.
 
-**Cause.** Those two functions run for no block, so a shared generator goes on from wherever the worker's last callback left it.
+**Cause.** Those two functions ran for no block, so a shared generator went on from wherever the worker's last callback had left it.
 
-**Attempts.** None was built. In other merges the seeds travel with the values, but these arrays are bare bytes. No seed could mend `combine`: it is given slices, whose number depends on the machines, so the same
-numbers would fall on other elements. A seed from the arrays' contents would repeat its numbers for equal arrays, which is worse. For `finish`, the engine could pass the step's seed, which takes a change to `detail::ArrayMerge`.
+**Fix.** Outside loops and conditions, `finish` is seeded like any callback. No seed can mend a `combine` of slices, since they depend on the machines, and in a loop `finish` does not know its iteration. So if one of those can reach
+a shared generator when it is declared, the arrays go whole through an ordinary merge, which is seeded. Otherwise it is watched, and the job is refused if it draws from a shared generator of NumPy's.
 
-**To avoid it.** Draw in `value_of`, or in a later step, or use `merge`.
+**Test.** `test_sharing.py::test_so_do_those_in_a_merge_of_arrays`, `test_and_in_its_finish_and_its_shares_whether_split_or_not`, `test_one_that_cannot_be_seeded_and_draws_unseen_is_refused`
 
-**Test.** `test_sharing.py::test_so_do_those_in_a_merge_of_arrays`
-
-**Cost.** None.
+**Cost.** That refusal, and reading the generators' states around each such function that is not built in. A merge that goes whole is never split, sends its result to every worker, and counts as two merges.
+The watch leaves out Python's `random`, from which other threads may draw, and lists with a generator for each block.

@@ -8,7 +8,7 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Cause.** Shared generators were seeded only for functions that run for a block. `combine` went on from wherever its worker's last callback had left them.
 
-**Fix.** In `merge`, `merge_along` and `scan`, each value travels with the seeds of the first and the last block that it covers, and those seed `combine`. [Merges of arrays](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) remain.
+**Fix.** In `merge`, `merge_along` and `scan`, each value travels with the seeds of the first and the last block that it covers, and those seed `combine`. [Merges of arrays](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) have a fix of their own.
 
 **Test.** `test_sharing.py::test_random_numbers_in_combine_depend_only_on_the_scripts_seed`
 

@@ -32,7 +32,7 @@ I agree that 0 is right, as [the library's page](../../docs/library.md) says. Fi
 
 | Lead | Outcome |
 | --- | --- |
-| Random numbers in `combine` are not seeded. | [Fixed](../bugs/random-numbers-in-combine-differ-between-runs.md), but for [merges of arrays](../bugs/random-numbers-in-a-merge-of-arrays-differ-between-runs.md). |
+| Random numbers in `combine` are not seeded. | [Fixed](../bugs/random-numbers-in-combine-differ-between-runs.md), and so are [merges of arrays](../bugs/random-numbers-in-a-merge-of-arrays-differ-between-runs.md). |
 | NumPy's global generator gets a seed of 32 bits. | [Fixed](../bugs/two-of-many-blocks-draw-the-same-numbers.md). |
 | `advect` takes radians for degrees. | [Fixed](../bugs/advect-takes-radians-for-degrees.md). |
 | The coordinates of fields in C++ are not compared. | [Fixed](../bugs/cpp-fields-are-matched-upside-down.md), for reversed and transposed ones. |

@@ -19,7 +19,7 @@ from ._dimensions import joined_lessons, names_of
 from ._errors import BadInput, JobFailed, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from ._output_steps import OutputSteps
-from ._random import Generators
+from ._random import Generators, may_draw
 from ._result import Result, printable
 from ._returned import check_nothing_is_lost, is_busy, new_or
 from ._steps import StatisticsSteps
@@ -312,13 +312,21 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
 
         `value_of(state)` has the given shape. `combine` works element by element, as `np.add` does,
         since it is given flat slices. Masked elements count as NaN. The result is
-        `finish(merged array)`. `split` forces radix-k on or off.
+        `finish(merged array)`. `split` forces radix-k on or off. A `combine` that can reach a shared
+        generator is given whole arrays, since slices depend on the machines.
         """
         self._variables.check(finish)
         elements = _merging.Elements(shape, dtype)
+        hints = _merging.hints(schedule, split)
+        if self._may_draw(combine) or (self._open_scopes and self._may_draw(finish)):
+            whole = self._merge_whole_arrays(elements, value_of, combine, hints)
+            call = self._generators.seeded(lambda lent: finish(elements.whole(whole(lent, 0, elements.count))))
+            return Merged(self.grid, self._plan.merge(lambda state, lent: call(lent) if lent.id() == 0 else None,
+                                                      lambda earlier, later: earlier, _merging.hints(())))
+        # The engine does not tell `finish` which iteration it is in.
+        end = (self._generators.forbidden_to if self._open_scopes else self._generators.seeded_once)(finish)
         return Merged(self.grid, self._merge_arrays(
-            elements, value_of, combine, lambda memory: finish(elements.whole(memory)), False,
-            _merging.hints(schedule, split)))
+            elements, value_of, combine, lambda memory: end(elements.whole(memory)), False, hints))
 
     def scatter_arrays(self, shape: int | Sequence[int], dtype: Any, value_of: Callable[..., Any],
                        combine: Callable[[np.ndarray, np.ndarray], np.ndarray],
@@ -333,8 +341,16 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def keep_slice(state: Any, first: int, memory: bytearray, lent: Any) -> Any:
             return new_or(state, call(lent, state, first, elements.flat(memory)))
 
-        self._merge_arrays(elements, value_of, combine, keep_slice, True,
-                           _merging.hints(schedule, split))
+        hints = _merging.hints(schedule, split)
+        if not self._may_draw(combine):
+            self._merge_arrays(elements, value_of, combine, keep_slice, True, hints)
+            return
+        whole = self._merge_whole_arrays(elements, value_of, combine, hints)
+        zeros = _merging.Elements(elements.count, "u1")  # scattered only to tell each block its share
+        self._plan.merge_arrays(
+            zeros.count, 1, zeros.flat, lambda state, lent: np.zeros(zeros.count, "u1"), zeros.combiner(np.maximum),
+            lambda state, first, share, lent: keep_slice(state, first, whole(lent, first, len(share)), lent),
+            True, _merging.hints(()))
 
     def gather(self, list_of: Callable[..., Any]) -> Answer:
         """Joins `list_of(state)` of every block, in the declared order, for the script to read.
@@ -577,8 +593,27 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._variables.check(combine)
         return self._plan.merge_arrays(
             elements.count, elements.dtype.itemsize, elements.flat,
-            lambda state, lent: elements.checked(call(lent, state)), elements.combiner(combine),
-            end, spread, hints)
+            lambda state, lent: elements.checked(call(lent, state)),
+            elements.combiner(self._generators.forbidden_to(combine)), end, spread, hints)
+
+    def _may_draw(self, function: Callable) -> bool:
+        own = Variables(self.grid)
+        own.check(function)
+        return may_draw(own.reachable())
+
+    def _merge_whole_arrays(self, elements: _merging.Elements, value_of: Callable, combine: Callable,
+                            hints: Any) -> Callable[[Any, int, int], bytearray]:
+        """By an ordinary merge, whose `combine` is seeded. Returns how a block reads some elements of the result."""
+        call = self._callback(value_of, 1)
+        self._variables.check(combine)
+
+        def flat(lent: Any, state: Any) -> np.ndarray:
+            return elements.flat(bytearray(elements.checked(call(lent, state)).tobytes()))
+
+        merged = Merged(self.grid, self._plan.merge(
+            _merging.tagging(flat), self._generators.seeded_combine(elements.combiner(combine)), hints))
+        return lambda lent, first, count: bytearray(
+            merged._value(self.grid, lent, False)[first:first + count].tobytes())
 
     def _condition(self, holds: Callable[[PlanContext], Any]) -> Callable[[Any], bool]:
         self._variables.check(holds)

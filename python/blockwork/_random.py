@@ -5,11 +5,12 @@ replay would draw others. So a shared generator is seeded before each callback, 
 """
 
 import functools
+import inspect
 import itertools
 import pickle
 import random
 from collections.abc import Callable, Sequence
-from types import FunctionType
+from types import FunctionType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -61,6 +62,12 @@ def _names(name: str, reachable: Sequence[Any]) -> bool:
     """Whether the analyst's code has that name."""
     return any(type(value) is FunctionType and is_analysts(value.__globals__.get("__name__", ""))
                and name in names_in_code(value.__code__) for value in reachable)
+
+
+def may_draw(reachable: Sequence[Any]) -> bool:
+    """Whether a function that can reach these is seen to have a shared generator."""
+    return _names("random", reachable) or any(one is np.random or _generator_behind(one) is not None
+                                              for one in reachable)
 
 
 def _state_of(generator: Any) -> Any:
@@ -144,6 +151,7 @@ class Generators:
     def __init__(self) -> None:
         self._callbacks = itertools.count()
         self._seeders: list[Callable[[int], None]] = []
+        self._of_numpy: list[Any] = []  # any thread may draw from Python's own, as for the pause before a retry
         self._lists: list[_OneForEachBlock] = []
 
     def find(self, reachable: Sequence[Any], block_count: int) -> None:
@@ -168,6 +176,24 @@ class Generators:
                     max_seeded = _MAX_SEEDED_FOR_OTHER_BLOCKS if _names("id", reachable) else _MAX_SEEDED_WITHOUT_ID
                     self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids)), max_seeded))
         self._seeders = list(map(_seeder_of, distinct.values()))
+        self._of_numpy = [one for one in distinct.values() if not isinstance(one, random.Random)]
+
+    def forbidden_to(self, function: Callable) -> Callable:
+        """For one that cannot be seeded, such as a `combine` of slices, which depend on the machines."""
+        def call_and_check(*arguments: Any) -> Any:
+            before = list(map(_state_of, self._of_numpy))
+            result = function(*arguments)
+            if list(map(_state_of, self._of_numpy)) != before:
+                raise BadInput("the `combine` or `finish` of a merge of arrays has drawn from a generator that it did "
+                               "not name when it was declared: give it one, as in rvs(random_state=rng), or use merge")
+            return result
+
+        return function if inspect.isbuiltin(function) or isinstance(function, np.ufunc) else call_and_check
+
+    def seeded_once(self, function: Callable) -> Callable:
+        """For one that runs for no block, and in no loop."""
+        call = self.seeded(lambda lent, *arguments: function(*arguments))
+        return functools.partial(call, SimpleNamespace(seed=lambda: 0))
 
     def seeded_combine(self, combine: Callable) -> Callable[[Tagged, Tagged], Tagged]:
         """It runs for no block, so its seed comes from the first and the last block that it covers."""

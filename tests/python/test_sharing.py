@@ -14,6 +14,7 @@ import numba
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.stats
 import xarray as xr
 from harness import BLOCKWORK
 from scipy import stats
@@ -394,7 +395,6 @@ def test_random_numbers_in_combine_depend_only_on_the_scripts_seed(run, combine)
     assert numbers(processes=4) == alone == numbers(machines=3, processes=1, kill="m1@3")
 
 
-@pytest.mark.known_issue("random-numbers-in-a-merge-of-arrays-differ-between-runs")
 def test_so_do_those_in_a_merge_of_arrays(run):
     def numbers(**options):
         np.random.seed(1)
@@ -404,3 +404,38 @@ def test_so_do_those_in_a_merge_of_arrays(run):
         return run(job, **options).get(merged).tolist()
 
     assert numbers(processes=1) == numbers(processes=4)
+
+
+@pytest.mark.parametrize("combine", [np.add, lambda a, b: a + b + GENERATOR.random(a.shape)], ids=["plain", "draws"])
+def test_and_in_its_finish_and_its_shares_whether_split_or_not(run, combine):
+    def numbers(split, **options):
+        np.random.seed(1)
+        GENERATOR.bit_generator.state = np.random.PCG64(1).state
+        job = bw.Job(blocks=8)
+        job.load(lambda block: [], rereadable=True)
+        with job.repeat(2):
+            merged = job.merge_arrays((2, 5), "2f8", lambda _: np.ones((2, 5, 2)), combine,
+                                      lambda whole: whole[1, 4] + np.random.rand(2), split=split)
+            job.each(lambda drawn, block: drawn.extend(block.get(merged).tolist() if block.id == 0 else ()))
+        job.scatter_arrays(5, int, lambda _: 10**6 * np.arange(5), lambda a, b: combine(a, b).astype(int),
+                           lambda drawn, first, share: drawn.extend(enumerate(share.tolist(), first)), split=split)
+        once = job.merge_arrays(2, float, lambda _: np.ones(2), np.add, lambda _: scipy.stats.uniform.rvs())
+        drawn = job.gather(list)
+        result = run(job, **options)
+        return [*result.get(drawn), result.get(once)]
+
+    alone = numbers(False, processes=1)
+    assert len(set(alone[:4])) == 4 and min(alone[:4]) > 8
+    assert alone[4:-1] == [(i, 8 * 10**6 * i) for i in range(5)]
+    assert numbers(True, processes=2) == alone == numbers(None, machines=3, processes=1, kill="m1@3")
+
+
+@pytest.mark.parametrize("functions", [[lambda a, b: a + b + scipy.stats.uniform.rvs(size=len(a))],
+                                       [np.add, lambda whole: scipy.stats.uniform.rvs()]], ids=["combine", "finish"])
+def test_one_that_cannot_be_seeded_and_draws_unseen_is_refused(run, functions):
+    job = bw.Job(blocks=4)
+    job.load(lambda: None)
+    with job.repeat(2):
+        job.merge_arrays(8, float, lambda _: np.ones(8), *functions)
+    with pytest.raises(bw.BadInput, match="has drawn from a generator"):
+        run(job)
