@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 416 bugs, 400 are fixed and 16 are open.
+Of 417 bugs, 401 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -410,6 +410,7 @@ Of 416 bugs, 400 are fixed and 16 are open.
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
+| [A lazy float32 field was refused after `interp` and then `shift`, `pad` or `concat`](a-shifted-interpolation-is-refused.md) | broken promise | 2 | fixed |
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |

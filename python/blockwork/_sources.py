@@ -24,12 +24,20 @@ def working_type(dtype: np.dtype, name: str = "the field") -> np.dtype:
     return np.dtype(np.float32 if np.can_cast(dtype, np.float32) else np.float64)
 
 
+def _data_of(variable: Any) -> Any:
+    return getattr(getattr(variable, "variable", None), "_data", variable)
+
+
+def _is_interpolated(cells: Any) -> bool:
+    return any(str(name).startswith("interpnd") for name in getattr(getattr(cells, "dask", None), "layers", ()))
+
+
 def _gives_doubles(cells: Any) -> bool:
     """Whether an array of Dask that declares float32 computes float64, as it may after xarray's `interp`.
 
     That depends on the method and on all later steps, so its first chunk decides, as it does for Dask's own result.
     """
-    if not any(str(name).startswith("interpnd") for name in getattr(getattr(cells, "dask", None), "layers", ())):
+    if not _is_interpolated(cells):
         return False
     if cells.name not in _computed_types:
         _computed_types[cells.name] = cells.blocks[(0,) * cells.ndim].compute(scheduler="synchronous").dtype
@@ -42,7 +50,7 @@ def type_of(variable: Any) -> np.dtype:
         packing = {"scale_factor", "add_offset"}.intersection(variable.ncattrs() if variable.scale else ())
         factors = [np.asarray(variable.getncattr(name)).dtype for name in packing]
         return np.result_type(variable.dtype, np.float32, *(one for one in factors if one.kind in "fiu"))
-    cells = getattr(getattr(variable, "variable", None), "_data", variable)
+    cells = _data_of(variable)
     if variable.dtype == np.float32 and _gives_doubles(cells):
         return np.dtype(np.float64)
     is_masked = isinstance(getattr(cells, "_meta", variable), np.ma.MaskedArray)
@@ -55,6 +63,8 @@ class BroadcastReader:
     def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
         self._variable, self._input, self._dtype = variable, grid._input, dtype
         self._declared = type_of(variable)
+        # After `shift` or `pad`, only later chunks are of doubles. Dask rounds them to the type of the first.
+        self._is_rounded = self._declared == np.float32 and _is_interpolated(_data_of(variable))
         self._axes = _axes_on_grid(variable, grid)
         self._order = np.argsort(self._axes).tolist()
         self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
@@ -65,6 +75,8 @@ class BroadcastReader:
         if 0 in shape:
             return np.empty(shape, self._dtype)
         cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
+        if self._is_rounded:
+            cells = cells.astype(np.float32, copy=False)
         # Results are given in the declared type, which may be narrower than the working one.
         if self._declared.kind != "f" and cells.dtype != self._declared and not _fields.can_hold(
                 self._declared, cells[cells == cells]):

@@ -163,3 +163,10 @@ def test_an_interpolation_has_the_doubles_that_xarray_computes_though_it_declare
 def test_but_floats_are_compared_as_floats_though_their_graph_has_an_interpolation(make):
     lazy = make(xr.DataArray(np.float32([28.1, 28.1, 1, 29]), {"x": np.arange(4.)}).chunk(2))
     assert bw.label(lazy, above=28.1, processes=1).cells.sum() == (lazy.values > 28.1).sum() == 1
+
+
+@pytest.mark.parametrize("then", [lambda cells: cells.shift(t=1), lambda cells: cells.pad(t=1)], ids=["shift", "pad"])
+def test_an_interpolation_whose_first_chunk_is_of_floats_is_rounded_as_dask_does(then):
+    cells = xr.DataArray(np.float32([[0.1, 0.7, 0.9]] * 3), {"t": range(3), "x": np.arange(3.)}).chunk(t=1)
+    lazy = then(cells.interp(x=[0.3, 1.3]))
+    assert by_a_call(lazy) == float(np.nanmax(lazy.values))
