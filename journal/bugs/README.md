@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 417 bugs, 401 are fixed and 16 are open.
+Of 418 bugs, 402 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -443,6 +443,7 @@ Of 417 bugs, 401 are fixed and 16 are open.
 | [A sorted tile got its answer upside down, and one with ghosts was still written so](a-sorted-tile-gets-its-answer-upside-down.md) | wrong answer | 3 | fixed |
 | [A DataArray that a callback had sorted was written upside down](a-sorted-tile-is-written-upside-down.md) | wrong answer | 3 | fixed |
 | [Blocks shared the script's array if numba or ctypes had made a view of it](a-view-from-numba-is-shared.md) | wrong answer | 3 | fixed |
+| [`advect` refused degrees near the equator if their `units` still said radians](advect-refuses-degrees-near-the-equator.md) | broken promise | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
 | [With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | fixed |
 | [Blocks shared a view of the script's `array.array`](blocks-share-a-view-of-a-standard-array.md) | wrong answer | 3 | fixed |

@@ -56,9 +56,10 @@ def _is_on_sphere(x: Any, y: Any) -> bool:
     return any(in_degrees) or (_is_named(x, _ANGLES["x"]) and not _length_in(x))
 
 
-def _is_in_radians(axis: Any) -> bool:
-    """Its values count too, since np.degrees keeps the attribute."""
-    return bool(re.match(r"rad(ians?)?\b|radians?_", _units(axis), re.I)) and float(abs(axis).max()) < 7
+def _names_in_radians(axes: Any) -> list[Hashable]:
+    """None if one goes beyond a whole turn, which shows that the attributes are left over from np.degrees."""
+    labelled = [axis for axis in axes if re.match(r"rad(ians?)?\b|radians?_", _units(axis), re.I)]
+    return [axis.name for axis in labelled] if all(float(abs(axis).max()) < 7 for axis in labelled) else []
 
 
 def _is_time(field: Any, dim: Hashable) -> bool:
@@ -117,7 +118,7 @@ def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
     axes = u[u.dims[-1]], u[u.dims[-2]]
     speeds = [_length_in(field, r"(\s*/|[ .*]|s).+") for field in (u, v)]
     for speed, axis in zip(speeds, axes):
-        if (sphere or speed) and _is_in_radians(axis):
+        if (sphere or speed) and axis.name in _names_in_radians(axes):
             raise BadInput(f"{axis.name} is in radians: convert it and the particles' positions to degrees, and "
                            "correct its `units`")
     if sphere:

@@ -164,3 +164,10 @@ def test_radians_are_not_taken_for_degrees_or_metres(tmp_path, names, speed):
     with pytest.raises(bw.BadInput, match="radians"):
         end_on(np.radians([-40., 0, 40]))
     assert end_on([-40., 0, 40]) == pytest.approx(np.degrees(100 / 6371e3))  # np.degrees has kept the attribute
+
+
+def test_a_band_at_the_equator_is_in_degrees_if_its_longitudes_are(tmp_path):
+    left_over = {"units": "radians"}
+    u = xr.DataArray(np.ones((3, 3)), [("lat", [-5., 0, 5], left_over), ("lon", [120., 200, 280], left_over)])
+    ends = bw.advect(u, 0 * u, x=[200], y=[0], step=100, duration=100, processes=1, dir=tmp_path / "job")
+    assert ends.x[0] - 200 == pytest.approx(np.degrees(100 / 6371e3))
