@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 418 bugs, 402 are fixed and 16 are open.
+Of 419 bugs, 403 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -441,6 +441,7 @@ Of 418 bugs, 402 are fixed and 16 are open.
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
 | [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
 | [A sorted tile got its answer upside down, and one with ghosts was still written so](a-sorted-tile-gets-its-answer-upside-down.md) | wrong answer | 3 | fixed |
+| [A tile sorted by dates in a model's calendar was misplaced on a grid from `bw.open`](a-sorted-tile-in-a-models-calendar-is-misplaced.md) | wrong answer | 3 | fixed |
 | [A DataArray that a callback had sorted was written upside down](a-sorted-tile-is-written-upside-down.md) | wrong answer | 3 | fixed |
 | [Blocks shared the script's array if numba or ctypes had made a view of it](a-view-from-numba-is-shared.md) | wrong answer | 3 | fixed |
 | [`advect` refused degrees near the equator if their `units` still said radians](advect-refuses-degrees-near-the-equator.md) | broken promise | 3 | fixed |

@@ -60,10 +60,17 @@ def _is_reordered(a: Any, b: Any) -> bool:
     return bool((np.diff(a) * np.diff(b) < 0).all() and abs(a - b[::-1]).max() <= 0.6 * abs(np.diff(a)).max())
 
 
+def _written_as(labels: Any, own: Any) -> Any:
+    """`bw.open` has its dates as text, which pandas can match only to those of the standard calendar."""
+    is_dates = labels.dtype.kind == "U" and hasattr(own, "strftime") and len(own) > 0
+    return own.round("s").strftime("%Y-%m-%dT%H:%M:%S") if is_dates else own
+
+
 def _runs_against(labels: Any, part: Any) -> bool:
     """Whether a block's coordinate holds some of the grid's labels, but in another order."""
     import pandas
 
+    part = _written_as(labels, part)
     labels, part = (one if isinstance(one, pandas.Index) else pandas.Index(one) for one in (labels, part))
     return labels.nlevels == part.nlevels and _is_reordered(labels[labels.isin(part)], part)
 
@@ -165,9 +172,10 @@ class Dimensions:
             if name not in cells.xindexes or name not in (names_of(source) or ()):
                 continue
             own, whole = cells.indexes[name], self._labels(source, name)
-            if whole is None or len(whole) != self._cells[axis] or len(own) != len(whole[along]) or not own.is_unique:
+            if whole is None or len(whole) != self._cells[axis] or len(own) != len(whole[along]):
                 continue
-            if not np.array_equal(own, whole[along]):
+            own = _written_as(whole, own)
+            if own.is_unique and not np.array_equal(own, whole[along]):
                 places = own.get_indexer(whole[along])
                 cells = cells.isel({name: places}) if np.array_equal(np.sort(places), np.arange(len(own))) else cells
         return cells

@@ -231,3 +231,20 @@ def test_ghosts_may_wrap_around_and_a_tile_may_have_other_labels(run, tmp_path):
     median = job.quantile(lambda tile: tile[::-1], 0.5)
     assert run(job).get(median) == 31.5
     np.testing.assert_array_equal(xr.load_dataset(tmp_path / "u.nc").to_dataarray(), [U, U])
+
+
+def test_a_sorted_tile_is_known_by_its_dates_in_a_models_calendar(run, tmp_path):
+    dated = U.assign_coords(y=xr.date_range("2000", periods=8, calendar="noleap", use_cftime=True))
+    dated.to_dataset(name="u").to_netcdf(tmp_path / "in.nc")
+    opened = bw.open(tmp_path / "in.nc", "u")
+
+    def written(make):
+        job = bw.Job.like(opened, blocks={"y": 2})
+        job.load(lambda block: make(block.bounds))
+        job.write_field(tmp_path / "out.nc", like=opened, u=lambda tile: tile)
+        run(job)
+        return xr.load_dataset(tmp_path / "out.nc").u
+
+    np.testing.assert_array_equal(written(lambda bounds: dated[bounds][::-1]), U)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
+        written(lambda bounds: dated[::-1][bounds])
