@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 419 bugs, 403 are fixed and 16 are open.
+Of 420 bugs, 404 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -454,6 +454,7 @@ Of 419 bugs, 403 are fixed and 16 are open.
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [In C++, the library rounded a series to float32 if its first file was float32](cpp-series-is-rounded-to-its-first-file.md) | wrong answer | 3 | fixed |
 | [A Dask array over a variable of netCDF4 sometimes crashed the script](dask-over-netcdf4-crashes-the-script.md) | crash | 3 | fixed |
+| [Every block seeded the generators of all, if it took its own by position or from a DataArray](every-block-seeds-the-generators-of-all.md) | broken promise | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |

@@ -22,7 +22,7 @@ from ._pickling import Tagged
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 _MAX_SEEDED_FOR_OTHER_BLOCKS = 64
-_MAX_SEEDED_WITHOUT_ID = 1024  # if no callback names `block.id`, the list is hardly one for each block
+_MAX_SEEDED_WITHOUT_ID = 1024  # if no callback names `id` or `position`, the list is hardly one for each block
 _WATCHED_OF_OTHER_BLOCKS = 8
 
 
@@ -173,7 +173,8 @@ class Generators:
             if type(value) in (list, tuple) and len(value) == block_count > 1:
                 own = set(ids := [id(_generator_behind(one)) for one in value]) & distinct.keys()
                 if len(own) == block_count:
-                    max_seeded = _MAX_SEEDED_FOR_OTHER_BLOCKS if _names("id", reachable) else _MAX_SEEDED_WITHOUT_ID
+                    names_own = _names("id", reachable) or _names("position", reachable)
+                    max_seeded = _MAX_SEEDED_FOR_OTHER_BLOCKS if names_own else _MAX_SEEDED_WITHOUT_ID
                     self._lists.append(_OneForEachBlock(list(map(distinct.pop, ids)), max_seeded))
         self._seeders = list(map(_seeder_of, distinct.values()))
         self._of_numpy = [one for one in distinct.values() if not isinstance(one, random.Random)]

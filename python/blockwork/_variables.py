@@ -41,6 +41,11 @@ def _functions_from(callback: Any) -> list[Any]:
     return functions
 
 
+def _as_list(objects: np.ndarray) -> list[Any]:
+    """It may have a generator for each block, which is known only of a list."""
+    return objects.ravel().tolist()
+
+
 def _referents(value: Any) -> list[Any]:
     """Of a library's code only the closures count, since its globals are caches and settings."""
     if inspect.isfunction(value):
@@ -56,13 +61,14 @@ def _referents(value: Any) -> list[Any]:
         return [*vars(value).values(), *value.__bases__] if is_analysts(value.__module__) else []
     if isinstance(value, (np.ndarray, np.void)):
         if value.dtype.names:
-            return [np.asarray(value)[name] for name in value.dtype.names if value.dtype[name].hasobject]
+            return [_as_list(np.asarray(value)[name]) for name in value.dtype.names if value.dtype[name].hasobject]
         return value.ravel().tolist() if value.dtype.kind == "O" else []
     if (xarray := sys.modules.get("xarray")) and isinstance(value, (xarray.DataArray, xarray.Dataset, xarray.Variable)):
         variables = [getattr(value, "variable", value)] if not isinstance(value, xarray.Dataset) else [
             *value.variables.values()]
         return [*(one._attrs for one in variables), getattr(value, "_attrs", None),
-                *(one._data for one in variables if isinstance(one._data, np.ndarray) and one.dtype.hasobject)]
+                *(_as_list(one._data) for one in variables
+                  if isinstance(one._data, np.ndarray) and one.dtype.hasobject)]
     if (pandas := sys.modules.get("pandas")) and isinstance(value, (pandas.DataFrame, pandas.Series)):
         table = pandas.DataFrame(value)  # as lists, since a column may have a generator for each block
         return [table.iloc[:, i].tolist() for i, dtype in enumerate(table.dtypes) if dtype == object]

@@ -439,3 +439,26 @@ def test_one_that_cannot_be_seeded_and_draws_unseen_is_refused(run, functions):
         job.merge_arrays(8, float, lambda _: np.ones(8), *functions)
     with pytest.raises(bw.BadInput, match="has drawn from a generator"):
         run(job)
+
+
+class Counted(random.Random):
+    seedings = 0
+
+    def seed(self, *arguments):
+        Counted.seedings += 1
+        super().seed(*arguments)
+
+
+@pytest.mark.parametrize("hold, own", [
+    (list, lambda held, block: held[block.position[0]]),
+    (lambda generators: xr.DataArray(np.array(generators)), lambda held, block: held.values[block.id]),
+    (lambda generators: np.array([*zip(generators)], [("rng", "O")]), lambda held, block: held["rng"][block.id])],
+    ids=["by position", "DataArray", "records"])
+def test_a_block_that_takes_its_own_generator_does_not_wait_for_all_to_be_seeded(run, hold, own):
+    held = hold(list(map(Counted, range(70))))
+    job = bw.Job(blocks=70)
+    job.load(lambda block: [(own(held, block).random(), Counted.seedings)])
+    drawn = job.gather(list)
+    numbers, seedings = zip(*run(job, machines=1, processes=1).get(drawn))
+    assert max(seedings) - min(seedings) < 3 * 70
+    assert list(numbers) == [random.Random(block).random() for block in range(70)]
