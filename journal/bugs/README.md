@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 420 bugs, 404 are fixed and 16 are open.
+Of 421 bugs, 404 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -394,6 +394,7 @@ Of 420 bugs, 404 are fixed and 16 are open.
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
+| [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |

@@ -297,6 +297,17 @@ def test_nor_is_an_error_as_small_that_does_not_follow_the_input(func, depth):
     np.testing.assert_allclose(found, whole, atol=1e-6 * np.ptp(whole))
 
 
+@pytest.mark.known_issue("depth-check-refuses-a-float32-kernel-on-doubles")
+def test_nor_is_the_rounding_of_a_kernel_of_floats_on_doubles_with_an_offset():
+    salt = xr.DataArray(35 + 0.1 * np.random.default_rng(0).standard_normal((48, 48)), dims=("y", "x"))
+    try:
+        bw.map_overlap(lambda cells: signal.fftconvolve(cells, np.ones((3, 3), "f4") / 9, "same"), salt, depth=1,
+                       periodic=["y", "x"], blocks={"y": 4, "x": 4}, output="out.nc", processes=2)
+    except bw.BadInput as refusal:
+        assert "looks further" not in str(refusal)
+        raise
+
+
 def on_a_plane(speed, x="m", y="m", **attrs):
     return U.copy(data=U.values * speed).rename(lon="x", lat="y").assign_attrs(attrs).assign_coords(
         x=("x", U.lon.values, {"units": x}), y=("y", U.lat.values, {"units": y}))
