@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 421 bugs, 404 are fixed and 17 are open.
+Of 422 bugs, 405 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -453,6 +453,7 @@ Of 421 bugs, 404 are fixed and 17 are open.
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
+| [In C++, two fields from different files were refused if a coordinate held text](cpp-fields-with-a-coordinate-of-text-are-refused.md) | broken promise | 3 | fixed |
 | [In C++, the library rounded a series to float32 if its first file was float32](cpp-series-is-rounded-to-its-first-file.md) | wrong answer | 3 | fixed |
 | [A Dask array over a variable of netCDF4 sometimes crashed the script](dask-over-netcdf4-crashes-the-script.md) | crash | 3 | fixed |
 | [Every block seeded the generators of all, if it took its own by position or from a DataArray](every-block-seeds-the-generators-of-all.md) | broken promise | 3 | fixed |

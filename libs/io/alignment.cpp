@@ -19,7 +19,7 @@ Ends ends_of(const Variable& variable, const std::string& dimension) {
   const DataFile file(variable.layout().first_file);
   const VariableInfo* info = file.find(dimension);
   if (info == nullptr || info->dimensions != std::vector{dimension} || info->shape[0] < 2 ||
-      info->type == DataType::other) {
+      !is_number(info->type)) {
     return {};
   }
   const Variable coordinate = file.variable(dimension);

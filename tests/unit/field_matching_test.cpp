@@ -41,6 +41,22 @@ class FieldTest : public testing::Test {
     return path;
   }
 
+  // Writes u(x), where x holds names.
+  std::string write_with_names() {
+    int file = 0;
+    int axis = 0;
+    int variable = 0;
+    std::string path = folder_ / (std::to_string(++files_) + ".nc");
+    nc_create(path.c_str(), NC_NETCDF4, &file);
+    nc_def_dim(file, "x", 2, &axis);
+    nc_def_var(file, "x", NC_STRING, 1, &axis, &variable);
+    std::array names{"Atlantic", "Pacific"};
+    nc_put_var_string(file, variable, names.data());
+    nc_def_var(file, "u", NC_FLOAT, 1, &axis, &variable);
+    nc_close(file);
+    return path;
+  }
+
  private:
   const std::filesystem::path folder_ = testing::TempDir() + "field-" + std::to_string(getpid());
   int files_ = 0;
@@ -52,6 +68,12 @@ TEST(Values, OfATemporaryConstArrayOutliveIt) {
   const Values values = Values::of(static_cast<const Array<float>&&>(array));
   array(0) = 2;  // as when its memory is used again
   EXPECT_EQ(values.to_array<float>(box)(0), 1);
+}
+
+TEST_F(FieldTest, ACoordinateOfTextIsMatchedByPosition) {
+  const Field first(open({write_with_names()}, "u"));
+  const Field second(open({write_with_names()}, "u"));
+  EXPECT_NO_THROW(first.check_matches(second));
 }
 
 TEST_F(FieldTest, FieldsWhoseAxesAreReversedOrTransposedAreRefused) {
