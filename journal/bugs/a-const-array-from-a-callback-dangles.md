@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `Values.OfATemporaryConstArrayOutliveIt`
 
+**Review.** It was only read, and its test run.
+
 **Cost.** One copy of such an array.

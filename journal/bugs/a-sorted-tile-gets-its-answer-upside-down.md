@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_dimensions.py::test_a_sorted_tile_receives_its_reduction_in_its_own_order`, and the three after it.
 
+**Review.** No tile in the grid's order was refused, with repeated labels, NaN, names, dates or durations. The steps that answer a block were only read.
+
 **Cost.** A search of each coordinate, for each block that gives a DataArray. The refusal comes only when the step runs.

@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too`
 
+**Review.** The tester's first case passes. A writable `np.memmap` in a state behaved as it did before.
+
 **Cost.** A state is also copied after a callback that has put a new array of numba's into it, since that cannot be told from a view.

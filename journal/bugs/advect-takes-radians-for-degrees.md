@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_particles.py::test_radians_are_not_taken_for_degrees_or_metres`
 
+**Review.** Degrees with a left-over attribute were [refused near the equator](advect-refuses-degrees-near-the-equator.md).
+
 **Cost.** None.

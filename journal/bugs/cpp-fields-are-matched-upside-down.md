@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `FieldTest.FieldsWhoseAxesAreReversedOrTransposedAreRefused`
 
+**Review.** Files without coordinates, with NaN in one, rolled, staggered and in Zarr passed. Reversed and transposed ones were refused, a reversed Zarr store too. So was [a coordinate of text](cpp-fields-with-a-coordinate-of-text-are-refused.md), wrongly.
+
 **Cost.** The coordinates of the first files are read before the job.

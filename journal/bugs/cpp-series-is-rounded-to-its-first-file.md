@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `field_test.cpp`: `ASeriesIsOfDoublesIfAnyOfItsFilesIs`
 
+**Review.** The tester's first case passes. Otherwise it was only read.
+
 **Cost.** Such a series is read as doubles.

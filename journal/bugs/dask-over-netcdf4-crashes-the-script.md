@@ -12,4 +12,6 @@ Group: library. Kind: crash. Rank: 3. State: fixed.
 
 **Test.** `test_masks.py::test_a_bare_variable_of_netcdf4_is_read_on_one_thread`
 
+**Review.** Forty reductions over a compressed variable in 100 chunks were all right.
+
 **Cost.** That pass uses one core for such graphs. Those of xarray are not affected.

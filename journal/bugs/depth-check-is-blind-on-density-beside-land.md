@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_likely_mistakes.py::test_nor_does_it_with_a_constant_for_land_or_another_field_of_floats`; `test_the_rounding_of_floats_beside_a_field_of_doubles_is_not_too_little_depth` guards the other side.
 
+**Review.** The tester's first case passes. The check was run on 576 sound mixes of fields, filters, types and land, before and after. It refused 34 before and one more after, a nearly constant field beside land with [a float32 kernel on doubles](depth-check-refuses-a-float32-kernel-on-doubles.md), like most of the others.
+
 **Cost.** Four more calls in a comparison that differs, for fields of both types.

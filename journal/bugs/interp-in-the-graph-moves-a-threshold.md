@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_but_floats_are_compared_as_floats_though_their_graph_has_an_interpolation`
 
+**Review.** The tester's first case passes. `rolling` after `interp` was right. `shift`, `pad` and `concat` were [refused](a-shifted-interpolation-is-refused.md).
+
 **Cost.** The script computes one chunk of a float32 field whose graph has an interpolation.

@@ -12,4 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_random_numbers_in_combine_depend_only_on_the_scripts_seed`
 
+**Review.** `merge`, `scan` and `merge_along` passed `--check` with arrays, and a merge of None gave None. By reading, `combine` does not seed a long list that has a generator for each block.
+
 **Cost.** Each value is about 60 bytes longer, and each call of `combine` seeds the generators, as a callback does.

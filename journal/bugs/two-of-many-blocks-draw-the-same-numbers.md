@@ -12,4 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_seeds_that_differ_only_beyond_32_bits_give_other_numbers`
 
+**Review.** It was only read, and its test run.
+
 **Cost.** Seeding takes some microseconds longer.
