@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 422 bugs, 405 are fixed and 17 are open.
+Of 423 bugs, 406 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -355,6 +355,7 @@ Of 422 bugs, 405 are fixed and 17 are open.
 | [The half that had every replica stayed paused](half-with-every-replica-stays-paused.md) | hang | 2 | fixed |
 | [The last holder was evicted again and again for a machine that could not reach it](holder-is-evicted-for-a-stranded-machine.md) | hang | 2 | fixed |
 | [A larger `ulimit -v` could kill every node](larger-ulimit-v-kills-the-nodes.md) | crash | 2 | fixed |
+| [A child hung on a lock of OpenSSL that one of the script's threads held at the fork](lock-of-openssl-held-at-a-fork.md) | hang | 2 | fixed |
 | [More than 32 slow blocks were killed again and again](many-slow-blocks-are-killed-again-and-again.md) | hang | 2 | fixed |
 | [One flipped bit, or one lost reset, hung the job](one-flipped-bit-hangs-the-job.md) | hang | 2 | fixed |
 | [A pause for the output never ended, though all but the coordinator reached it](pause-for-output-is-never-ended-by-a-takeover.md) | hang | 2 | fixed |

@@ -139,7 +139,7 @@ FileIndex inspect_confined(const InputFile& file, FileIndex (*inspect)(const Inp
       send(to_bytes(Message(Refusal{error.what()})));
     }
   };
-  const Forked child(work, Forked::Rights::reading);
+  Forked child(work, Forked::Rights::reading);
   theirs = Fd();
   for (;;) {
     auto message = from_bytes<Message>(child.receive_header_of(file.path()));

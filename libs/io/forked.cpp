@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
 #include <cerrno>
@@ -14,6 +15,7 @@
 #include <thread>
 
 #include "base/deadline.hpp"
+#include "base/deadlock.hpp"
 #include "base/interrupt.hpp"
 #include "base/shared_memory.hpp"
 #include "io/confine.hpp"
@@ -34,7 +36,7 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 }
 
 [[noreturn]] void serve(const std::function<void(const Forked::Send&)>& work, int to_parent,
-                        Forked::Rights rights) {
+                        Forked::Rights rights, std::size_t results_to_skip) {
   // The parent reports a crash in one line, so the child adds nothing, as Python's handlers would.
   for (const int fatal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) signal(fatal, SIG_DFL);
   if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
@@ -43,6 +45,10 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
   try {
     if (rights == Forked::Rights::reading) confine_to_reading(to_parent);
     work([&](const Bytes& result) {
+      if (results_to_skip > 0) {
+        --results_to_skip;
+        return;
+      }
       std::size_t size = result.size();
       if (!transfer(write, to_parent, &size, sizeof size) ||
           !transfer(write, to_parent, result.data(), size)) {
@@ -63,8 +69,16 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 
 }  // namespace
 
-Forked::Forked(const std::function<void(const Send&)>& work, Rights rights)
-    : signs_of_progress_(std::static_pointer_cast<Count>(try_map_shared(sizeof(Count)))) {
+Forked::Forked(std::function<void(const Send&)> work, Rights rights)
+    : work_(std::move(work)),
+      rights_(rights),
+      signs_of_progress_(std::static_pointer_cast<Count>(try_map_shared(sizeof(Count)))) {
+  start();
+}
+
+Forked::~Forked() { end(); }
+
+void Forked::start() {
   std::array<int, 2> ends{};
   if (!signs_of_progress_ || pipe2(ends.data(), O_CLOEXEC) != 0) cannot_start(errno);
   fcntl(ends[1], F_SETPIPE_SZ, 1 << 20);  // if allowed, so that the child seldom waits
@@ -73,18 +87,16 @@ Forked::Forked(const std::function<void(const Send&)>& work, Rights rights)
   if (child_ == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
     leave_deadline_to_parent(*signs_of_progress_);
-    serve(work, ends[1], rights);
+    serve(work_, ends[1], rights_, results_received_);
   }
   const int error = errno;
   close(ends[1]);
-  from_child_ = ends[0];
-  if (child_ < 0) {
-    close(from_child_);
-    cannot_start(error);
-  }
+  from_child_ = Fd(ends[0]);
+  if (child_ < 0) cannot_start(error);
 }
 
-Forked::~Forked() {
+void Forked::end() const {
+  if (child_ < 0) return;
   // The pid is still the child's as long as it can be waited for. A child that waits for storage
   // may not die before that answers, and is then left behind.
   for (auto pause = std::chrono::microseconds(20);
@@ -92,19 +104,33 @@ Forked::~Forked() {
     kill(child_, SIGKILL);
     std::this_thread::sleep_for(pause);
   }
-  close(from_child_);
 }
 
-Bytes Forked::receive_header_of(const std::string& path) const {
+bool Forked::wait_for_result(std::chrono::milliseconds time) {
+  const auto until = std::chrono::steady_clock::now() + time;
+  do {
+    pollfd pipe{from_child_.get(), POLLIN, 0};
+    const auto left =
+        std::chrono::ceil<std::chrono::milliseconds>(until - std::chrono::steady_clock::now());
+    if (poll(&pipe, 1, static_cast<int>(std::clamp(left, {}, deadlock_check_interval).count())) > 0)
+      return true;
+    // A confined child is in a dialogue with its parent, which cannot be repeated.
+    if (rights_ == Rights::all && deadlocks_ < max_deadlocked_forks && is_deadlocked(child_)) {
+      ++deadlocks_;
+      end();
+      child_ = -1;
+      start();
+    }
+  } while (std::chrono::steady_clock::now() < until);
+  return false;
+}
+
+Bytes Forked::receive_header_of(const std::string& path) {
   constexpr std::size_t max_result_bytes = std::size_t{2} << 30;
   const auto is_readable = [&](std::chrono::milliseconds time) {
-    const auto until = std::chrono::steady_clock::now() + time;
-    pollfd pipe{from_child_, POLLIN, 0};
-    while (poll(&pipe, 1, static_cast<int>(time.count())) < 0 && errno == EINTR) {
-      if (std::chrono::steady_clock::now() > until) break;
-    }
+    const bool has_result = wait_for_result(time);
     if (is_interrupted()) throw JobFailed(path + ": reading its header was interrupted");
-    return pipe.revents != 0;
+    return has_result;
   };
   for (std::uint64_t signs = *signs_of_progress_; !wait_for_input(is_readable);) {
     if (signs == *signs_of_progress_) {
@@ -117,9 +143,10 @@ Bytes Forked::receive_header_of(const std::string& path) const {
     signs = *signs_of_progress_;
   }
   std::size_t size = 0;
-  if (transfer(read, from_child_, &size, sizeof size) && size <= max_result_bytes) {
+  if (transfer(read, from_child_.get(), &size, sizeof size) && size <= max_result_bytes) {
     Bytes bytes(size);
-    if (transfer(read, from_child_, bytes.data(), size)) return bytes;
+    ++results_received_;
+    if (transfer(read, from_child_.get(), bytes.data(), size)) return bytes;
   }
   refuse(path, "is so damaged that reading its header crashed; copy it again");
 }

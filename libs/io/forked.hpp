@@ -4,9 +4,12 @@
 
 #include <atomic>
 #include <blockwork/bytes.hpp>
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
+
+#include "base/fd.hpp"
 
 namespace bw::io {
 
@@ -18,21 +21,30 @@ class Forked {
   enum class Rights : std::uint8_t { all, reading };  // see confine.hpp
 
   // `work` may send any number of results. Throws JobFailed if no process can be started.
-  explicit Forked(const std::function<void(const Send&)>& work, Rights rights = Rights::all);
+  // With all rights it is run again if it deadlocks, and must then send the same results.
+  explicit Forked(std::function<void(const Send&)> work, Rights rights = Rights::all);
   Forked(const Forked&) = delete;
   Forked& operator=(const Forked&) = delete;
   ~Forked();  // ends the child
 
   // Waits for the next result, but only for input_timeout() without a sign of the child.
   // Throws BadInput, naming the file that the child is at, if it has crashed or is silent.
-  Bytes receive_header_of(const std::string& path) const;
+  Bytes receive_header_of(const std::string& path);
 
  private:
   using Count = std::atomic<std::uint64_t>;
 
+  void start();
+  void end() const;
+  bool wait_for_result(std::chrono::milliseconds time);
+
+  std::function<void(const Send&)> work_;
+  Rights rights_;
+  std::size_t results_received_ = 0;
+  int deadlocks_ = 0;
   std::shared_ptr<Count> signs_of_progress_;  // in memory that is shared with the child
   pid_t child_ = -1;
-  int from_child_ = -1;
+  Fd from_child_;
 };
 
 }  // namespace bw::io

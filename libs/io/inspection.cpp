@@ -149,7 +149,7 @@ using Outcome = std::variant<FileIndex, Failure>;
   _exit(1);
 }
 
-FileIndex receive_index(const Forked& child, const std::string& path) {
+FileIndex receive_index(Forked& child, const std::string& path) {
   auto outcome = from_bytes<Outcome>(child.receive_header_of(path));
   if (const auto* failure = std::get_if<Failure>(&outcome)) {
     if (failure->is_bad_input) throw BadInput(failure->message);
@@ -162,7 +162,7 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
   const std::size_t processes = count_processes(paths);
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
-    children.emplace_back([&](const Forked::Send& send) {
+    children.emplace_back([&, first](const Forked::Send& send) {
       try {
         for (std::size_t i = first; i < paths.size(); i += processes) {
           send(to_bytes(Outcome(inspect_file(paths[i], paths.size()))));

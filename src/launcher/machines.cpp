@@ -9,6 +9,7 @@
 
 #include <csignal>
 
+#include "base/deadlock.hpp"
 #include "protocol/plan_checks.hpp"
 #include "runtime/descendants.hpp"
 #include "runtime/machine/event_log.hpp"
@@ -22,6 +23,41 @@ namespace {
 
 void wait_for(pid_t pid) {
   while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+// Waits for the child's answer. One that has ended or is stopped is left to the failure detector.
+bool deadlocks_before_answer(pid_t child, const Fd& socket) {
+  constexpr int max_sleeps = 20;  // /proc may refuse to tell what it waits for
+  int sleeps = 0;
+  pollfd answer{socket.get(), POLLIN, 0};
+  while (poll(&answer, 1, static_cast<int>(deadlock_check_interval.count())) <= 0) {
+    if (is_deadlocked(child)) return true;
+    const char state = thread_state(child, child);
+    if (state != 'R' && state != 'D' && (state != 'S' || ++sleeps > max_sleeps)) break;
+  }
+  return false;
+}
+
+// A lock of OpenSSL that one of the program's threads holds at the fork would stop the node and all
+// the workers that it ever forks. So the child tries those locks before it does anything else.
+pid_t spawn_with_tls(const Secret& secret, const std::vector<int>& keep,
+                     const std::function<void()>& body) {
+  for (int deadlocks = 0; deadlocks < max_deadlocked_forks && has_other_threads(); ++deadlocks) {
+    std::pair<Fd, Fd> ends = socket_pair(SOCK_STREAM);
+    std::vector<int> kept = keep;
+    kept.push_back(ends.second.get());
+    const pid_t child = spawn(kept, [&] {
+      try_tls_locks(secret);
+      shutdown(ends.second.get(), SHUT_WR);
+      ends.second = Fd();
+      body();
+    });
+    ends.second = Fd();
+    if (!deadlocks_before_answer(child, ends.first)) return child;
+    kill(child, SIGKILL);
+    wait_for(child);
+  }
+  return spawn(keep, body);
 }
 
 std::vector<std::uint32_t> declared_merges(const detail::Plan& plan) {
@@ -124,7 +160,8 @@ void Machines::start(JobSetup job, const std::vector<Fault>& faults) {
   const auto fork_nodes = [&] {
     const NoOpenMpPool no_pool;
     for (Machine& machine : machines_) {
-      machine.node = spawn(kept, [&] { run_node(job, machine.setup, theirs.get()); });
+      machine.node =
+          spawn_with_tls(job.secret, kept, [&] { run_node(job, machine.setup, theirs.get()); });
     }
     sweeper_ = start_sweeper(launch_tag_, are_nodes_killed_[0]);
   };

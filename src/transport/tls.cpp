@@ -310,4 +310,9 @@ void prepare_tls(const Secret& secret) {
   if (dialer.stage() != TlsSession::Stage::open) throw_openssl_error();
 }
 
+void try_tls_locks(const Secret& secret) {
+  OPENSSL_thread_stop();  // so that this thread has to register again
+  prepare_tls(secret);
+}
+
 }  // namespace bw

@@ -31,6 +31,10 @@ struct Caller {
 // Throws JobFailed if it is configured without one that we need.
 void prepare_tls(const Secret& secret);
 
+// Takes the locks of OpenSSL that a new thread needs for a connection. In a forked child, it never
+// returns if one of them was held at the fork.
+void try_tls_locks(const Secret& secret);
+
 // One end of a connection. It may move between threads, but only one may use it at a time.
 class TlsSession {
  public:

@@ -27,13 +27,14 @@ target_link_libraries(reader_job PRIVATE blockwork_shared)
 add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
 target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
 
-foreach(preloaded shim draft_faults bad_memory shared_fs fork_hazards)
+foreach(preloaded shim draft_faults bad_memory shared_fs fork_hazards locked_openssl)
   add_library(${preloaded} MODULE ${preloaded}.cpp)
   target_compile_options(${preloaded} PRIVATE -fno-sanitize=all)
   target_link_options(${preloaded} PRIVATE -fno-sanitize=all)
   set_target_properties(${preloaded} PROPERTIES
     LIBRARY_OUTPUT_DIRECTORY $<TARGET_FILE_DIR:probe_job>)
 endforeach()
+target_link_libraries(locked_openssl PRIVATE OpenSSL::Crypto)
 
 # Clang's OpenMP is a package of its own, so the sanitized tree goes without.
 find_package(OpenMP QUIET COMPONENTS CXX)

@@ -2,10 +2,14 @@
 
 import importlib.util
 import os
+import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
+import xarray as xr
+from harness import BLOCKWORK
 
 # It runs on two cores. Each note is the set of what the blocks saw.
 ON_TWO_CORES = """
@@ -101,3 +105,37 @@ def test_parallel_numba(threads_seen, monkeypatch, layer, words, seen):
 @pytest.mark.parametrize("text", [BLAS, OLD_OPENMP], ids=["blas", "old-openmp"])
 def test_other_pools(threads_seen, text, processes, seen):
     assert threads_seen(text, f"--processes {processes}") == seen
+
+
+# The thread stands for the one that holds the lock. See locked_openssl.cpp.
+WITH_LOCKED_OPENSSL = """
+    import hmac, operator, threading
+    import blockwork as bw
+
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+"""
+
+
+def test_a_store_is_opened_though_a_thread_held_a_lock_of_openssl_at_the_fork(s3, script, tmp_path, monkeypatch):
+    xr.Dataset({"v": (("y", "x"), np.full((4, 4), 119.))}).to_zarr(tmp_path / "a.zarr", zarr_format=2)
+    url = s3.upload(tmp_path / "a.zarr")
+    path = script(WITH_LOCKED_OPENSSL + f"    assert bw.open({url!r}, 'v').shape == (4, 4)")
+    monkeypatch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "liblocked_openssl.so"))
+    subprocess.run([sys.executable, path], check=True)
+
+
+def test_a_job_runs_though_a_thread_held_a_lock_of_openssl_at_the_forks(jobs, script, monkeypatch):
+    path = script(WITH_LOCKED_OPENSSL + """
+    def sign_on_a_new_thread(block):
+        thread = threading.Thread(target=hmac.digest, args=(b"key", b"text", "sha256"))
+        thread.start()
+        thread.join()
+        return 1
+
+    job = bw.Job(blocks=8)
+    job.load(sign_on_a_new_thread, rereadable=True)
+    total = job.merge(lambda state: state, operator.add)
+    job.run(lambda result: result.notes.update(total=result.get(total)))
+    """)
+    monkeypatch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "liblocked_openssl.so"))
+    assert jobs.start(path, "--machines 3 --processes 1", program=sys.executable).outcome()["total"] == 8

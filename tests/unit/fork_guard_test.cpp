@@ -5,7 +5,11 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <blockwork/serialize.hpp>
+#include <mutex>
 #include <thread>
+
+#include "io/forked.hpp"
 
 namespace bw {
 namespace {
@@ -33,6 +37,22 @@ TEST(ForkGuard, NoChildIsForkedInTheMiddleOfGuardedWork) {
   }
   stop = true;
   busy.join();
+}
+
+TEST(Forked, AChildThatInheritedAHeldLockIsReplacedAndEachResultComesOnce) {
+#ifdef BLOCKWORK_SANITIZED
+  GTEST_SKIP() << "a sanitizer may give the child a thread of its own, which keeps waking";
+#endif
+  std::mutex mutex;
+  std::unique_lock held(mutex);
+  io::Forked child([&](const io::Forked::Send& send) {
+    send(to_bytes(1));
+    const std::lock_guard lock(mutex);
+    send(to_bytes(2));
+  });
+  held.unlock();
+  EXPECT_EQ(from_bytes<int>(child.receive_header_of("first")), 1);
+  EXPECT_EQ(from_bytes<int>(child.receive_header_of("second")), 2);
 }
 
 }  // namespace
