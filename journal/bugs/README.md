@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 423 bugs, 406 are fixed and 17 are open.
+Of 424 bugs, 407 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -277,6 +277,7 @@ Of 423 bugs, 406 are fixed and 17 are open.
 | [A store in a Slurm directory that had been moved resumed another job](store-of-a-moved-slurm-directory-resumes-another-job.md) | wrong answer | 2 | fixed |
 | [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
 | [A script hung for good if its leader stalled with a file locked](a-held-leader-keeps-its-lock-for-ever.md) | hang | 3 | fixed |
+| [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |

@@ -15,7 +15,7 @@ The stall is then like a death, and the end must still be safe to repeat.
 **Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, and the one after it.
 
 **Review.** A tester paused the leader with a file locked, in the middle of writing NetCDF, and before its successor was paused too. [The first](a-held-leader-keeps-its-lock-for-ever.md) and [the third](two-leaders-that-stall-in-turn-both-finish.md) were mended, and [the second](a-stall-while-a-script-writes-netcdf-fails-it.md) is open.
-If the job was run from a thread that has ended since, nothing is held back, and both machines finish the end. An end that cannot be repeated, such as a plain `mkdir`, now fails on both.
+[A job that was run from a thread](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) escaped the fix, which was mended too. An end that cannot be repeated, such as a plain `mkdir`, now fails on both.
 Scripts of four or five jobs ran on three machines, by hand and under Slurm, with up to three random kills, stops and pauses each: 71 runs before those mends and 42 after. Each gave the right answer, and finished its end once.
 
 **Cost.** The signal `SIGRTMAX-2` is taken on separate machines. A system call that was under way still completes, and the script's other threads and children are not held.

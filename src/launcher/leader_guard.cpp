@@ -7,6 +7,7 @@
 
 #include <charconv>
 #include <csignal>
+#include <set>
 
 #include "core/linux.hpp"
 #include "protocol/role_lease.hpp"
@@ -18,6 +19,7 @@ namespace bw {
 namespace {
 
 std::atomic<const LeaderGuard*> present_guard = nullptr;
+std::atomic<int> handlers_running = 0;
 
 int guard_signal() { return SIGRTMAX - 2; }
 
@@ -46,14 +48,19 @@ LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::si
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
   event.sigev_signo = guard_signal();
-  event._sigev_un._tid = thread_id();
-  if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer_) != 0) timer_ = -1;
+  for (const pid_t thread : std::set<pid_t>{thread_id(), process_}) {
+    event._sigev_un._tid = thread;
+    int timer = 0;
+    if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer) == 0) timers_.push_back(timer);
+  }
   arm(Timeouts::role_stall_timeout / 2);
 }
 
 LeaderGuard::~LeaderGuard() {
   present_guard = nullptr;
-  if (timer_ >= 0 && getpid() == process_) syscall(SYS_timer_delete, timer_);
+  if (getpid() != process_) return;
+  for (const int timer : timers_) syscall(SYS_timer_delete, timer);
+  while (handlers_running > 0) poll(nullptr, 0, 1);  // the other thread's may still use this
 }
 
 // It goes on firing, since a successor may come later while the lease is not renewed.
@@ -62,7 +69,7 @@ void LeaderGuard::arm(std::chrono::nanoseconds delay) const {
     return timespec{time / 1s, (time % 1s).count()};
   };
   const itimerspec times{.it_interval = spec(Timeouts::role_timeout), .it_value = spec(delay)};
-  if (timer_ >= 0) syscall(SYS_timer_settime, timer_, 0, &times, nullptr);
+  for (const int timer : timers_) syscall(SYS_timer_settime, timer, 0, &times, nullptr);
 }
 
 // To set the timer would take back a signal that it has raised, so a leader that has been replaced
@@ -95,10 +102,12 @@ std::int64_t LeaderGuard::last_sign_of_life() const {
 
 void LeaderGuard::on_signal(int /*signal*/) {
   const int saved_errno = errno;
+  ++handlers_running;
   const LeaderGuard* const guard = present_guard;
   if (guard != nullptr && !guard->has_waited_ && guard->has_successor()) {
     guard->wait_for_successors();
   }
+  --handlers_running;
   errno = saved_errno;
 }
 
@@ -124,6 +133,7 @@ void LeaderGuard::wait_for_successors() const {
   int signs = 0;
   std::int64_t sign = last_sign_of_life();
   for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
+    if (present_guard != this) return;
     if (has("ended"))
       end(has("failed") ? 1 : 0,
           "blockwork: this machine stalled, and the program has ended on another\n");

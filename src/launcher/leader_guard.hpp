@@ -14,7 +14,8 @@
 
 namespace bw {
 
-// It guards the thread that makes it. A process has one at a time.
+// It guards the thread that makes it, and the main thread, which may have had another run the job.
+// A process has one at a time.
 class LeaderGuard {
  public:
   // `folder` is the job's in the SequenceDir, and `claims` how the names of the claims there begin.
@@ -43,7 +44,7 @@ class LeaderGuard {
   std::atomic<std::size_t> claim_;
   pid_t process_;
   std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
-  int timer_ = -1;
+  std::vector<int> timers_;
   mutable std::atomic<bool> has_waited_ = false;
 };
 

@@ -598,6 +598,23 @@ print("the end")""")
     assert 0 in [leader.wait(), other.wait()] and leader.stdout + other.stdout == "the end\n"
 
 
+def test_a_machine_that_stalls_is_held_back_although_a_thread_ran_its_job(jobs):
+    write_with_gap(jobs, """
+import threading
+(thread := threading.Thread(target=held, args=["never"])).start()
+thread.join()
+pause()
+print("the end")""")
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    paused_node(jobs, [other])
+    (jobs.folder / "gap").unlink()
+    assert other.wait() == 0
+    leader.process.send_signal(signal.SIGCONT)
+    assert leader.wait() == 0 and leader.stdout + other.stdout == "the end\n"
+
+
 def test_the_end_is_finished_once_if_the_successor_stalls_in_it_too(jobs):
     write_with_gap(jobs, 'held("never")\npause()\nprint("the end")')
     leader = paused_node(jobs, nodes := start_nodes(jobs))
