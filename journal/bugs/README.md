@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 424 bugs, 407 are fixed and 17 are open.
+Of 425 bugs, 409 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -225,8 +225,7 @@ Of 424 bugs, 407 are fixed and 17 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | open |
-| [A job that reads an output to which `finish` has added cannot be resumed](resume-rewrites-an-amended-output-and-strands-the-next-job.md) | lost data | 2 | open |
+| [An output that a resume writes again with the time of day in it strands the next job](an-output-with-the-time-of-day-strands-the-next-job.md) | lost data | 2 | open |
 | [A script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
@@ -251,6 +250,7 @@ Of 424 bugs, 407 are fixed and 17 are open.
 | [Under Slurm, the printed answer ended at its first zero byte](slurm-ends-the-output-at-a-zero-byte.md) | wrong answer | 1 | fixed |
 | [Under Slurm, a resume lost what `finish` had printed](slurm-resume-exits-0-without-the-printed-answer.md) | wrong answer | 1 | fixed |
 | [A program that had removed its job's directory aborted as it ended](a-script-that-removes-its-job-directory-aborts-at-exit.md) | crash | 2 | fixed |
+| [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | fixed |
 | [With an old or reused ledger, a resumed script read another run's output](a-wrong-ledger-passes-another-runs-output.md) | wrong answer | 2 | fixed |
 | [Ctrl-C in a script's `bw.census` saved nothing](ctrl-c-in-a-python-census-saves-nothing.md) | broken promise | 2 | fixed |
 | [With `--jobs-dir`, no command resumed a later job that had failed](failed-job-with-jobs-dir-cannot-be-resumed.md) | broken promise | 2 | fixed |
@@ -269,6 +269,7 @@ Of 424 bugs, 407 are fixed and 17 are open.
 | [A sweep that skipped its finished cases gave the commit to a later case](resume-gives-a-commit-to-another-job-of-the-program.md) | wrong answer | 2 | fixed |
 | [A resumed script took a later job's output for an earlier one's, or wrote over it](resume-of-a-script-confuses-two-jobs-outputs.md) | wrong answer | 2 | fixed |
 | [A resume was refused for a finished job's output that had lost its seal](resume-refuses-an-output-that-lost-its-seal.md) | lost data | 2 | fixed |
+| [A job that reads an output to which `finish` has added cannot be resumed](resume-rewrites-an-amended-output-and-strands-the-next-job.md) | lost data | 2 | fixed |
 | [A script that had called `os.chdir` could not be resumed](script-that-changes-directory-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [A signal to stop was forgotten if the job ended before it had saved](sigterm-is-forgotten-by-the-next-job.md) | broken promise | 2 | fixed |
 | [Under Slurm, the advice was to resume one machine's store](slurm-advises-resuming-one-machines-store.md) | hang | 2 | fixed |

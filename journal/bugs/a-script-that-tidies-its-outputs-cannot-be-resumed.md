@@ -1,19 +1,22 @@
 # A script that removes or renames an output which a later job has read cannot be resumed
 
-Group: scripts. Kind: lost data. Rank: 2. State: open.
+Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The first job writes a scratch file, the second reads it, the script removes it, and the third is stopped. The resume writes the file again, and refuses the finished second job as having other input. The third one's commit is kept, but cannot be reached.
 
-**Cause.** The file that is written again has the same values, but a new time and inode.
+**Cause.** The file that is written again has the same values, but a new time and inode. [A hash](restored-backup-cannot-be-resumed.md) could overrule those for only 64 MB, and a NetCDF file had its chunks in the order in which threads finished them.
+A file that was opened by `bw.open` or xarray had its time in the script's own digest too.
 
-**Attempts.** A later job of a script on local machines now accepts [a file with the hash that it had](restored-backup-cannot-be-resumed.md), whatever its time. That mends `chmod`, and a Zarr store that is named by its path.
-It covers 64 MB. A NetCDF file that is written again often has other bytes, presumably since its chunks are stored in the order in which threads finish them. And a file that is opened by `bw.open` or xarray has its time in the script's own digest too, where it tells files of one name apart, so that is still refused.
-Left to try: store those chunks in a fixed order, and give an output that is written again the times that it first had.
+**Fix.** It has three parts.
+- A NetCDF file in a folder gets its chunks in the order of the job's log, so the same result gives the same bytes.
+- On local machines, a job notes which of its inputs are outputs of the program's earlier jobs. Each is hashed as a whole, whatever its size, if it still has its stamp: when that job is done, or else just before a resume writes an output again.
+  A resume takes a file with the same hash for the same input. Where it came from would not be enough, since `finish` may write other cells the second time.
+- The digest of a re-readable job names a file by its place among those that the engine compares, and not by its time. The time still counts for any other file, and if two files have one name and size.
 
-**To avoid it.** Remove and rename outputs only after the script's last job.
+**Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed`, `test_so_is_one_that_had_opened_the_output_that_it_removes` and `test_an_output_of_many_chunks_is_the_same_input_when_written_again`.
+`test_an_output_that_is_written_again_with_another_cell_is_other_input` and `test_inputs_of_one_name_and_size_may_not_change_places` guard against accepting too much.
 
-**Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed` passes. `test_so_is_one_that_had_opened_the_output_that_it_removes` is expected to fail.
-
-**Review.** A tester ran the first case again. The scripts that remove or protect their output were resumed, and the one that renames it was still refused.
+**Cost.** A job reads an earlier job's output once more when it ends, a single file on one thread, and twice more if a resume writes it again. One thread fetches the staged chunks of a NetCDF file. Neither was measured. `noted-input` has a new format.
+[Some scripts are still refused](an-output-with-the-time-of-day-strands-the-next-job.md).

@@ -1,6 +1,6 @@
 # A job that reads an output to which `finish` has added cannot be resumed
 
-Group: scripts. Kind: lost data. Rank: 2. State: open.
+Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,9 +8,9 @@ Group: scripts. Kind: lost data. Rank: 2. State: open.
 
 **Cause.** A resume runs `finish` again, so `Publisher::keep_what_is_published` does not keep a file that it has changed. The new file has another time.
 
-**Attempts.** [The comparison by a hash](a-script-that-tidies-its-outputs-cannot-be-resumed.md) has the same limits here, and what is left to try there would mend this too.
-Two others were not built, since either can give a wrong answer: to keep the file and run `finish` would add to it twice, and to pass over `finish` would lose whatever it sets in the script.
+**Fix.** [The file is compared by its bytes](a-script-that-tidies-its-outputs-cannot-be-resumed.md), at any size. The old one is hashed before it is put aside, so the second job may also have been killed.
+To keep the file and run `finish` would add to it twice, and to pass over `finish` would lose whatever it sets in the script.
 
-**To avoid it.** Give the attributes to `write_field`, or add to the file after the script's last job.
+**Test.** `test_resuming_scripts.py::test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed` and `test_so_is_a_large_one_whose_reader_was_killed`.
 
-**Test.** `test_resuming_scripts.py::test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed`, which is expected to fail.
+**Cost.** See that page. A `finish` that [writes other bytes each time](an-output-with-the-time-of-day-strands-the-next-job.md) still strands the next job.

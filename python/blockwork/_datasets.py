@@ -181,12 +181,12 @@ class Dataset(Mapping[str, Variable]):
         variable._labels = {dim: functools.partial(_labels_of, self._raw, name, dim) for dim in variable.dims}
         return variable
 
-    def _files(self) -> list[tuple[str, int, int]]:
-        """Each one's path, size and time."""
+    def _origin(self) -> list[tuple[str, int, int]]:
+        """What a digest knows its files by."""
         def of(file: Any) -> list[tuple[str, int, int]]:
             with contextlib.suppress(BadInput, IndexError):  # it begins with a variable of text, or has none
-                return file.variable(file.first_name()).files()
-            return [(file.path(), 0, 0)]
+                return _identity.origin(file.variable(file.first_name()).files(), file.first_name())
+            return _identity.origin([(file.path(), 0, 0)])
 
         return [one for file in self._raw.files() for one in of(file)]
 

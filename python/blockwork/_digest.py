@@ -644,8 +644,9 @@ class Digest:
         if isinstance(value, (Variable, Dataset)):
             self.arrays.append(value)
             if isinstance(value, Dataset):
-                return _identity.origin(value._files())
-            return [value.name, value.shape, str(value.dtype), value._selections, _identity.origin(value._raw.files())]
+                return value._origin()
+            origin = _identity.origin(value._raw.files(), value._raw.name())
+            return [value.name, value.shape, str(value.dtype), value._selections, origin]
         if kinds & _GENERATORS:
             return self._parts_of_generator(value)
         if "scipy.cKDTree" in kinds:  # its pickle holds addresses

@@ -1,6 +1,8 @@
 """What decides a Python job's answer besides its plan: its code, and its input."""
 
 import concurrent.futures
+import contextlib
+import contextvars
 import os
 import sys
 import time
@@ -142,10 +144,67 @@ def checksum_of_values(*values: Any) -> int:
     return zlib.crc32(repr(values).encode())
 
 
-def origin(files: Iterable[tuple[str, int, int]]) -> list[tuple[str, int, int]]:
+class UntimedFiles:
+    """The local files that a digest has named without their times.
+
+    A time tells files of one name apart, but an output that a resume writes again has a new one. The engine
+    compares the times of a re-readable job's input itself, and overlooks one if the contents are the same.
+    """
+
+    def __init__(self) -> None:
+        self._met: dict[tuple[str, int, int], set[tuple[str, int]]] = {}  # the paths and times behind each name
+
+    def name(self, array: str, path: str, size: int, modified: int) -> tuple[str, int, int]:
+        """The engine does not compare all attributes of a Zarr array, so its document counts by contents."""
+        contents = 0
+        if os.path.isdir(path):
+            folder = inner if os.path.isdir(inner := f"{path}/{array}") else path
+            try:
+                with open(f"{folder}/zarr.json", "rb") as document:
+                    contents, about = zlib.crc32(document.read()), os.fstat(document.fileno())
+            except OSError:
+                return _name_of(path), size, modified
+            if (about.st_size, about.st_mtime_ns) != (size, modified):
+                return _name_of(path), size, modified
+        self._met.setdefault(name := (_name_of(path), size, contents), set()).add((absolute(path), modified))
+        return name
+
+    def are_told_apart(self) -> bool:
+        return all(len({modified for _, modified in files}) == 1 for files in self._met.values())
+
+    def times(self) -> list:
+        return sorted({(*name, modified) for name, files in self._met.items() for _, modified in files})
+
+    def places_in(self, compared: list[str]) -> list:
+        """For each file, its number among those that the engine compares; or, if it is not one of them, its time."""
+        numbers = {path: number for number, one in enumerate(map(absolute, compared))
+                   for path in (os.path.dirname(one), one)}
+        return sorted({(*name, path in numbers, numbers.get(path, modified))
+                       for name, files in self._met.items() for path, modified in files})
+
+
+_untimed: contextvars.ContextVar[UntimedFiles | None] = contextvars.ContextVar("untimed", default=None)
+
+
+@contextlib.contextmanager
+def times_left_to(files: UntimedFiles | None) -> Iterator[None]:
+    """With None they count, as they must in any digest that is kept for later."""
+    token = _untimed.set(files)
+    try:
+        yield
+    finally:
+        _untimed.reset(token)
+
+
+def _name_of(path: str) -> str:
+    return path.partition("?")[0] if "://" in path else os.path.basename(path.rstrip("/"))
+
+
+def origin(files: Iterable[tuple[str, int, int]], array: str = "") -> list[tuple[str, int, int]]:
     """Which files an array comes from, given each one's path, size and time. A machine may have its copies in a
-    folder of its own."""
-    return [(path.partition("?")[0] if "://" in path else os.path.basename(path.rstrip("/")), *stamp)
+    folder of its own. In a Zarr store, the size and time are those of the document of `array`."""
+    untimed = _untimed.get()
+    return [untimed.name(array, path, *stamp) if untimed and "://" not in path else (_name_of(path), *stamp)
             for path, *stamp in files]
 
 

@@ -446,17 +446,18 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         reachable = self._variables.reachable()
-        self.grid._input.prepare(inputs, [*named, *self._loaded], digest := Digest(self._left_out))
-        values = digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
-                            if not isinstance(one, (str, os.PathLike))],
-                           self._variables.callbacks, self._calls, self.grid._dimensions.declared)
+        untimed = _identity.UntimedFiles() if self._is_rereadable else None
+        digest, values = self._digest(inputs, named, untimed)
+        if untimed and not untimed.are_told_apart():
+            digest, values = self._digest(inputs, named, untimed := None)
         with _seeds.global_state() as state:
             self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if state is not None and "np.random" not in self._left_out:  # libraries draw from it unseen
             digest.unshared["the state of NumPy's global generator"] = digest_of(state)
         rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
-        if self._is_rereadable:  # the engine then compares the files' versions, and can tell a restored one
-            stamps = [(numbers[0::3], numbers[1::3]) for numbers in stamps]
+        times = [numbers[1::3] for numbers in stamps], untimed and untimed.times()
+        if self._is_rereadable:  # the engine then compares times and versions, and can tell a restored file
+            stamps = [[numbers[0::3] for numbers in stamps], untimed and untimed.places_in(rereadable.paths())]
         self._declare_provenance(digest.arrays)
         remote = _remote.RemoteInput(digest.arrays, set(rereadable.paths()), self.grid._input.etag_of)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
@@ -472,7 +473,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
                      "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")
             with _explaining_refusals():
-                return self._launch(run_options, identity, rereadable, dependencies, remote, live, finish)
+                return self._launch(run_options, identity, times, rereadable, dependencies, remote, live, finish)
+
+    def _digest(self, inputs: list[Any], named: Iterable[Any],
+                untimed: _identity.UntimedFiles | None) -> tuple[Digest, str]:
+        with _identity.times_left_to(untimed):
+            self.grid._input.prepare(inputs, [*named, *self._loaded], digest := Digest(self._left_out))
+            return digest, digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
+                                      if not isinstance(one, (str, os.PathLike))],
+                                     self._variables.callbacks, self._calls, self.grid._dimensions.declared)
 
     def _compare_dimensions_in_last_step(self, reachable: list[Any]) -> None:
         """Each worker learns the order of the axes, and of their coordinates, from the first variable that it reads."""
@@ -496,14 +505,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._plan.close_when(self._plan.open_when(is_changed))
         self._remote = remote
 
-    def _launch(self, run_options: Any, identity: str, rereadable: Any, dependencies: Dependencies,
+    def _launch(self, run_options: Any, identity: str, times: Any, rereadable: Any, dependencies: Dependencies,
                 remote: _remote.RemoteInput, live: list[Any], finish: Callable[[Result], None] | None) -> Result:
         results = []
+        of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
         run_options.finish_may_change_outputs = finish is not None
 
         def deliver(raw: Any) -> dict[str, Any]:
             remote.check_unchanged()
-            results.append(result := Result(self.grid, raw, identity))
+            results.append(result := Result(self.grid, raw, of_result))
             if finish is not None:
                 finish(result)
             _forking.flush_streams()
@@ -525,7 +535,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                                  bar.show if _notebook.is_in_notebook() else None)
         if not results:
             remote.check_unchanged()
-        return results[0] if results else Result(self.grid, raw, identity)
+        return results[0] if results else Result(self.grid, raw, of_result)
 
     def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None,
                 unordered_axes: Sequence[int] = (), answers_block: bool = False) -> Any:

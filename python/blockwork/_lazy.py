@@ -15,7 +15,7 @@ import numpy as np
 from . import _engine
 from ._datasets import Selection, selected
 from ._digest import digest_of
-from ._identity import checksum, checksum_of_values, origin
+from ._identity import checksum, checksum_of_values, origin, times_left_to
 
 Corner = Sequence[int]
 Decoder = tuple[Callable[[np.ndarray], np.ndarray], ...]  # to be applied in this order
@@ -122,11 +122,12 @@ class View(LazyArray):
         require(len({view.stored.type() for view in views}) == 1)
         require(all(view.axis == axis or len(view.starts) == 1 for view in views))
         offsets = itertools.accumulate((view.shape[axis] for view in views), initial=0)
+        with times_left_to(None):
+            history = (axis, *(view.fingerprint() for view in views))
         return View(_engine.Variable.join([view.stored for view in views], axis),
                     tuple(decoder for view in views for decoder in view.decoders),
                     tuple(offset + start for view, offset in zip(views, offsets)
-                          for start in view.starts), axis,
-                    (axis, *(view.fingerprint() for view in views)))
+                          for start in view.starts), axis, history)
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         stored = np.empty(list(map(operator.sub, upper, lower)), self.stored.type())
@@ -148,7 +149,7 @@ class View(LazyArray):
         return [self.stored.chunk_boundaries(axis) for axis in axes]
 
     def fingerprint(self) -> int:
-        return checksum_of_values(self.stored.name(), origin(self.stored.files()), self.history,
+        return checksum_of_values(self.stored.name(), origin(self.stored.files(), self.stored.name()), self.history,
                                   digest_of(self.decoders))
 
 

@@ -7,6 +7,7 @@
 
 #include "base/deadline.hpp"
 #include "launcher/dependencies.hpp"
+#include "launcher/program_dir.hpp"
 #include "launcher/stop_signals.hpp"
 #include "objects/client.hpp"
 #include "storage/ledger/checked_value.hpp"
@@ -78,16 +79,41 @@ std::optional<std::uint64_t> InputNote::hash_if_unchanged(
   return std::nullopt;
 }
 
-std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
-  std::vector<Entry> earlier;
-  try {
-    const Bytes checked = Bytes::copy_of(read_file(dir.input_note()).value_or(""));
-    earlier = from_bytes<decltype(earlier)>(storage::unwrap_checked(0, checked).value_or(Bytes()));
-  } catch (const Malformed&) {
-    return "";
+std::vector<InputNote::Entry> InputNote::read(const JobDir& dir) try {
+  const Bytes checked = Bytes::copy_of(read_file(dir.input_note()).value_or(""));
+  return from_bytes<std::vector<Entry>>(storage::unwrap_checked(0, checked).value_or(Bytes()));
+} catch (const Malformed&) {
+  return {};
+}
+
+void InputNote::note_earlier_outputs(const JobDir& dir) {
+  const auto outputs = find_earlier_outputs(input_, first_stamps());
+  for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].output = outputs[i];
+  for (const Entry& then : read(dir)) {
+    if (then.output && then.output->contents) hashed_[then.output->path] = *then.output;
   }
+}
+
+std::optional<std::uint64_t> InputNote::hash_of_output(const EarlierOutput& output) {
+  const auto [known, is_new] = hashed_.try_emplace(output.path, output);
+  if (is_new || known->second.stamp != output.stamp) {
+    known->second = {output.path, "", output.stamp, output.hash_if_unchanged()};
+  }
+  return known->second.contents;
+}
+
+bool InputNote::is_same_output(const Entry& then, const Entry& now) {
+  return then.output && now.output && then.output->contents &&
+         then.output->array == now.output->array &&
+         then.output->stamp.bytes == now.output->stamp.bytes &&
+         then.output->contents == hash_of_output(*now.output);
+}
+
+std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
+  std::vector<Entry> earlier = read(dir);
   if (earlier.size() != entries_.size()) return "";
   for (std::size_t i = 0; i < entries_.size(); ++i) {
+    if (is_same_output(earlier[i], entries_[i])) earlier[i].last = entries_[i].last;
     const FileStamp then = earlier[i].last;
     const FileStamp now = entries_[i].last;
     // The time of an inspected array of Zarr also stands for metadata that its hash does not cover.
@@ -111,6 +137,33 @@ std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
 void InputNote::write(const JobDir& dir, Durable durable) const {
   if (entries_.empty()) return;
   replace_file(dir.input_note(), storage::wrap_checked(0, to_bytes(entries_)).text(), durable);
+}
+
+void InputNote::hash_earlier_outputs(const JobDir& dir) try {
+  bool has_more = false;
+  for (Entry& entry : entries_) {
+    if (!entry.output || entry.output->contents) continue;
+    if (!entry.output->has_its_stamp()) continue;  // its hash may be known from before the job ran
+    entry.output->contents = hash_of_output(*entry.output);
+    has_more = has_more || entry.output->contents;
+  }
+  if (has_more) write(dir, Durable::yes);
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a resume may then be refused
+}
+
+void InputNote::hash_for_later_jobs(const JobDir& dir, const JobFile& file) {
+  const JobDir program(program_dir_of(dir, file));
+  InputNote note;
+  for (const int number : program.later_jobs()) {
+    try {
+      JobDir later(program.later_job(number));
+      if (later.path() == dir.path() || read(later).empty()) continue;
+      later.lock("");  // so none of its machines is running
+      note.entries_ = read(later);
+      note.hash_earlier_outputs(later);
+    } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): that job says so itself
+    }
+  }
 }
 
 void InputNote::add_hashes(const JobDir& dir) try {

@@ -8,6 +8,7 @@
 // has a hash only of input that was seen to be unchanged after the job's machines had ended, and
 // each launch drops the hashes before it starts any.
 
+#include "launcher/earlier_output.hpp"
 #include "launcher/job_dir.hpp"
 
 namespace bw {
@@ -16,6 +17,9 @@ class InputNote {
  public:
   // `present` is stamps_of_input().
   InputNote(const detail::Plan& plan, const std::vector<FileStamp>& present);
+
+  // For a job on local machines. Call it before recall() and write().
+  void note_earlier_outputs(const JobDir& dir);
 
   // Compares the input with that of the launch before, and takes over the stamps that the job began
   // with if it is the same. Returns the path of an input of which that cannot be told, if any.
@@ -29,13 +33,25 @@ class InputNote {
   // Call it once all of the job's machines have ended. It reads only small input, and never throws.
   // After a signal it gives up soon, since hung storage may be why the job is being stopped.
   void add_hashes(const JobDir& dir);
+  // Likewise, for a job that is done. It reads the earlier outputs, whatever their size, since the
+  // program may be about to remove them.
+  void hash_earlier_outputs(const JobDir& dir);
+  // The same for the program's later jobs that were stopped or killed, before this job replaces
+  // what they have read.
+  static void hash_for_later_jobs(const JobDir& dir, const JobFile& file);
 
  private:
   struct Entry {
     FileStamp first;
     FileStamp last;  // at the latest launch
     std::optional<std::uint64_t> contents{};
+    std::optional<EarlierOutput> output{};
   };
+
+  InputNote() = default;
+  static std::vector<Entry> read(const JobDir& dir);  // nothing if it is absent or damaged
+  std::optional<std::uint64_t> hash_of_output(const EarlierOutput& output);
+  bool is_same_output(const Entry& then, const Entry& now);
 
   const std::string& path_of(std::size_t index) const;
   std::optional<std::uint64_t> hash_if_unchanged(
@@ -43,6 +59,7 @@ class InputNote {
 
   Rereadable input_;
   std::vector<Entry> entries_;
+  std::map<std::string, EarlierOutput> hashed_;  // by path, so that none is read twice
 };
 
 }  // namespace bw

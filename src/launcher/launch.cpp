@@ -76,6 +76,7 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   }
   thread_limits.reset();  // `finish` may use every core
   machines.warn_of_faults_not_reached(options.faults);
+  job.input_note.hash_earlier_outputs(job.dir);
 
   bool has_printed = false;  // a launcher that loses its role and regains it runs `finish` again
   const Arrival arrival{before.ended(), took_part_in(job, record)};
@@ -180,6 +181,7 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   }
   // A later job may be stopped. Most programs have none, and their input is spared the requests.
   if (may_hash_input && job.file.position.ordinal > 0) job.input_note.add_hashes(job.dir);
+  if (may_hash_input) remember_outputs(plan);
   turn.finish();
   return result;
 }

@@ -338,6 +338,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   const std::string& group = file.node ? file.node->share_with : options.share_with;
   dir.lock(group);
   InputNote input_note(plan, stamps);
+  if (!file.node) input_note.note_earlier_outputs(dir);
   const std::string in_doubt = recall_input(input_note, dir, file, fingerprint_with);
   settings.fingerprint = file.fingerprint;
   const bool was_here_before = check_dir(dir, place, file, in_doubt);

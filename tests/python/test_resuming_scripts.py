@@ -927,7 +927,6 @@ def test_a_script_that_tidies_its_outputs_is_resumed(jobs, body):
     assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
 
 
-@pytest.mark.known_issue("a-script-that-tidies-its-outputs-cannot-be-resumed")
 def test_so_is_one_that_had_opened_the_output_that_it_removes(jobs):
     write(jobs, 'ones("a.nc")\nheld("never", bw.open("a.nc", "ones"))\nos.remove("a.nc")\nprint(held("hold"))')
     assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
@@ -941,7 +940,6 @@ def test_a_census_that_passes_the_check_gives_its_catalog(jobs, output):
     assert (checked.wait(), checked.stdout) == (0, plain.stdout), checked.stderr
 
 
-@pytest.mark.known_issue("resume-rewrites-an-amended-output-and-strands-the-next-job")
 def test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed(jobs):
     write(jobs, """
 def amend(result):
@@ -964,3 +962,70 @@ def test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others(job
     assert returned.returncode == 2 and "WEIGHT has changed" in returned.stderr, returned.stderr
     (jobs.folder / "hold").unlink()
     assert (a.wait(), a.stdout) == (0, "1\n"), a.stderr
+
+
+# Its many chunks are of unequal sizes, so their order shows in a NetCDF file's bytes.
+NOISE = """
+import shutil, xarray
+
+def noise(path, cells=1 << 16, **options):
+    job = bw.Job(cells=cells, blocks=64)
+    job.load(lambda block: np.random.default_rng(block.id).random(cells // 64), rereadable=True)
+    job.write_field(path, ones=lambda cells: cells)
+    job.run(**options)
+
+def amend(result):
+    import netCDF4
+    with netCDF4.Dataset("a.nc", "a") as file:
+        file.title = "noise"
+        file["ones"][5] = 2 if os.path.exists("otherwise") else 1
+"""
+
+
+@pytest.mark.parametrize("name, reader", [
+    ("a.nc", '"a.nc"'), ("a.nc", 'xarray.open_dataset("a.nc").ones'), ("a.zarr", 'bw.open("a.zarr", "ones")'),
+    ("a.zarr", 'bw.open("a.zarr")'), ("a.zarr", 'xarray.open_zarr("a.zarr", consolidated=False).ones')])
+def test_an_output_of_many_chunks_is_the_same_input_when_written_again(jobs, name, reader):
+    write(jobs, f'{NOISE}noise("{name}")\nheld("never", {reader})\nos.system("rm -r {name}")\nprint(held("hold"))')
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+def test_so_is_a_large_one_whose_reader_was_killed(jobs):
+    write(jobs, NOISE + 'noise("a.nc", 11 << 20, finish=amend)\nprint(held("hold", bw.open("a.nc", "ones")))')
+    wait_until_reached(jobs, launcher := start(jobs, "--dir job"))
+    launcher.wait_for(lambda status: (status.get("committed_round") or 0) > 6)
+    launcher.kill()
+    assert (jobs.folder / "a.nc").stat().st_size > 64 << 20
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", "job"]) == "was held\n"
+
+
+@pytest.mark.parametrize("options", [[], ["--unchanged"]])
+def test_an_output_that_is_written_again_with_another_cell_is_other_input(jobs, options):
+    write(jobs, NOISE + 'noise("a.nc", finish=amend)\nprint(held("hold", bw.open("a.nc", "ones")))')
+    advice = stop(jobs, start(jobs))
+    (jobs.folder / "otherwise").touch()
+    resumed = jobs.spawn([BLOCKWORK, *advice, *options], jobs.folder / "job")
+    assert resumed.wait() == 2 and "another program, plan, arguments, input" in resumed.stderr, resumed.stderr
+
+
+def test_inputs_of_one_name_and_size_may_not_change_places(jobs):
+    write(jobs, """
+for folder in "ab":
+    os.makedirs(folder, exist_ok=True)
+    ones(f"{folder}/u.nc")
+both = first, second = [bw.open(f"{folder}/u.nc", "ones") for folder in "ab"]
+used = first if os.path.exists("hold") else second
+job = bw.Job(cells=4, blocks=4)
+job.load(lambda: used.shape, rereadable=both)
+print(job.run().notes)
+held("hold")""")
+    resumed = jobs.spawn([BLOCKWORK, *stop(jobs, start(jobs))], jobs.folder / "job")
+    assert resumed.wait() == 2 and "another program, plan, arguments, input" in resumed.stderr, resumed.stderr
+
+
+@pytest.mark.known_issue("an-output-with-the-time-of-day-strands-the-next-job")
+def test_an_output_with_the_time_of_day_in_it_is_the_same_input(jobs):
+    script = NOISE.replace('"noise"', "str(time.time_ns())")
+    write(jobs, script + 'noise("a.nc", finish=amend)\nprint(held("hold", bw.open("a.nc", "ones")))')
+    assert printed(jobs, [*stop(jobs, start(jobs)), "--unchanged"]) == "was held\n"

@@ -13,17 +13,18 @@ class ChunkedTableWriter final : public DraftWriter {
       : destination_(destination),
         chunk_rows_(chunk_rows),
         sink_(std::move(sink)),
-        pool_(destination.area().threads()) {}
+        pool_(destination.writing_threads()) {}
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
     if (const auto chunk = from_bytes<TableHeader>(piece.header)) {
+      if (pool_.threads() == 1) read_rows();  // so that catch_up() cannot change the chunks' order
       count(chunk->index * chunk_rows_, (chunk->index + 1) * chunk_rows_);
       return begun(chunk_rows_).take(*chunk, piece.parts, pool_);
     }
     const bool is_here = piece.parts.at(0).file.empty();
     unread_.push_back(std::move(piece.parts[0]));
-    if ((is_here && unread_.size() == 1) || unread_.size() == 4 * pool_.threads()) read_rows();
+    if ((is_here && unread_.size() == 1) || unread_.size() == 4 * readers_) read_rows();
   }
 
   void catch_up() override { read_rows(); }
@@ -50,7 +51,7 @@ class ChunkedTableWriter final : public DraftWriter {
   // Several staged pieces are read at once, since shared storage is slow to answer.
   void read_rows() {
     std::vector<LooseRows> all(unread_.size());
-    in_parallel(all.size(), pool_.threads(), [&](std::size_t i) {
+    in_parallel(all.size(), readers_, [&](std::size_t i) {
       all[i] = from_bytes<LooseRows>(read_part(destination_, unread_[i]));
     });
     unread_.clear();
@@ -92,6 +93,7 @@ class ChunkedTableWriter final : public DraftWriter {
   std::map<std::int64_t, Unfinished> unfinished_;
   std::int64_t rows_ = 0;  // that have come
   std::int64_t end_ = 0;   // of the last of those
+  const std::size_t readers_ = destination_.area().threads();
   TaskPool pool_;
 };
 

@@ -43,6 +43,13 @@ void Destination::refuse_if_in_store(const std::string& folder) const {
       fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));
 }
 
+// A NetCDF file holds its chunks in the order in which they came. A resume that writes it again
+// must give the same bytes, or a later job would take it for other input
+// (launcher/earlier_output.hpp).
+std::size_t Destination::writing_threads() const {
+  return format_ == Format::netcdf && !is_in_bucket() ? 1 : area_->threads();
+}
+
 void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
   const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start);

@@ -23,6 +23,8 @@ class Destination {
   const std::string& author() const { return author_; }
   Format format() const { return format_; }
   bool is_in_bucket() const;
+  // How many threads may store chunks at once.
+  std::size_t writing_threads() const;
   StagingArea& area() const { return *area_; }
   std::string name_of_area() const;
 

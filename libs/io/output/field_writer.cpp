@@ -90,7 +90,7 @@ class FieldWriter final : public DraftWriter {
   std::vector<std::vector<bool>> is_written_;         // by variable, then by record and chunk
   std::vector<std::pair<FieldChunk, Part>> waiting_;  // for `arrays_` to be opened
   std::unique_ptr<ArrayWriter> arrays_;
-  TaskPool pool_{file_.destination().area().threads()};
+  TaskPool pool_{file_.destination().writing_threads()};
 };
 
 }  // namespace
