@@ -12,4 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_the_notes_do_not_grow_with_the_temporary_files_of_callbacks`
 
+**Review.** A tester put input beside temporary files, and left some behind. The fix [hid a change to numbered input](a-temporary-file-hides-a-change-to-numbered-input.md), and [refused a resume for a leftover](a-leftover-temporary-folder-refuses-a-resume.md). Both are fixed.
+
 **Cost.** None. A program that draws names in a way of its own still leaves a note for each.

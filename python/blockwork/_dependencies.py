@@ -46,6 +46,7 @@ _EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.re
            "tempfile.mkdtemp"}
 _EVENTS_OF_NATIVE_CODE = {"ctypes.dlsym", "os.posix_spawn", "os.system", "subprocess.Popen"}
 _REMARKS = {"scratch", "signal", "written series"}  # kinds of note that say how to compare the others
+_ANY_TEMPORARY_NAME = "<temporary>"  # not "#", which is the series of input that is named by its year, say
 _TESTS_OF_PRESENCE = {"exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"}
 
 # What callbacks have looked for since the last save, and whether they asked only for its presence.
@@ -382,10 +383,13 @@ class Dependencies:
         if self._is_new(kind, key):
             _engine.note_dependency(*_entry(kind, key, value))
 
+    def _temporary_place_of(self, path: str) -> str | None:
+        """The outermost file or folder that this process has had from `tempfile`, if the path lies in one."""
+        return min(self._made_by_tempfile.intersection([path, *_folders_above(path)]), key=len, default=None)
+
     def _on_write(self, path: str) -> None:
-        for place in path, *_folders_above(path):  # a note for each random name would fill the disk
-            if place in self._made_by_tempfile:
-                path = os.path.join(os.path.dirname(place), "#")
+        if place := self._temporary_place_of(path):  # a note for each random name would fill the disk
+            path = os.path.join(os.path.dirname(place), _ANY_TEMPORARY_NAME)
         self._note_once("written series", _listings.series_of(path))
         for written in path, os.path.dirname(path):
             if ("written", written) not in self._seen and _is_there(written):
@@ -424,7 +428,8 @@ class Dependencies:
         try:
             about = os.stat(path)
         except FileNotFoundError:
-            return self._note_once("absent file", path)
+            # No other launch looks there, and a killed one leaves behind what it has written since.
+            return None if self._temporary_place_of(path) else self._note_once("absent file", path)
         is_recent = about.st_ctime_ns > self._began_ns
         if about.st_ctime_ns > self.launched_ns:  # the job has made it
             return

@@ -414,6 +414,32 @@ def value():
     assert (tmp_path / "job/noted-dependencies").read_bytes().count(b'["written') < 25
 
 
+@pytest.mark.parametrize("value", ["os.path.exists('years/2020')", "len(os.listdir('years'))"])
+def test_a_temporary_file_does_not_make_output_of_the_numbered_input_beside_it(tmp_path, value):
+    job = Stopped(tmp_path, f"""
+import tempfile
+def value():
+    tempfile.NamedTemporaryFile(dir="years").close()
+    return float({value} > 0)
+""", {"years/2019": ""}, is_old=True)
+    job.write({"years/2020": ""})
+    assert "years" in job.refusal()
+
+
+def test_what_a_callback_has_left_in_its_temporary_folder_is_no_change(tmp_path):
+    (tmp_path / "scratch").mkdir()
+    job = Stopped(tmp_path, """
+import pathlib, tempfile
+def value():
+    cache = pathlib.Path(tempfile.mkdtemp(dir="scratch"), "cache")
+    try:
+        return float(cache.read_text())
+    except FileNotFoundError:
+        return cache.write_text("1")
+""")
+    assert job.answer() == 11
+
+
 def test_a_temporary_file_may_name_its_own_folder(tmp_path):
     job = Stopped(tmp_path, """
 import pathlib, tempfile

@@ -1,0 +1,15 @@
+# What a callback had left in its temporary folder refused a resume
+
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** A tester of [the bound on the notes](notes-grow-with-each-temporary-file.md), which brought it.
+
+**How it showed.** A callback tried to open a cache in a folder from `tempfile.mkdtemp`, and then wrote it. The folder was still there at the resume, which was refused: "the absent file ... has changed".
+
+**Cause.** The file was noted as absent, and no longer as written.
+
+**Fix.** Nothing is noted as absent in a folder that the worker itself has had from `tempfile`. No other launch looks there.
+
+**Test.** `test_resuming.py::test_what_a_callback_has_left_in_its_temporary_folder_is_no_change`
+
+**Cost.** None.
