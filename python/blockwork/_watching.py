@@ -4,7 +4,6 @@ import contextlib
 import functools
 import os
 import threading
-import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -47,11 +46,26 @@ def _version_of(array: Any, lists_remote: bool) -> tuple[Any, Iterable[str]]:
     return files, [os.path.join(array.path, name) for name in files[0]]
 
 
+def _unboxed(task: Any) -> Any:
+    return task.value if type(task).__name__ == "DataNode" else task
+
+
+def _inlined_in(task: Any) -> Iterator[Any]:
+    """The arrays of xarray's that a task holds itself, as after `inline_array=True`."""
+    kind = type(task := _unboxed(task))
+    if kind.__name__ == "ImplicitToExplicitIndexingAdapter":
+        yield task
+    elif kind in (tuple, dict) or kind.__name__ == "Task":  # a dictionary holds tasks that were fused
+        for part in task.values() if kind is dict else getattr(task, "args", task):
+            yield from _inlined_in(part)
+
+
 def _stacks_read_for(lazy: Any) -> Iterable[list[Any]]:
     """Without the files of a series that lie outside a slice of it."""
     if not hasattr(lazy, "__dask_keys__"):
         return _identity.stacks_under(lazy)
     from dask.core import flatten
+    from dask.utils import ensure_dict
 
     needs, needed = lazy.dask.get_all_dependencies(), set()
     waiting = list(flatten(lazy.__dask_keys__()))
@@ -59,9 +73,9 @@ def _stacks_read_for(lazy: Any) -> Iterable[list[Any]]:
         if (key := waiting.pop()) not in needed:
             needed.add(key)
             waiting += needs.get(key, ())
-    layers = {name: layer for name, layer in lazy.dask.layers.items()
-              if name.startswith("original-") and not needed.isdisjoint(layer)}
-    return _identity.stacks_under(types.SimpleNamespace(dask=types.SimpleNamespace(layers=layers)))
+    opened = {id(array): array for key, task in ensure_dict(lazy.dask).items() if key in needed for array in (
+        [_unboxed(task)] if str(key).startswith("original-") else _inlined_in(task))}
+    return (stack for array in opened.values() for stack in _identity.stacks_under(array))
 
 
 def _name_of(array: Any) -> str:

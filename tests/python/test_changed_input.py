@@ -537,6 +537,23 @@ def test_but_a_file_within_that_slice_may_not(monkeypatch):
         bw.census(whole.isel(time=slice(9)), processes=1)
 
 
+@pytest.mark.parametrize("form", ["optimized", "inlined"])
+def test_it_is_watched_whatever_the_form_of_its_graph(monkeypatch, form):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        with out_of_sight() if with_fields else contextlib.nullcontext():
+            return plain(self, folder, with_fields)
+
+    import dask
+
+    whole, = dask.optimize(currents())
+    if form == "inlined":
+        whole = xr.open_dataset("a.zarr", engine="zarr", chunks={}, inline_array=True)
+    assert len(bw.census(part := whole.isel(time=slice(7)), processes=1)) > 0
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="changed while it was being read"):
+        bw.census(part, processes=1)
+
+
 def test_it_is_watched_beside_a_cluster_of_dask_too(script):
     currents()
     job = script("""
