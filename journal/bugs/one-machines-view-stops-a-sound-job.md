@@ -16,4 +16,6 @@ It also holds if each machine has its own copy of a noted file of over 1 MB, sin
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
 
+**Review.** A tester resumed two machines together after a file of one was removed, or edited with its size and time kept, and after a variable that one had read was set on both. Both were refused each time.
+
 **Cost.** A register `change-N` holds up to 1 MB. Each launcher that reads one looks at the files that it names.

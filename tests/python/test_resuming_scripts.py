@@ -739,6 +739,9 @@ job.load(lambda: set(), rereadable=True)
 
 def note(seen, block):
     time.sleep(0.02)
+    while os.path.exists("gate"):
+        pathlib.Path("gate-reached").touch()
+        time.sleep(0.02)
     seen.add(pathlib.Path(f"weights/{block.id}").read_text())
     if block.round > 20:
         pathlib.Path("hold-reached").touch()
@@ -769,6 +772,31 @@ def test_a_change_that_only_one_machine_can_see_stops_them_all(jobs, options, we
         assert node.wait() == 2 and "weights/1 has changed" in node.stderr, node.stdout + node.stderr
     (jobs.folder / "weights/1").write_text(weight)
     assert printed(jobs, ["resume", names[0], *options]) == answer
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("options, weight, answer", [([], "1", "1\n"), (["--unchanged"], "2", "1 2\n")])
+def test_so_it_does_if_they_are_resumed_together_or_that_one_is_late(jobs, is_late, options, weight, answer):
+    """The gate keeps a fast host from reading the new file first, as if that machine were absent from the resume."""
+    write(jobs, OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "weights/1").write_text("2")
+    (jobs.folder / "hold").rename(jobs.folder / "gate")
+    other, reader = "ab" if b"weights/1" in (jobs.folder / "b/noted-dependencies").read_bytes() else "ba"
+    nodes = [jobs.spawn([BLOCKWORK, "resume", other], jobs.folder / other)]
+    if is_late:
+        wait_until_reached(jobs, nodes[0], "gate")
+    nodes.append(jobs.spawn([BLOCKWORK, "resume", reader], jobs.folder / reader))
+    assert [(node.wait(), "weights/1 has changed" in node.stderr) for node in nodes] == [(2, True)] * 2
+    (jobs.folder / "weights/1").write_text(weight)
+    (jobs.folder / "gate").unlink()
+    assert printed(jobs, *(["resume", name, *options] for name in "ab")) == answer
 
 
 def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
