@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_nor_is_one_whose_fractions_of_days_were_decoded_more_coarsely`
 
+**Review.** A tester decoded thirds of a day to seconds, milliseconds, nanoseconds and `cftime`, from a file and from a store. None was refused, and each was once its dates had moved by an hour.
+
 **Cost.** None.

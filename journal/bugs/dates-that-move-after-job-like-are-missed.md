@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_so_are_dates_that_move_in_place_once_the_job_has_been_made`
 
+**Review.** A tester moved a store's dates by an hour, in place, between two jobs of one script. The second was refused, with four kinds of decoding. Left alone, both ran.
+
 **Cost.** The coordinates of a recent or remote file are read once more, as they were before that fix.
