@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 425 bugs, 409 are fixed and 16 are open.
+Of 428 bugs, 412 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -89,6 +89,7 @@ Of 425 bugs, 409 are fixed and 16 are open.
 | [The census of a Dataset that was persisted on a cluster never began](census-of-a-persisted-dataset-hangs.md) | hang | 2 | fixed |
 | [The census passed a reversed grid whose longitudes had been wrapped or rounded](census-of-a-reversed-grid-with-wrapped-longitudes.md) | wrong answer | 2 | fixed |
 | [The census of a slice was refused if its store grew meanwhile](census-of-a-slice-of-a-growing-store-is-refused.md) | broken promise | 2 | fixed |
+| [The census did not watch a Dataset whose graph was optimized or inlined](census-of-an-optimized-graph-is-not-watched.md) | wrong answer | 2 | fixed |
 | [A chunk that was out of sight was still land, if Zarr read it or the array was not declared](chunk-out-of-sight-is-land-by-another-route.md) | wrong answer | 2 | fixed |
 | [A remote chunk that Zarr itself read was land, or another version, if it was back before the last check](chunk-that-zarr-reads-is-back-before-the-last-check.md) | wrong answer | 2 | fixed |
 | [Local chunks that only Zarr read were land while their folder was away](chunks-that-only-zarr-reads-are-land-while-away.md) | wrong answer | 2 | fixed |
@@ -196,6 +197,7 @@ Of 425 bugs, 409 are fixed and 16 are open.
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
+| [A callback's temporary file hid a change to the numbered input beside it](a-temporary-file-hides-a-change-to-numbered-input.md) | wrong answer | 2 | fixed |
 | [A script that called a wrapper of a compiled function could not run](a-wrapper-of-compiled-code-fails-the-search-for-settings.md) | crash | 2 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
 | [A `--from-start` that was ignored mixed old and new](an-ignored-from-start-mixes-old-and-new.md) | wrong answer | 2 | fixed |
@@ -210,6 +212,7 @@ Of 425 bugs, 409 are fixed and 16 are open.
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
 | [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
+| [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |

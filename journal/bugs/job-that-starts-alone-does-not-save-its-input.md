@@ -14,7 +14,7 @@ No wrong answer was seen. But a source that can be read only once would be gone,
 
 A job that loses all disks but one while it is loading still goes on, and saves as soon as it has two again. Its input has left the source by then, so a wait would protect nothing, and one death would stop a job of two machines (promise 7). That is [an open bug](a-lone-survivor-runs-on-input-with-no-second-copy.md).
 
-**Test.** `test_node.py::test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input`. The simulator's `pauses.cpp` allows this pause only while there is no second store within reach.
+**Test.** `test_node.py::test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input`. The simulator's `pauses.cpp` allows this pause to last only while no two machines with working stores reach each other and the ledger.
 
 **Review.** A tester found two jobs that now waited without end, and mended both: [a script after a death between its jobs](a-death-between-two-jobs-stops-a-script.md), and [two machines that are cut off from a third](waiting-coordinator-keeps-out-two-that-could-begin.md).
 [Two ways around the wait](input-is-still-loaded-where-it-cannot-be-saved.md) are open. Two local machines finished after `--kill` or `--freeze` in round 0.

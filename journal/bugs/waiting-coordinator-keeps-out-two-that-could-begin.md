@@ -13,4 +13,6 @@ but all three said "there are not two machines with working stores" for as long 
 
 **Test.** `test_partitions.py::test_a_coordinator_that_waits_for_a_second_store_gives_way_to_two_that_cannot_reach_it`
 
+**Review.** A reviewer struck 216 simulated jobs of two to four machines, some with spares, with a partition of five kinds or a full disk as they began. None waited while two machines could have begun. Without the fix, some do. That is now `Joining.AJobWaitsForASecondStoreOnlyIfNoTwoMachinesCouldBegin`.
+
 **Cost.** One write to the ledger for each such machine.

@@ -33,11 +33,13 @@ class Pauses : public Checker {
   void on_stuck(const CoordinatorStatus& coordinator_status) override {
     const Record& record = *world_.ledger.record();
     if (coordinator_status.awaits_second_store) {
-      const auto has_store = [](Machine& machine) {
-        return machine.up() && machine.disk.full == 0;
-      };
-      expect(may_be_out_of_reach() || std::ranges::count_if(world_.machines, has_store) < 2,
-             "the job waits for a second store that it has");
+      for (Machine& one : world_.machines) {
+        for (Machine& other : world_.machines) {
+          expect(one.index >= other.index || !could_begin(one, other),
+                 "the job waits for a second store, though {} and {} could begin", one.name,
+                 other.name);
+        }
+      }
       return;
     }
     if (coordinator_status.missing.empty() && !coordinator_status.no_room.empty()) {
@@ -86,6 +88,20 @@ class Pauses : public Checker {
     expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
            "the pause names blocks {}, but only {} lack a live replica",
            describe(coordinator_status.missing), describe(most));
+  }
+
+  static bool could_save_input(Machine& machine) {
+    const Disk& disk = machine.disk;
+    return machine.up() && !machine.node()->held() && machine.partition_from_ledger == 0 &&
+           machine.cannot_write_ledger == 0 && disk.full == 0 && disk.nearly_full == 0 &&
+           disk.hung == 0 && disk.unreadable == 0;
+  }
+
+  // A fault excuses the wait only if it comes between these two.
+  bool could_begin(Machine& one, Machine& other) const {
+    return could_save_input(one) && could_save_input(other) &&
+           world_.network.passes(*one.node(), other, other.node()) &&
+           world_.network.passes(*other.node(), one, one.node());
   }
 
   // A replica may be live and still out of reach, but not because a disk is full.

@@ -18,5 +18,21 @@ TEST(Joining, AStaleRecordFromAPeerCostsOnlyTime) {
   }
 }
 
+// Drawn faults seldom strike before the job has begun, which is when it may wait for a second
+// store.
+TEST(Joining, AJobWaitsForASecondStoreOnlyIfNoTwoMachinesCouldBegin) {
+  for (const char* kind : {"two-way-partition", "one-way-partition", "pair-partition",
+                           "inbound-partition", "partition-from-all", "full-disk"}) {
+    for (std::uint64_t seed = 1; seed <= 36; ++seed) {
+      Scenario scenario{.seed = seed, .job = {.grid = {.blocks = 4}, .rereadable = false}};
+      scenario.hardware.workers_by_machine.assign(2 + seed % 3, 1);
+      scenario.settings.machines = 2 + seed / 3 % (1 + seed % 3);  // the others are spares
+      scenario.faults = {{.kind = kind}};
+      const RunResult outcome = sim::Run(scenario, false).finish();
+      EXPECT_FALSE(outcome.violation) << kind << ", " << seed << ": " << outcome.violation->text;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace bw::sim
