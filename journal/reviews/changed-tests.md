@@ -433,7 +433,7 @@ A reviewer who wrote none of these read them. **The audit's checker accepts more
 | The frames' fuzzer skips a word of padding | 3663e231 | As strict, or more. Its model now does what the format says, so the frames after padding must arrive too, however the stream is cut. No seed has padding, so the fuzzer must find that word itself. |
 | The order of the stages of `make test` | 4952682f | As strict. The same stages run with the same commands, and one that never ran still fails the whole. The timed tests no longer have compilers beside them, a load that no test asked for. Below 16 cores they never had. |
 | Three tests of a missing piece have input that is not re-readable | ad8cf2f3 | As strict. They demand the same failure where it is still promised, and three other tests demand the right output where the job now runs again. |
-| The simulator's `pauses.cpp` allows the wait for a second store | eb70748c | Looser only for that wait. It still needs a fault. A job that stays in it is excused by almost any fault of the network, though, which is how [a needless wait](../bugs/waiting-coordinator-keeps-out-two-that-could-begin.md) could pass. Since mended: it is excused only if no two machines with working stores reach each other and the ledger. |
+| The simulator's `pauses.cpp` allows the wait for a second store | eb70748c | Looser only for that wait. It still needs a fault. A job that stays in it is excused by almost any fault of the network, though, which is how [a needless wait](../bugs/waiting-coordinator-keeps-out-two-that-could-begin.md) could pass. Since mended: it is excused only if no two machines with working stores reach each other and the ledger. It also demanded a fault where the second machine only started over 10 s late, and so failed seeds 14096 and 26956, among others. That wait is promised, and is now allowed until two nodes have been up for a second. |
 
 ## With the sweeper, and with lost pieces (2027-01-06)
 

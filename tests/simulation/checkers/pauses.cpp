@@ -14,7 +14,9 @@ class Pauses : public Checker {
  private:
   void on_status(const CoordinatorStatus& coordinator_status) override {
     if (coordinator_status.state != JobState::paused) return;
-    expect(!truth_.faults.struck().empty(), "the job is paused without a fault");
+    expect(!truth_.faults.struck().empty() ||
+               (coordinator_status.awaits_second_store && is_second_machine_late()),
+           "the job is paused without a fault");
     if (coordinator_status.awaits_second_store) {
       expect(!truth_.job.plan.rereadable, "the job waits to save input that it can read again");
       return;
@@ -88,6 +90,13 @@ class Pauses : public Checker {
     expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
            "the pause names blocks {}, but only {} lack a live replica",
            describe(coordinator_status.missing), describe(most));
+  }
+
+  // A late start is no fault. A node needs a moment to read the ledger and be heard.
+  bool is_second_machine_late() const {
+    return std::ranges::count_if(world_.machines, [&](Machine& machine) {
+             return machine.up() && world_.now() > machine.node()->booted + 1s;
+           }) < 2;
   }
 
   static bool could_save_input(Machine& machine) {

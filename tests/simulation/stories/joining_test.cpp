@@ -34,5 +34,16 @@ TEST(Joining, AJobWaitsForASecondStoreOnlyIfNoTwoMachinesCouldBegin) {
   }
 }
 
+TEST(Joining, AJobThatWaitsForALateSecondMachineBeginsWhenItComes) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    Scenario scenario{.seed = seed, .job = {.grid = {.blocks = 4}, .rereadable = false}};
+    scenario.hardware.workers_by_machine = {1, 1};
+    scenario.settings.machines = 2;
+    scenario.late[seed % 2] = 9s + static_cast<int>(seed) * 100ms;
+    const RunResult outcome = sim::Run(scenario, false).finish();
+    EXPECT_FALSE(outcome.violation) << seed << ": " << outcome.violation->text;
+  }
+}
+
 }  // namespace
 }  // namespace bw::sim
