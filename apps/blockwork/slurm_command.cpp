@@ -44,6 +44,7 @@ struct Step {
   std::string machine;
   pid_t srun = 0;
   std::optional<int> exit_status;
+  bool exited_early = false;  // before the outcome, so it cannot say why the job failed
 };
 
 // A machine's name must stay with its store. One on a node's own disk is named for the node. Those
@@ -93,7 +94,9 @@ class Allocation {
       reap();
       const bw::LedgerReading ledger = read_ledger();  // after reap(), so that none is missed
       if (is_done_elsewhere(ledger)) end_waiting_machines();
-      if (!ledger.ended()) exited_early_ = last_to_exit_;
+      if (!ledger.ended()) {
+        for (Step& step : steps_) step.exited_early = step.exit_status.has_value();
+      }
       const bw::Status status = bw::status_of(ledger);
       if (const Step* last = step_that_ends_it(ledger)) {
         if (may_pass_over && repeats_success_ && last->exit_status == 2) return std::nullopt;
@@ -331,6 +334,16 @@ class Allocation {
     return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
   }
 
+  // The order of the exits is not enough: a machine that died first may be the last to be reaped.
+  const Step* witness_of_failure(const bw::Record& record) const {
+    const auto witness = std::ranges::find_if(steps_, [&](const Step& step) {
+      const std::optional<bw::MachineId> machine = record.view->find(step.machine);
+      const bool was_evicted = machine && !record.view->member(*machine).alive;
+      return step.exit_status && !step.exited_early && !was_evicted;
+    });
+    return witness == steps_.end() ? nullptr : &*witness;
+  }
+
   // The step whose output is the job's, or null while that is still awaited. Only steps that have
   // something to say are awaited, since that of a dead node may never exit.
   const Step* step_that_ends_it(const bw::LedgerReading& ledger) const {
@@ -339,8 +352,8 @@ class Allocation {
       const bw::Record& record = *ledger.record;
       if (record.outcome->kind == bw::OutcomeKind::done) {
         awaited = machines_that_end_program(record);
-      } else if (last_to_exit_ != exited_early_) {
-        return last_to_exit_;
+      } else if (const Step* witness = witness_of_failure(record)) {
+        return witness;
       }
     }
     const Step* last = last_to_exit_;
@@ -447,7 +460,6 @@ class Allocation {
   std::optional<bw::JobDir> later_dir_;  // holds its lock
   std::optional<bw::LedgerClient> ledger_;
   const Step* last_to_exit_ = nullptr;
-  const Step* exited_early_ = nullptr;  // before the outcome, so it cannot say why the job failed
   bw::HealthNews health_news_;
   std::string shown_;
   bw::Clock::time_point shown_at_;

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 428 bugs, 412 are fixed and 16 are open.
+Of 429 bugs, 413 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -302,6 +302,7 @@ Of 428 bugs, 412 are fixed and 16 are open.
 | [SIGTERM while the outputs were written named no command that resumes](sigterm-while-publishing-names-no-resume.md) | broken promise | 3 | fixed |
 | [A resume under Slurm on more nodes hid a refusal, and waited for ever](slurm-resume-on-more-nodes-hides-a-refusal-and-hangs.md) | hang | 3 | fixed |
 | [The resume ran a mistyped command that had first been given with that `--dir`](slurm-resume-runs-an-earlier-mistaken-command.md) | broken promise | 3 | fixed |
+| [`blockwork slurm` gives a machine's death as the reason why a job failed](slurm-tells-a-death-in-place-of-the-failure.md) | broken promise | 3 | fixed |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | fixed |
 | [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |
 | [The third stop between the same two jobs failed the program](third-resume-between-jobs-fails-the-program.md) | broken promise | 3 | fixed |

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BLOCKWORK, ROOT, blockwork, wait_until, words
+from harness import BLOCKWORK, ROOT, blockwork, children, wait_until, words
 from slurm import ENDINGS, Slurm, why_unavailable
 
 SCRIPT = ROOT / "examples/job.sbatch"
@@ -34,6 +34,13 @@ def slurm(request):
 def gated_job(slurm):
     """It counts iterations for as long as the gate is shut, and then checks that every block has them all."""
     return BLOCKWORK.parent / "gated_job", slurm.dir / "gate", "--json"
+
+
+def arguments_of(pid):
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:]
+    except OSError:
+        return []
 
 
 def wait_for(batch, condition):
@@ -86,6 +93,20 @@ def test_a_failure_is_told_by_a_machine_that_lived_to_see_it(slurm):
     recovered = wait_for(batch, lambda status: status["recoveries"] > 0)
     wait_for(batch, lambda status: status["round"] > recovered["round"] + 100)
     (slurm.dir / "gate").symlink_to("gate")  # looking for it throws
+    assert batch.wait() == "FAILED"
+    assert "symbolic links" in json.loads(batch.output("out"))["reason"]
+
+
+def test_so_it_is_if_the_dead_machines_step_is_seen_to_end_last(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm))
+    status = wait_for(batch, lambda status: status["round"] > 10)
+    [command] = [pid for pid in slurm.processes() if arguments_of(pid)[:1] == [b"slurm"]]
+    os.kill(command, signal.SIGSTOP)
+    os.kill(status["machines"][2]["pids"][0], signal.SIGKILL)
+    wait_for(batch, lambda status: status["recoveries"] > 0 and not status["machines"][2]["alive"])
+    (slurm.dir / "gate").symlink_to("gate")
+    wait_until(lambda: not children(command), "the steps to end")
+    os.kill(command, signal.SIGCONT)
     assert batch.wait() == "FAILED"
     assert "symbolic links" in json.loads(batch.output("out"))["reason"]
 
