@@ -15,10 +15,19 @@ def _size(pid):
     return 0
 
 
+def _has_memory(pid):
+    with contextlib.suppress(OSError):
+        return not Path(f"/proc/{pid}/statm").read_text().startswith("0 ")
+
+
 def _children(pid):
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return list(filter(_has_memory, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
     return []
+
+
+def _family(launcher):
+    return {child: _children(child) for child in _children(launcher)}
 
 
 def _is_sweeper(pid):
@@ -35,14 +44,15 @@ class Footprint:
         self._thread.start()
 
     def _follow(self, process, machines):
-        while process.returncode is None and (launcher := _size(process.pid)):
-            nodes = _children(process.pid)
-            for sweeper in list(filter(_is_sweeper, nodes)):  # it has a share of the launcher's pages
-                launcher += _size(sweeper)
-                nodes.remove(sweeper)
-            for node in nodes:
-                size = launcher / machines + _size(node) + sum(map(_size, _children(node)))
-                self._peaks[node] = max(self._peaks[node], size)
+        while process.returncode is None and _has_memory(process.pid):
+            family = _family(process.pid)
+            sweepers = list(filter(_is_sweeper, family))  # it has a share of the launcher's pages
+            launcher = _size(process.pid) + sum(map(_size, sweepers))
+            sizes = {node: launcher / machines + _size(node) + sum(map(_size, workers))
+                     for node, workers in family.items() if node not in sweepers}
+            # A fork or an exit changes every share, so those from before and after it do not add up.
+            if _family(process.pid) == family:
+                self._peaks |= collections.Counter(sizes)
             time.sleep(0.01)
 
     def peak_mb(self):
