@@ -1,6 +1,8 @@
 // Promise 4: a job that stays paused names the blocks that have no live replica, and no others.
 // It may also pause while there is no room for its input, its blocks or its result.
 // Promise 2: one failed machine is never enough for that.
+// Promises 29 and 7: a job waits for a second machine before it loads input that is not
+// re-readable, and never afterwards.
 
 #include "checkers/checker.hpp"
 
@@ -12,6 +14,14 @@ class Pauses : public Checker {
   explicit Pauses(const Truth& truth) : Checker(truth, "pauses") {}
 
  private:
+  void on_record(const Record* /*before*/, const Record& after) override {
+    if (began_in_ || !after.view->started()) return;
+    began_in_ = after.view->epoch;
+    expect(truth_.job.plan.rereadable || world_.settings.may_begin_alone() ||
+               after.view->count_alive() > 1,
+           "the job begins on one machine, with input that it cannot read again");
+  }
+
   void on_status(const CoordinatorStatus& coordinator_status) override {
     if (coordinator_status.state != JobState::paused) return;
     expect(!truth_.faults.struck().empty() ||
@@ -19,6 +29,8 @@ class Pauses : public Checker {
            "the job is paused without a fault");
     if (coordinator_status.awaits_second_store) {
       expect(!truth_.job.plan.rereadable, "the job waits to save input that it can read again");
+      expect(!began_in_ || coordinator_status.epoch < *began_in_,
+             "the job waits for a second store after it has begun");
       return;
     }
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
@@ -92,10 +104,10 @@ class Pauses : public Checker {
            describe(coordinator_status.missing), describe(most));
   }
 
-  // A late start is no fault. A node needs a moment to read the ledger and be heard.
+  // A late start is no fault. A node needs up to about 170 ms to read the ledger and be heard.
   bool is_second_machine_late() const {
     return std::ranges::count_if(world_.machines, [&](Machine& machine) {
-             return machine.up() && world_.now() > machine.node()->booted + 1s;
+             return machine.up() && world_.now() > machine.node()->booted + 500ms;
            }) < 2;
   }
 
@@ -146,6 +158,8 @@ class Pauses : public Checker {
   BlockRanges every_block() const {
     return {{BlockId(0), BlockId(truth_.job.plan.decomposition.block_count())}};
   }
+
+  std::optional<Epoch> began_in_;
 };
 
 }  // namespace
