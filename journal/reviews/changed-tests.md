@@ -448,3 +448,27 @@ A reviewer who wrote none of these changes read them. The audit and the soak wer
 | `tests/audit/trials.py` meters the census by time | 1d7514de | No fault, limit or check changed, but the pace did. Where a status takes under 0.15 s it is the same. Elsewhere the census gets no more sends in a second than at 0.15 s, so a fault that waits for the clock meets as much of the job. The harness held the job back, so the old form was wrong. Accepted. |
 | `tests/soak/promises` syncs an old disk | 2641e33c | As strict. The harness's own unsynced writes are no state that Blockwork could leave. |
 | It gives a corrupted disk the whole command | 2641e33c | Accepted, but a little narrower. `resume` cannot know the command without `job.json`, and the machine must still join. But the flag is never cleared, so that machine is given neither `resume` nor `--from-start` for the rest of the trial. |
+
+## The wait for a second store, and the raced resumes (2027-01-06)
+
+A reviewer who wrote none of these changes read them. **The old check was wrong, and the system is right. The new check had three gaps, which the reviewer closed.** Nobody else has read that mend.
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `pauses.cpp` allows a pause with no fault while the second machine is late | 148e4e92 | Rightly looser. In seeds 14096 and 26956 the input is not re-readable, and the second of two machines boots after 13.5 and 11.2 s. The job begins 12 ms and under 1 ms later, and commits round 0 on both. Promise 29 demands that wait, and promise 7 is about a job that has begun. The other seven seeds were not traced. |
+| It allows the wait for a second store, and asks whether two machines could begin | eb70748c, b4d09c9a | Right, but it did not demand the wait, nor forbid it once the job has begun, and a second was too long: with no fault, the status lagged by 167 ms at most in 2,500 late starts. **Mended:** it does both, and allows 500 ms. After a fault, a needless wait still passes unless it lasts 18 s, like any other pause. The unmutated system waited up to 10.4 s after its faults were over. |
+| `test_so_it_does_if_they_are_resumed_together_or_that_one_is_late` | 5620a851 | Read, not run. It restores the simultaneous resume that 23c88f64 took out of the older test, and demands that a report stops both machines. **It does not guard 23c88f64's fix.** The code before it also stops with status 2, once the reporting machine is not a live member, and the gate keeps any block from reading the new file until then. It could fail there only by a race, if the last resume reads the report before it is withdrawn. Neither test asserts that no block runs after a report, which is what `check_before_start` is for. The gate also leaves out a report that comes after the new file was read, which is [open](../bugs/resume-mixes-what-a-callback-looks-up.md). |
+
+Each mutation was made in `membership_policy.cpp`, and run against the two stories `Joining.AJob*`. None is in `planted/`.
+
+| mutation | before the mend | after |
+| --- | --- | --- |
+| once it waits, it waits for ever | caught | caught |
+| it wants three stores | caught | caught |
+| it goes on waiting for 2 s after the second machine has come | caught | caught |
+| the same for 0.7 s | **missed** | caught |
+| it never waits, against promise 29 | **missed** | caught |
+| it also waits after it has begun, against promise 7 | caught only if two machines could go on, or no fault had struck | caught for the wait itself |
+| it waits with re-readable input | missed by the stories | caught by drawn seeds, through a check that was there before |
+
+With the mend, the 76,000 seeds of the protocol's campaigns pass.
