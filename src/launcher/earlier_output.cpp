@@ -1,12 +1,17 @@
 #include "launcher/earlier_output.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <blockwork/detail/file_stamps.hpp>
+#include <blockwork/serialize.hpp>
 #include <set>
 
 #include "base/deadline.hpp"
+#include "base/fd.hpp"
 #include "base/threads.hpp"
+#include "core/hash.hpp"
 #include "objects/client.hpp"
 #include "objects/shared.hpp"
 
@@ -18,6 +23,7 @@ using Inode = std::pair<dev_t, ino_t>;
 using WrittenInodes = objects::Shared<std::set<Inode>>;
 
 constexpr std::size_t max_threads = 8;
+constexpr std::int64_t piece_bytes = 4 << 20;
 
 std::optional<struct stat> status_of(const std::string& path) {
   if (objects::is_url(path)) return std::nullopt;
@@ -46,12 +52,33 @@ std::optional<EarlierOutput> output_around(const std::string& path, const std::s
   return EarlierOutput{output, array, stamps[output]};
 }
 
+// Each piece has a deadline of its own, since the whole may take any time. Throws BadInput.
+std::uint64_t hash_of_file(const std::string& path, std::int64_t bytes) {
+  const auto file = std::make_shared<Fd>();
+  std::uint64_t hash = 0;
+  for (std::int64_t done = 0; done < bytes; done += piece_bytes) {
+    const auto piece = std::make_shared<Bytes>(std::min(piece_bytes, bytes - done));
+    wait_for_storage<BadInput>(path, [path, bytes, file, piece] {
+      if (!*file) *file = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+      if (struct stat status{}; fstat(file->get(), &status) != 0 || status.st_size != bytes)
+        throw BadInput(path + ": has changed, or cannot be opened");
+      for (std::size_t filled = 0; filled < piece->size();) {
+        const ssize_t count = read(file->get(), piece->data() + filled, piece->size() - filled);
+        if (count < 0 && errno == EINTR) continue;
+        if (count <= 0) throw BadInput(path + ": cannot be read to its end");
+        filled += count;
+      }
+    });
+    hash = digest_of(to_bytes(hash, digest_of(*piece)));
+  }
+  return hash;
+}
+
 std::uint64_t hash_of_store(const std::string& path) {
   detail::Listing listing = detail::list_files(path);
   in_parallel(listing.size(), max_threads, [&](std::size_t i) {
     auto& [name, stamp] = listing[i];
-    const bool may_be_a_pipe = stamp.bytes == 0;
-    stamp.version = may_be_a_pipe ? 0 : detail::stamp_of_contents(path + "/" + name, stamp).version;
+    stamp.version = hash_of_file(path + "/" + name, stamp.bytes);
     stamp.modified_ns = 0;
   });
   return detail::stamp_of_listing(listing).version;
@@ -67,8 +94,10 @@ bool EarlierOutput::has_its_stamp() const try {
 
 std::optional<std::uint64_t> EarlierOutput::hash_if_unchanged() const try {
   if (!has_its_stamp()) return std::nullopt;
+  const std::optional<struct stat> status = status_of(path);
+  if (!status) return std::nullopt;
   const std::uint64_t hash =
-      fs::is_directory(path) ? hash_of_store(path) : detail::stamp_of_contents(path, stamp).version;
+      S_ISDIR(status->st_mode) ? hash_of_store(path) : hash_of_file(path, stamp.bytes);
   return has_its_stamp() ? std::optional(hash) : std::nullopt;
 } catch (const BadInput&) {
   return std::nullopt;

@@ -698,6 +698,21 @@ def test_a_job_whose_input_cannot_be_read_stops_without_its_hash(jobs, monkeypat
     assert printed(jobs, stop(jobs, launcher)) == "was held\n"
 
 
+def test_a_job_ends_although_an_earlier_output_cannot_be_read_for_its_hash(jobs, monkeypatch):
+    write(jobs, """
+ones("ones.nc")
+os.rename("ones.nc", "input")
+job = bw.Job(cells=4, blocks=4)
+job.load(lambda: None, rereadable="input")
+job.run()
+print("the end")""")
+    monkeypatch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "libshared_fs.so"))
+    monkeypatch.setenv("SHARED_FS", "unread")
+    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "5")
+    launcher = start(jobs)
+    assert (launcher.wait(), launcher.stdout) == (0, "the end\n"), launcher.stderr
+
+
 def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs):
     write(jobs, 'HOME = os.path.dirname(HOME)\nones("ones.nc")\nheld("never")')
     blockwork("secret", jobs.folder / "secret").check_returncode()

@@ -1,0 +1,15 @@
+# A finished job waited for ever to hash an earlier output whose storage hung
+
+Group: scripts. Kind: hang. Rank: 3. State: fixed.
+
+**Found by.** A tester of [the fix that hashes such outputs](a-script-that-tidies-its-outputs-cannot-be-resumed.md), which brought it.
+
+**How it showed.** Reads of the first job's output hung once the second job was done. That job never delivered its result, whatever `BLOCKWORK_INPUT_TIMEOUT` said. A signal still ended it.
+
+**Cause.** The hash was read on the launcher's own thread, without a deadline.
+
+**Fix.** Each piece of 4 MB has the deadline of input. If one misses it, the job goes on without the hash.
+
+**Test.** `test_resuming_scripts.py::test_a_job_ends_although_an_earlier_output_cannot_be_read_for_its_hash`
+
+**Cost.** Without the hash, a resume that writes that output again is refused. An output of up to 64 MB is read once more, since it no longer shares its hash with that of small input.
