@@ -1,5 +1,6 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
+import datetime
 from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -63,15 +64,19 @@ def _is_reordered(a: Any, b: Any) -> bool:
 def _written_as(labels: Any, own: Any) -> Any:
     """`bw.open` has its dates as text, which pandas can match only to those of the standard calendar."""
     is_dates = labels.dtype.kind == "U" and hasattr(own, "strftime") and len(own) > 0
-    return own.round("s").strftime("%Y-%m-%dT%H:%M:%S") if is_dates else own
+    # It rounds a half up, and `round` to an even second.
+    return (own + datetime.timedelta(seconds=0.5)).strftime("%Y-%m-%dT%H:%M:%S") if is_dates else own
 
 
 def _runs_against(labels: Any, part: Any) -> bool:
     """Whether a block's coordinate holds some of the grid's labels, but in another order."""
     import pandas
 
-    part = _written_as(labels, part)
-    labels, part = (one if isinstance(one, pandas.Index) else pandas.Index(one) for one in (labels, part))
+    dates, text = part, _written_as(labels, part)
+    labels, part = (one if isinstance(one, pandas.Index) else pandas.Index(one) for one in (labels, text))
+    shares_seconds = text is not dates and dates.is_unique and not part.is_unique
+    if shares_seconds and labels.is_monotonic_increasing and part.isin(labels).all():
+        return not dates.is_monotonic_increasing  # the text does not show their order within a second
     return labels.nlevels == part.nlevels and _is_reordered(labels[labels.isin(part)], part)
 
 

@@ -248,3 +248,20 @@ def test_a_sorted_tile_is_known_by_its_dates_in_a_models_calendar(run, tmp_path)
     np.testing.assert_array_equal(written(lambda bounds: dated[bounds][::-1]), U)
     with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
         written(lambda bounds: dated[::-1][bounds])
+
+
+def test_a_tile_whose_dates_fall_between_seconds_is_put_back_or_refused(run, tmp_path):
+    def written(apart, step):
+        dated = U.assign_coords(y=xr.date_range("2000", periods=8, freq=apart))
+        dated.to_dataset(name="u").to_netcdf(path := tmp_path / f"{apart}{step}.nc")
+        opened = bw.open(path, "u")
+        job = bw.Job.like(opened, blocks={"y": 2})
+        job.load(lambda block: dated[block.bounds][::step])
+        job.write_field(tmp_path / "out.nc", like=opened, u=lambda tile: tile)
+        run(job)
+        return xr.load_dataset(tmp_path / "out.nc").u
+
+    np.testing.assert_array_equal(written("1500ms", -1), U)
+    np.testing.assert_array_equal(written("250ms", 1), U)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
+        written("250ms", -1)
