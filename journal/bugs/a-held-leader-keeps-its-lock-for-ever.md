@@ -12,4 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_with_a_file_locked_does_not_keep_its_successor_waiting`
 
+**Review.** A tester paused the leader with a lock of `lockf`, and within an exclusive transaction of SQLite. It left with status 1, and its successor finished the end once.
+
 **Cost.** That machine is left out of later jobs. Shared locks do not count, since HDF5 has one on each file that it reads. Nor are those seen that the list does not give to the process, such as a lock in a database: if the successor waits for one, kill the first machine.

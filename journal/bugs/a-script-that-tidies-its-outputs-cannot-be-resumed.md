@@ -18,5 +18,9 @@ A file that was opened by `bw.open` or xarray had its time in the script's own d
 **Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed`, `test_so_is_one_that_had_opened_the_output_that_it_removes` and `test_an_output_of_many_chunks_is_the_same_input_when_written_again`.
 `test_an_output_that_is_written_again_with_another_cell_is_other_input` and `test_inputs_of_one_name_and_size_may_not_change_places` guard against accepting too much.
 
-**Cost.** A job reads an earlier job's output once more when it ends, a single file on one thread, and twice more if a resume writes it again. One thread fetches the staged chunks of a NetCDF file. Neither was measured. `noted-input` has a new format.
+**Review.** A tester ran the first case again, and all its scripts were resumed. Then the second writing was made to differ: in one cell, also with the old size and time, in a scale factor, and by swapped or missing chunks of Zarr.
+The reader took a path, or a variable of `bw.open`, xarray, netCDF4 or Zarr. Each was refused, also with `--unchanged`, and was resumed once the old bytes were back. A file of the same name and size in another folder was refused too.
+[The hash had no deadline](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md), which was mended.
+
+**Cost.** A job reads an earlier job's output once more when it ends, a single file on one thread, and twice more if a resume writes it again. One thread fetches the staged chunks of a NetCDF file. On a local disk, writing and reading 435 MB took no longer than before. `noted-input` has a new format.
 [Some scripts are still refused](an-output-with-the-time-of-day-strands-the-next-job.md).

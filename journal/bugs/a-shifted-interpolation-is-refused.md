@@ -12,4 +12,6 @@ Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_an_interpolation_whose_first_chunk_is_of_floats_is_rounded_as_dask_does`
 
+**Review.** A tester shifted the other way, and followed the shift with a product, `where`, `fillna`, `chunk` and `astype`. Each maximum was xarray's.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_job_whose_input_cannot_be_read_stops_without_its_hash`
 
+**Review.** A tester read the change, and ran its test twelve times on two busy cores. [A later hash](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) had no deadline at all.
+
 **Cost.** Input that was too slow for that needs `--unchanged` if it is restored.

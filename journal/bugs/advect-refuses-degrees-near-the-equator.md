@@ -12,4 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_particles.py::test_a_band_at_the_equator_is_in_degrees_if_its_longitudes_are`
 
+**Review.** A tester only read the change, and ran its test.
+
 **Cost.** A script that has converted only one of two such axes is not refused.

@@ -12,4 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `FieldTest.ACoordinateOfTextIsMatchedByPosition`
 
+**Review.** A tester only read the change, and ran its test.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_a_block_that_takes_its_own_generator_does_not_wait_for_all_to_be_seeded`
 
+**Review.** A tester read the change, and ran its test seven times on two busy cores. It counts seedings, not time.
+
 **Cost.** Such jobs are refused, as others are, if a block is seen to draw from another's generator. One that names neither, and picks by `block.bounds`, still seeds all of up to 1,024: 12 s for three steps of 500 blocks.

@@ -13,4 +13,6 @@ To keep the file and run `finish` would add to it twice, and to pass over `finis
 
 **Test.** `test_resuming_scripts.py::test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed` and `test_so_is_a_large_one_whose_reader_was_killed`.
 
+**Review.** A tester ran the first case again, and it was resumed. A killed reader was refused if `finish` then set another cell, even with the old time and `--unchanged`, and went on from its commit once the cell was back.
+
 **Cost.** See that page. A `finish` that [writes other bytes each time](an-output-with-the-time-of-day-strands-the-next-job.md) still strands the next job.
