@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 431 bugs, 415 are fixed and 16 are open.
+Of 432 bugs, 416 are fixed and 16 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -377,6 +377,7 @@ Of 431 bugs, 415 are fixed and 16 are open.
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
+| [After a failed start, the next one removed a `ledger` that was not its own](failed-start-removes-a-later-ledger.md) | lost data | 3 | fixed |
 | [A `finish` that waited for all children never returned](finish-waits-for-the-sweeper.md) | hang | 3 | fixed |
 | [All machines ignored `--from-start` if none had a copy of the record](from-start-is-ignored-without-a-copy-of-the-record.md) | broken promise | 3 | fixed |
 | [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |

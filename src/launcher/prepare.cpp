@@ -216,6 +216,11 @@ std::vector<std::string> comparable(std::vector<std::string> command) {
 // A launcher may have been killed, or have found the disk full, before it wrote job.json.
 void remove_unborn_job(const JobDir& dir) {
   if (dir.holds_job() || !storage::status_of(dir.is_starting())) return;
+  // Such a launcher has written no record, so a ledger with more than scratch files is another's.
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(through_held(dir.ledger()), absent)) {
+    if (entry.path().extension() != ".tmp") return;
+  }
   for (const fs::path& path : {dir.etcd(), dir.ledger(), dir.secret(), dir.is_starting()})
     fs::remove_all(through_held(path));
 }

@@ -387,3 +387,13 @@ def test_a_job_that_is_killed_before_it_has_described_itself_can_be_started_agai
     subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
     assert (jobs.folder / "job/ledger").exists() and not (jobs.folder / "job/job.json").exists()
     assert jobs.spawn([BLOCKWORK, *command], jobs.folder / "job").outcome()["answer"] == drill_answer("--rounds 4")
+
+
+def test_a_ledger_that_was_put_there_since_such_a_start_is_not_removed(jobs):
+    (dir := jobs.folder / "job").mkdir(0o700)
+    (dir / "ledger").mkdir(0o700)
+    for name in "job-is-starting", "secret", "ledger/record-00000001":
+        (dir / name).touch()
+    again = blockwork("drill --rounds 4", LAYOUT, "--dir", dir)
+    assert again.returncode == 2 and "is in the way" in again.stderr
+    assert (dir / "secret").exists() and (dir / "ledger/record-00000001").exists()
