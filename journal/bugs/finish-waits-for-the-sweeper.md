@@ -12,4 +12,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_finish_can_wait_for_all_children`
 
+**Review.** A tester read the change, and ran its test on two busy cores. Nothing else was tried.
+
 **Cost.** Such a `finish` waits a second or so. Under `blockwork node` it still waits for the node, which is a child too.

@@ -12,4 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_operator.py::test_from_start_acts_on_machines_that_died_before_they_had_copied_the_record`
 
+**Review.** A tester gave `--from-start` to a machine without a copy, after the others had gone on, made commits and been killed. It was rightly ignored, and the answer was right.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_several_jobs.py::test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving`
 
+**Review.** A tester read the change, and ran the first reproducer again. It passes.
+
 **Cost.** None.

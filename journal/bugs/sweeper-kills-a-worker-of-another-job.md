@@ -12,4 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_a_launcher_that_is_killed_in_finish_takes_its_own_programs_with_it_and_no_others`
 
+**Review.** A tester read the change, and ran its test on two busy cores. Nothing else was tried.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_spilling.py::test_all_of_a_large_script_counts_against_the_limit`
 
+**Review.** The test could fail on busy cores, through [a fault of `Footprint`](../reviews/changed-tests.md#with-the-sweeper-and-with-lost-pieces-2027-01-06). With that mended, 50 runs took 477 to 485 MB, and two without the fix took 585 MB.
+
 **Cost.** Far from the limit, where resident sizes are added up, a machine's reported peak has the program once more.

@@ -437,7 +437,7 @@ A reviewer who wrote none of these read them. **The audit's checker accepts more
 
 ## With the sweeper, and with lost pieces (2027-01-06)
 
-A reviewer who wrote none of these changes read them. The audit and the soak were not run. **Two helpers had become looser, and the reviewer mended them.** Nobody else has read those two mends.
+A reviewer who wrote none of these changes read them. The audit and the soak were not run. **Two helpers had become looser, and the reviewer mended them.** A second reader's verdicts on those two mends follow the table.
 
 | test | commit | verdict |
 | --- | --- | --- |
@@ -448,6 +448,12 @@ A reviewer who wrote none of these changes read them. The audit and the soak wer
 | `tests/audit/trials.py` meters the census by time | 1d7514de | No fault, limit or check changed, but the pace did. Where a status takes under 0.15 s it is the same. Elsewhere the census gets no more sends in a second than at 0.15 s, so a fault that waits for the clock meets as much of the job. The harness held the job back, so the old form was wrong. Accepted. |
 | `tests/soak/promises` syncs an old disk | 2641e33c | As strict. The harness's own unsynced writes are no state that Blockwork could leave. |
 | It gives a corrupted disk the whole command | 2641e33c | Accepted, but a little narrower. `resume` cannot know the command without `job.json`, and the machine must still join. But the flag is never cleared, so that machine is given neither `resume` nor `--from-start` for the rest of the trial. |
+
+**`Slurm.kill_node` (eb959c0d) is as strict as before the sweeper.** It kills every descendant of the step daemon, now from one list of processes.
+
+**`Footprint` (eb959c0d) is stricter, and rightly.** But it had an older fault, which the new test of a large script brought out. It read one process after another, so after a fork it added up shares of the same pages that came to more than the whole.
+On two busy cores 5 of 50 runs were above the limit of 560 MB, one at 780 MB. The second reader made it drop a sample during which a process came or went, and the same runs then measured 477 to 485 MB.
+No limit was changed, and without the sweeper's fix the test still fails. Nobody else has read that change.
 
 ## The wait for a second store, and the raced resumes (2027-01-06)
 
