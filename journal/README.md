@@ -184,3 +184,4 @@ These pages record what reviewers found. They are not decisions.
 | [promises-after-the-first-fixes](reviews/promises-after-the-first-fixes.md) | The same, with faults of disks, ledgers and input. |
 | [promises-on-the-merged-fixes](reviews/promises-on-the-merged-fixes.md) | The same, with all groups of fixes together. No answer was wrong, but the audit did not pass. |
 | [promises-second-check](reviews/promises-second-check.md) | The same again, with a scene for nearly every promise that had gone unchecked. No answer was computed wrongly, but 27 promises were broken. |
+| [promises-third-check](reviews/promises-third-check.md) | The same after the next fixes, with the audit and the first bugs' reproducers. No job under faults answered wrongly, but the audit did not pass, and 20 promises were broken. |
