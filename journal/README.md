@@ -180,6 +180,7 @@ These pages record what reviewers found. They are not decisions.
 | mends of [commits-progress-and-output](reviews/mends-of-commits-progress-and-output.md), [input-identity-and-security](reviews/mends-of-input-identity-and-security.md) | The same, for the fixes of what those testers had found. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
 | [last-changed-tests](reviews/last-changed-tests.md) | The last changes to tests, read by someone else. Those of a slow `finish` reach less, and an edited output can still be lost. |
+| [tests-on-two-cores](reviews/tests-on-two-cores.md) | A search for tests that pass by luck. Three of the four that failed had found a bug. |
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |
 | [promises-after-the-first-fixes](reviews/promises-after-the-first-fixes.md) | The same, with faults of disks, ledgers and input. |
 | [promises-on-the-merged-fixes](reviews/promises-on-the-merged-fixes.md) | The same, with all groups of fixes together. No answer was wrong, but the audit did not pass. |

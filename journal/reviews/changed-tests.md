@@ -437,7 +437,7 @@ A reviewer who wrote none of these read them. **The audit's checker accepts more
 
 ## With the sweeper, and with lost pieces (2027-01-06)
 
-A reviewer who wrote none of these changes read them. The audit and the soak were not run. **Two helpers had become looser, and the reviewer mended them.** A second reader's verdicts on those two mends follow the table.
+A reviewer who wrote none of these changes read them. The audit and the soak were not run. **Two functions of the harness had become looser, and the reviewer mended them.** A second reader's verdicts on those two mends follow the table.
 
 | test | commit | verdict |
 | --- | --- | --- |
