@@ -27,7 +27,8 @@ target_link_libraries(reader_job PRIVATE blockwork_shared)
 add_executable(huge_merge EXCLUDE_FROM_ALL ../soak/huge_merge.cpp)
 target_link_libraries(huge_merge PRIVATE Blockwork::blockwork)
 
-foreach(preloaded shim draft_faults bad_memory shared_fs fork_hazards locked_openssl)
+foreach(preloaded shim draft_faults bad_memory shared_fs fork_hazards locked_openssl
+    stopped_clock)
   add_library(${preloaded} MODULE ${preloaded}.cpp)
   target_compile_options(${preloaded} PRIVATE -fno-sanitize=all)
   target_link_options(${preloaded} PRIVATE -fno-sanitize=all)

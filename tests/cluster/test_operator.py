@@ -312,18 +312,15 @@ def test_a_restored_ledger_is_refused_without_the_files_that_were_never_synced(j
     assert probe.answer() in [resumed.outcome().get("answer") for resumed in [jobs.resume(node) for node in nodes]]
 
 
-def test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll(probe, start_node):
-    """Polls are 500 ms apart, and no two commits would then be noted within less."""
-    nodes = [start_node(name, probe.command("--commit 1"), machines=2) for name in NAMES[:2]]
-    nodes[0].wait_for_commit()
-    times = set()
-
-    def two_are_close():
-        times.add((nodes[0].dir / "epoch-record").stat().st_mtime)
-        return any(0 < one - other < 0.4 for one in times for other in times)
-
-    wait_until((nodes[0].dir / "epoch-record").exists, "the first copy")
-    wait_until(two_are_close, "two copies in quick succession")
+def test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll(jobs, start_node):
+    """That poll never comes, and nor does the job's end, which would also wake the launcher."""
+    command = Probe(jobs, 10**6).set("slow").command("--commit 1")
+    command = ["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libstopped_clock.so'}", *command]
+    ash, _ = (start_node(name, command, machines=2) for name in NAMES[:2])
+    wait_until(lambda: "the clock has stopped" in ash.stderr, lambda: ash.stderr)
+    for _ in range(3):  # one poll may have been due already
+        wait_until((ash.dir / "epoch-record").exists, "another copy of the record")
+        (ash.dir / "epoch-record").unlink()
 
 
 def commit_behind_the_launchers_backs(jobs, probe, start_node):
