@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 432 bugs, 416 are fixed and 16 are open.
+Of 434 bugs, 416 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -348,6 +348,7 @@ Of 432 bugs, 416 are fixed and 16 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -403,6 +404,7 @@ Of 432 bugs, 416 are fixed and 16 are open.
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
+| [A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch](dates-between-seconds-are-still-compared-as-text.md) | wrong answer | 3 | open |
 | [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |

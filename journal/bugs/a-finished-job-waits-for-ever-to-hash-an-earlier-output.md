@@ -12,4 +12,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_job_ends_although_an_earlier_output_cannot_be_read_for_its_hash`
 
+**Review.** A reviewer ran the test, removed a NetCDF and a Zarr output of 10 MB under a stopped script, and resumed it. It went on if the output was written again the same.
+It was refused if the first, a middle or the last cell differed. No hang was tried but the test's, which is in the first piece of a single file.
+
 **Cost.** Without the hash, a resume that writes that output again is refused. An output of up to 64 MB is read once more, since it no longer shares its hash with that of small input.

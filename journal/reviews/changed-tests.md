@@ -453,11 +453,11 @@ A reviewer who wrote none of these changes read them. The audit and the soak wer
 
 **`Footprint` (eb959c0d) is stricter, and rightly.** But it had an older fault, which the new test of a large script brought out. It read one process after another, so after a fork it added up shares of the same pages that came to more than the whole.
 On two busy cores 5 of 50 runs were above the limit of 560 MB, one at 780 MB. The second reader made it drop a sample during which a process came or went, and the same runs then measured 477 to 485 MB.
-No limit was changed, and without the sweeper's fix the test still fails. Nobody else has read that change.
+No limit was changed, and without the sweeper's fix the test still fails. That change is reviewed in the last section.
 
 ## The wait for a second store, and the raced resumes (2027-01-06)
 
-A reviewer who wrote none of these changes read them. **The old check was wrong, and the system is right. The new check had three gaps, which the reviewer closed.** Nobody else has read that mend.
+A reviewer who wrote none of these changes read them. **The old check was wrong, and the system is right. The new check had three gaps, which the reviewer closed.** That mend is reviewed in the next section.
 
 | test | commit | verdict |
 | --- | --- | --- |
@@ -478,3 +478,16 @@ Each mutation was made in `membership_policy.cpp`, and run against the two stori
 | it waits with re-readable input | missed by the stories | caught by drawn seeds, through a check that was there before |
 
 With the mend, the 76,000 seeds of the protocol's campaigns pass.
+
+## The reviewers' own mends, and the test of a launcher's copy (2027-01-06)
+
+A reviewer who wrote neither mend read them. **Both were needed, and both are accepted.**
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `Footprint` drops a sample during which a process came or went | b755112a | The old one was wrong. Both forms watched the same ten runs of the large script on two cores: the old gave 476 to 773 MB, and the new 476 to 483 MB. For a program that holds 300 MB and forks 60 times, they gave 400 to 555 MB, and 295 to 303 MB. No limit changed, and a run with no sample is an error. It is as strict but for a peak that lasts only as long as a dropped sample: 200 MB more in a child that held it for 50 ms was seen whole twice, and 32 MB short once. |
+| `pauses.cpp` demands the wait before a job begins, and forbids it after | 092f8bc5 | Stricter. It adds two checks, halves an exemption, and removes nothing. Its exemption for `may_begin_alone` is the system's own setting, so a mistake in that function would not be caught here. The stories `Joining.*`, 1,000 seeds, and seeds 14096 and 26956 pass. The mutations were not repeated. |
+
+**`test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll` (8054df17) was wrong, and that reviewer replaced it.** It wanted two copies within 0.4 s, which a slow disk never gives, and it once passed without its fix.
+Now `stopped_clock.cpp` stops the launcher's time, so that its next poll never comes, and the test wants three copies all the same. Its only limit is the harness's, for a hang.
+It fails with that commit's change to `watch.cpp` and `machines.cpp` undone, and with the latter's alone. It passed ten times of ten on one core, and in 3 s and 12 s with 100 ms and 500 ms added to each sync. Nobody else has read the new test.

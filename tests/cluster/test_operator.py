@@ -394,3 +394,14 @@ def test_a_ledger_that_was_put_there_since_such_a_start_is_not_removed(jobs):
     again = blockwork("drill --rounds 4", LAYOUT, "--dir", dir)
     assert again.returncode == 2 and "is in the way" in again.stderr
     assert (dir / "secret").exists() and (dir / "ledger/record-00000001").exists()
+
+
+@pytest.mark.known_issue("failed-start-still-removes-what-has-its-names")
+@pytest.mark.parametrize("name", ["secret", "ledger", "etcd/notes"])
+def test_nor_is_any_other_file_of_the_users(jobs, name):
+    (dir := jobs.folder / "job").mkdir(0o700)
+    (dir / "job-is-starting").touch()
+    (dir / name).parent.mkdir(exist_ok=True)
+    (dir / name).write_text("mine")
+    blockwork("drill --rounds 4", LAYOUT, "--dir", dir)
+    assert (dir / name).is_file() and (dir / name).read_bytes() == b"mine"

@@ -265,3 +265,34 @@ def test_a_tile_whose_dates_fall_between_seconds_is_put_back_or_refused(run, tmp
     np.testing.assert_array_equal(written("250ms", 1), U)
     with pytest.raises((bw.BadInput, bw.JobFailed), match="y in another order"):
         written("250ms", -1)
+
+
+def with_dates(seconds, path):
+    """Returns U with these dates along y, as xarray has it and as `bw.open` does."""
+    U.assign_coords(y=("y", seconds, {"units": "seconds since 2000-01-01"})).to_dataset(name="u").to_netcdf(path)
+    return xr.load_dataset(path).u, bw.open(path, "u")
+
+
+@pytest.mark.known_issue("dates-between-seconds-are-still-compared-as-text")
+@pytest.mark.parametrize("seconds", [np.arange(8) * 1.5 - 30, np.arange(8)[::-1] / 4], ids=["early", "falling"])
+def test_so_is_one_whose_dates_fall_or_precede_the_files_epoch(run, tmp_path, seconds):
+    dated, opened = with_dates(seconds, tmp_path / "in.nc")
+    job = bw.Job.like(opened, blocks={"y": 2})
+    job.load(lambda block: dated[block.bounds][::-1])
+    job.write_field(tmp_path / "out.nc", like=opened, u=lambda tile: tile)
+    try:
+        run(job)
+    except (bw.BadInput, bw.JobFailed) as refusal:
+        assert "y in another order" in str(refusal)
+    else:
+        np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.nc").u, U)
+
+
+@pytest.mark.known_issue("dates-between-seconds-are-still-compared-as-text")
+def test_dates_on_a_half_second_are_the_same_in_xarray(tmp_path):
+    dated, opened = with_dates(np.arange(8) * 1.5, tmp_path / "in.nc")
+    try:
+        bw.reduce(opened, "sum", "y", by=(dated.isel(x=0) > 20).rename("late"), processes=1, dir=tmp_path / "job")
+    except bw.BadInput as refusal:
+        assert "different coordinates" not in str(refusal)
+        raise
