@@ -115,7 +115,7 @@ void remember_shown(const JobDir& dir, const Record& record, bool is_running) {
 std::uint64_t unsaved_rounds(const Status& status) {
   if (!status.record || status.state >= JobState::done) return 0;
   const auto& commit = status.record->commit;
-  return status.round.value - (commit && status.counters.commits > 0 ? commit->round.value : 0);
+  return status.round.value - (commit && status.does_commit_count ? commit->round.value : 0);
 }
 
 bool is_ours(const fs::path& path) {
@@ -204,7 +204,7 @@ Status status_of(const LedgerReading& reading) {
 
 Status as_shown(Status status, const JobFile& job) {
   if (job.first_node && job.first_node->machines > 1 && status.machines.size() == 1) {
-    status.saving = false;
+    status.saving = status.does_commit_count = false;
     status.counters.commits = 0;
   }
   return status;

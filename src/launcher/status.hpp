@@ -28,7 +28,8 @@ struct Status {
   std::optional<Round> committed_round;
   float progress = 0;
   bool saving = true;
-  Seconds unsaved{};  // how much of the run a rollback would repeat
+  bool does_commit_count = true;  // see as_shown()
+  Seconds unsaved{};              // how much of the run a rollback would repeat
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
