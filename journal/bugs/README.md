@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 434 bugs, 416 are fixed and 18 are open.
+Of 436 bugs, 416 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -348,6 +348,8 @@ Of 434 bugs, 416 are fixed and 18 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A machine that is cut off before the start can begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | open |
+| [A machine that starts on a full disk exits with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | open |
 | [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |

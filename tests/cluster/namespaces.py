@@ -7,6 +7,7 @@ none can collide with another test's or outlive this one, however it ends.
 import collections
 import functools
 import itertools
+import os
 import subprocess
 from pathlib import Path
 
@@ -57,6 +58,7 @@ class Host(Namespace):
     def __init__(self, hub, number, mount_point, disk_size):
         super().__init__(uptime_days=number * 7 % 10)
         self.address = f"10.91.0.{number}"
+        self._mount_point = mount_point
         self.disk = Path(f"/proc/{self.pid}/root{mount_point}")
         hub.run("ip -batch -", input=f"link add name v{number} type veth peer name eth0 netns "
                 f"{self.pid}\nlink set v{number} master hub up\n")
@@ -87,6 +89,11 @@ class Host(Namespace):
                     ballast.write(bytes(1 << 20))
             except OSError:
                 pass
+
+    def use_up_inodes(self):
+        """A full tmpfs still takes new names. After this it takes none, like a full ext4."""
+        usage = os.statvfs(self.disk)
+        self.run(f"mount -o remount,nr_inodes={usage.f_files - usage.f_ffree}", self._mount_point)
 
     def free_disk(self):
         (self.disk / "ballast").unlink(missing_ok=True)

@@ -154,3 +154,19 @@ def test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input(clu
     cluster.start().release()
     wait_until(lambda: cluster.events("store-failing"), "the full disk to be noticed")
     assert not wait_until(cluster.status, "a status")["machines"], "input was loaded that only one machine can save"
+
+
+@pytest.mark.known_issue("a-machine-that-starts-on-a-full-disk-exits-with-2")
+@pytest.mark.parametrize("missing", ["lock", "store"])
+def test_a_machine_whose_disk_is_full_as_it_starts_ends_well(cluster, drill, missing):
+    _, _, full = cluster.build(drill).start()
+    cluster.wait_for_commit()
+    full.kill()
+    cluster.wait_until_lost(full)
+    path = {"lock": full.dir / "lock", "store": full.store}[missing]
+    path.rename(full.host.disk / "aside")  # a removal would free its inode only once nothing has it open
+    full.host.use_up_inodes()
+    full.start()
+    cluster.wait_for(lambda status: full.has_ended() or full.name in alive(status))
+    assert not full.has_ended(), (full.node.wait(), full.node.stderr)
+    cluster.finish()

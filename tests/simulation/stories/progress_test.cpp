@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -243,6 +244,24 @@ TEST(Progress, TheMachinesThatAreLeftOutvoteACoordinatorThoughAllOfTheSampleHave
       all.erase(coordinator);
       cut(world, {coordinator}, all);
     });
+  });
+}
+
+// The job waits for a sixth machine, which never comes, when its coordinator dies. With this
+// failure timeout, a successor that is cut off has always begun before the others challenge it.
+TEST(Progress, AMachineThatIsCutOffBeforeTheStartDoesNotDoTheJobAlone) {
+  known_issue("a-machine-that-is-cut-off-before-the-start-begins-alone", [] {
+    Scenario scenario = plain_job(5);
+    scenario.settings.machines = 6;
+    scenario.settings.timeouts.failure = 10s;
+    scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+    expect_end_within(
+        5min, scenario,
+        [](const Record& record, EventCounts&) { EXPECT_EQ(record.view->count_alive(), 3); },
+        [](World& world) {
+          world.timeline.after(1s, [&world] { cut(world, {"m1"}, {"m0", "m2", "m3", "m4"}); });
+          world.timeline.after(3s, [&world] { world.machine_named("m0").kill(); });
+        });
   });
 }
 
