@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 436 bugs, 416 are fixed and 20 are open.
+Of 438 bugs, 416 are fixed and 22 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -182,6 +182,8 @@ Of 436 bugs, 416 are fixed and 20 are open.
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [One machine's report of a change stops a sound job if the others cannot examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | open |
+| [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
+| [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
@@ -214,7 +216,7 @@ Of 436 bugs, 416 are fixed and 20 are open.
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
-| [A resume of a C++ job runs callbacks of committed rounds again](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
+| [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |

@@ -1,4 +1,4 @@
-# A resume of a C++ job runs callbacks of committed rounds again
+# A resume of a C++ job repeats what callbacks of committed rounds append or send
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
@@ -10,9 +10,9 @@ In the five that were examined, each such process ran at most two pairs of a rou
 **Cause.** A resume, and a machine that returns, tries each sampled step in a process of its own (`runtime/step_samples.cpp`), to see whether a captured value has changed. The trial's states are dropped, and it may not overwrite a file.
 But it may append to one, or send to a server, so what a callback does outside the job can happen again. With `--unchanged`, which drops the samples untried, the test below passes.
 
-**Fix.** A trial now has no effect outside its process (`runtime/file_guard.cpp`). What it appends, or writes to a pipe, goes to `/dev/null`. It is ended before it signals a process or sends to a server.
-The callbacks' code does still run there, in a process that is no member of the job. Without that, a resume would mix two captured values again, which is a wrong answer.
-A trial may still make an empty folder, and on a resume it may use the network if the job's declared input is remote.
+**Fix.** A trial is now kept from more effects (`runtime/file_guard.cpp`). What it appends, or writes to a pipe, goes to `/dev/null`. It is ended before it signals a process or sends to a server.
+The callbacks' code does still run there, so [promise 27 as worded is still broken](trials-run-callbacks-of-committed-rounds.md). Without that, a resume would mix two captured values again, which is a wrong answer.
+On a resume a trial may use the network if the job's declared input is remote.
 
 **Test.** `test_identity.py::test_a_resume_runs_no_callback_of_a_committed_round`, `test_trying_the_callbacks_appends_to_no_file`
 

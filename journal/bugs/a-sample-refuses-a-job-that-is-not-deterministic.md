@@ -13,9 +13,10 @@ or if the callback depends on what its process did before.
 **Fix.** A trial was compared with a worker, which is another kind of process. Now each launcher has a process that tries the samples as they are taken, just as a resume would, and notes what that gives (`SampleTrials`).
 A resume accepts either outcome. It also tries up to eight times before it refuses, for callbacks that draw one of a few values, and each trial seeds `rand` afresh, as a worker does.
 A sample is left as it was if its steps read the job's input, which is not read twice, or if the machine dies within the moment before its trial. For those the refusal names `--unchanged`.
+This ends the refusal of a callback that depends on its earlier calls. For one that draws, it is only rarer, and [that is open](a-step-that-repeats-a-rare-value-is-refused.md).
 
 **Test.** `test_identity.py::test_an_unchanged_job_that_is_not_deterministic_is_not_refused`. So that chance plays no part, its callback counts its calls.
 
 **Review.** A tester read the change and timed a short job, which [waited 10 s for its trials](a-short-cpp-job-waits-for-needless-trials.md). That is fixed.
 
-**Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for up to three of its machines, three times if they end in a merge, beside the job and without effects. Once it has delivered, a launcher waits up to 10 s for the last of them.
+**Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for up to three of its machines, three times if they end in a merge, beside the job. Once it has delivered, a launcher waits up to 10 s for the last of them.

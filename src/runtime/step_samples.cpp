@@ -46,7 +46,8 @@ struct Sample {
 
 // What a trial runs of a sample. The second goes on to call its merge's `combine` and its scan's
 // `receive` with the values at hand, which a worker could not do without changing the answer.
-enum class Reach : std::uint8_t { local_steps, merge };
+// The third marks a sample whose trials disagreed with each other, so that it can show no change.
+enum class Reach : std::uint8_t { local_steps, merge, nothing };
 
 // What a trial has given in the launch that took the sample, and so with the same captured values.
 struct Finding {
@@ -236,7 +237,12 @@ std::vector<detail::Dependency> findings_for(const detail::Plan& plan,
                         std::string(to_bytes(Finding{name_of(noted), reach, outcome}).text())});
   };
   const std::optional<std::uint64_t> local = run_apart(plan, sample, Reach::local_steps, {});
-  if (local && local != sample.outcome) add(Reach::local_steps, *local);
+  if (local && local != sample.outcome) {
+    // Either the step depends on the worker's earlier calls, or it draws. If it draws, both values
+    // may be rare ones, and a resume would take the usual one for a change.
+    const std::optional<std::uint64_t> again = run_apart(plan, sample, Reach::local_steps, {});
+    add(again && again != local ? Reach::nothing : Reach::local_steps, *local);
+  }
   if (local != sample.outcome || !round.spec.opens_merge() || round.spec.merge->internal)
     return findings;
   const std::optional<std::uint64_t> merged = run_apart(plan, sample, Reach::merge, {});
@@ -328,6 +334,7 @@ std::string find_changed_step(const detail::Plan& plan,
   const Leeway leeway{.may_use_network = std::ranges::any_of(declared_input(plan), objects::is_url),
                       .may_change_shared_memory = true};  // no worker has it yet
   for (const detail::Dependency& one : samples_to_try(earlier)) {
+    if (known.contains({name_of(one), Reach::nothing})) continue;
     const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
     known[{name_of(one), Reach::local_steps}].insert(sample.outcome);
     for (const Reach reach : {Reach::local_steps, Reach::merge}) {

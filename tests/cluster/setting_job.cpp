@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <blockwork/blockwork.hpp>
@@ -18,6 +19,24 @@ struct Tile {
   int process = 0;
 };
 
+// In place of chance: the next byte in the pipe "draws", or 0.
+static int draw() {
+  const int pipe = open("draws", O_RDONLY | O_NONBLOCK);
+  if (pipe < 0) return 0;
+  unsigned char byte = 0;
+  std::ignore = read(pipe, &byte, 1);
+  close(pipe);
+  return byte;
+}
+
+static void leave_marks() {
+  if (!std::filesystem::exists("marks")) return;
+  mkdir("marks/folder", 0700);
+  std::ignore = symlink("file", "marks/soft") + link("marks/file", "marks/hard");
+  chmod("marks/file", 0400);
+  utimensat(AT_FDCWD, "marks/file", nullptr, 0);
+}
+
 int main(int argc, char** argv) {
   int loaded = 0;
   int first = 0;
@@ -30,7 +49,8 @@ int main(int argc, char** argv) {
   job.load([loaded] { return Tile{{{0, loaded}}}; }, bw::Rereadable{});
   job.each([first](Tile& tile) {
     std::ofstream("log", std::ios::app) << "first\n";
-    tile.gains[1] = first;
+    leave_marks();
+    tile.gains[1] = first + draw();
   });
   job.merge(count, std::plus());
   job.each([second](Tile& tile) { tile.gains[2] = second; });

@@ -1,6 +1,7 @@
 """A C++ job is resumed only if its libraries, and what its callbacks do, are as they were."""
 
 import json
+import os
 
 import pytest
 from harness import BLOCKWORK, wait_until
@@ -78,6 +79,58 @@ def test_an_unchanged_job_that_is_not_deterministic_is_not_refused(jobs):
     job = jobs.start("static --machines 1 --processes 1", program=BLOCKWORK.parent / "flawed_job")
     assert job.wait() == 0, job.stderr
     assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
+@pytest.fixture
+def draws(jobs):
+    """A pipe from which the callback of the job's first round takes a byte in each call."""
+    os.mkfifo(jobs.folder / "draws")
+    with open(os.open(jobs.folder / "draws", os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
+        yield pipe
+
+
+def finish_after_its_trials(jobs):
+    job = jobs.start("--machines 1 --processes 1", program=SETTING_JOB)
+    noted = job.dir / "noted-dependencies"
+    # Until "go", four of its samples give a finding.
+    wait_until(lambda: noted.exists() and noted.read_bytes().count(b"finding of a trial") >= 4, lambda: job.stderr)
+    (jobs.folder / "go").touch()
+    assert job.wait() == 0, job.stderr
+    return job
+
+
+def test_nor_is_one_whose_worker_and_trials_drew_different_rare_values(jobs, draws):
+    draws.write(bytes(range(1, 100)))
+    job = finish_after_its_trials(jobs)
+    draws.read()  # from now on it draws the usual value
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
+@pytest.mark.known_issue("a-step-that-repeats-a-rare-value-is-refused")
+def test_nor_is_one_whose_worker_and_trials_drew_the_same_rare_value(jobs, draws):
+    draws.write(bytes([1] * 99))
+    job = finish_after_its_trials(jobs)
+    draws.read()
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+
+
+def test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time(jobs, stopped):
+    file = jobs.folder / "marks" / "file"
+    file.parent.mkdir()
+    file.touch()
+    os.utime(file, (1, 1))
+    mode = file.stat().st_mode
+    assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
+    assert (list(file.parent.iterdir()), file.stat().st_mode, file.stat().st_mtime) == ([file], mode, 1)
+    (jobs.folder / "settings").write_text("1 2 1 1")  # such a step is still compared
+    assert jobs.resume(stopped).wait() == 2
+
+
+@pytest.mark.known_issue("trials-run-callbacks-of-committed-rounds")
+def test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume(jobs, stopped, draws):
+    draws.write(bytes(99))
+    jobs.resume(stopped).wait()
+    assert draws.read() == bytes(99)
 
 
 def test_a_resume_runs_no_callback_of_a_committed_round(jobs):

@@ -1,0 +1,20 @@
+# An unchanged C++ job that is not deterministic can still be refused
+
+Group: identity. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** The reviewer who [checked the promises a third time](../reviews/promises-third-check.md). It is what remains of [an earlier bug](a-sample-refuses-a-job-that-is-not-deterministic.md).
+
+**How it showed.** A machine of the audit, whose callbacks now and then draw a random number, was given its command again and exited with 2: "what the callbacks make of block 38 in round 327 has changed".
+A job of 14 steps that each draw half of the time was refused in 3 of 4 resumes. It breaks promises 35, 61, 71 and 79. No answer was wrong.
+
+**Cause.** The launch tried each sample once (`findings_for` in `runtime/step_samples.cpp`). If the worker and that trial both drew rare values, the usual one was unknown, and a resume took it for a change.
+
+**Attempts.** If the trial differs from the worker, the launch now tries again. If the two trials differ too, the step draws, and no resume compares that sample. That ends the cases above, where a rare value never comes twice.
+A job is still refused if a rare value does come twice, as from a loaded die, and the resume's trials give another. So it is if the worker drew a rare value and the launch made no trial: the steps read the job's input, or the machine died first.
+More trials would only make it rarer. A step that gave 1 in every call of the launch, and 0 in every call of the resume, cannot be told from one whose captured value has changed, and to accept that would give a wrong answer.
+
+**To avoid it.** Seed random numbers from `block.seed`, or use `blockwork resume --unchanged`. The refusal keeps the commit.
+
+**Test.** `test_identity.py::test_nor_is_one_whose_worker_and_trials_drew_the_same_rare_value`; for what is fixed, `test_nor_is_one_whose_worker_and_trials_drew_different_rare_values`. Their callback draws from a pipe, so that chance plays no part.
+
+**Cost.** One more trial for a sample whose first differs from the worker. A sample whose trials disagree no longer shows a changed value, which it could by luck before.
