@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 438 bugs, 416 are fixed and 22 are open.
+Of 438 bugs, 417 are fixed and 21 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -408,7 +408,6 @@ Of 438 bugs, 416 are fixed and 22 are open.
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
-| [A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch](dates-between-seconds-are-still-compared-as-text.md) | wrong answer | 3 | open |
 | [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
@@ -472,6 +471,7 @@ Of 438 bugs, 416 are fixed and 22 are open.
 | [In C++, two fields from different files were refused if a coordinate held text](cpp-fields-with-a-coordinate-of-text-are-refused.md) | broken promise | 3 | fixed |
 | [In C++, the library rounded a series to float32 if its first file was float32](cpp-series-is-rounded-to-its-first-file.md) | wrong answer | 3 | fixed |
 | [A Dask array over a variable of netCDF4 sometimes crashed the script](dask-over-netcdf4-crashes-the-script.md) | crash | 3 | fixed |
+| [A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch](dates-between-seconds-are-still-compared-as-text.md) | wrong answer | 3 | fixed |
 | [Every block seeded the generators of all, if it took its own by position or from a DataArray](every-block-seeds-the-generators-of-all.md) | broken promise | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |

@@ -13,6 +13,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_dimensions.py::test_a_tile_whose_dates_fall_between_seconds_is_put_back_or_refused`
 
 **Review.** A reviewer tried dates 0.25 s, 0.7 s, 1.5 s and a day apart, in the standard and `noleap` calendars. No tile in the right order was refused, and where the dates rise after the epoch a reversed one was put back or refused.
-The two gaps below are real, and [give a wrong output](dates-between-seconds-are-still-compared-as-text.md).
+The two gaps below were real, and [have since been closed](dates-between-seconds-are-still-compared-as-text.md).
 
 **Cost.** That refusal. A half second before the file's epoch is still rounded the other way, and dates within a second are not compared on a grid whose dates fall.

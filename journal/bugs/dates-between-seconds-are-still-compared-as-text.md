@@ -1,6 +1,6 @@
 # A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch
 
-Group: library. Kind: wrong answer. Rank: 3. State: open.
+Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for rising dates](a-sorted-tile-with-dates-between-seconds-is-misplaced.md).
 
@@ -9,8 +9,9 @@ Also, `bw.reduce` refused to group a variable with dates 1.5 s apart by xarray's
 
 **Cause.** `bw.open` has its dates as text, to the second, and rounds a half away from the epoch. `_written_as` rounds it up, and `is_same_coordinate` to an even second. `_runs_against` looks within a second only if the grid's dates rise.
 
-**Attempts.** The fix above mended rising dates after the epoch. Nothing has been tried for the rest. To compare the dates themselves, and not their text, should mend it all.
+**Fix.** If a tile has dates between seconds, the grid's own are decoded, and the tile's order is checked against those. The text is used as before if the tile has dates that the grid lacks.
+In `is_same_coordinate`, a date on a half second matches the text of either neighbour.
 
-**To avoid it.** Keep a tile in the file's order, or open the file with xarray.
+**Test.** `test_dimensions.py::test_so_is_one_whose_dates_fall_or_precede_the_files_epoch`, `test_dates_on_a_half_second_are_the_same_in_xarray` and `test_a_tile_with_such_dates_in_the_files_order_is_written`
 
-**Test.** `test_dimensions.py::test_so_is_one_whose_dates_fall_or_precede_the_files_epoch` and `test_dates_on_a_half_second_are_the_same_in_xarray`, which are expected to fail.
+**Cost.** Such a tile may be refused where one with whole seconds is put back. A worker that meets such dates reads the time axis once more.

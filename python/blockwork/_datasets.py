@@ -5,6 +5,7 @@ import functools
 import glob
 import operator
 import os
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, overload
 
@@ -205,6 +206,23 @@ def _labels_of(dataset: Any, name: str, dim: str) -> np.ndarray | None:
         axis = _whole(file.variable(dim))
         if axis.dims == (dim,):
             return np.array(dataset.joined_times(name, dim)) if file.is_time(dim) else axis.values
+    return None
+
+
+def exact_dates(variable: Variable, dim: Any) -> Any:
+    """Those of a dimension whose labels are dates, as an index of xarray's. None if it cannot decode them."""
+    import xarray
+
+    dataset, name, _ = variable._labels[dim].args
+    axes = []
+    for file in dataset.files():
+        with contextlib.suppress(BadInput):  # the variable is joined over the files that have it
+            file.variable(name)
+            axes.append(_whole(file.variable(dim)))
+    with contextlib.suppress(ImportError, OverflowError, TypeError, ValueError), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        parts = [xarray.decode_cf(xarray.Dataset(coords={dim: (dim, axis.values, axis.attrs)})) for axis in axes]
+        return xarray.concat(parts, dim).indexes[dim]
     return None
 
 

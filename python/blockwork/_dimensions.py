@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ._datasets import Variable
+from ._datasets import Variable, exact_dates
 from ._errors import BadInput
 
 _REORDERED = ("two variables have the same {} in different orders: call v.reindex_like(u) or v.sortby(...) "
@@ -39,6 +39,11 @@ def is_same_coordinate(a: Any, b: Any) -> bool:
         if a.equals(b):
             return True
     elif "U" in (a.dtype.kind, b.dtype.kind):  # the dates of `bw.open`, which are to the second
+        text, dates = (a, b) if a.dtype.kind == "U" else (b, a)
+        if hasattr(dates, "strftime") and len(text) == len(dates) > 0:  # it rounds a half away from a file's epoch
+            down = _written_as(text, dates - datetime.timedelta(microseconds=1))
+            if all(label in either for label, *either in zip(text, _written_as(text, dates), down)):
+                return True
         a, b = (one.round("s").strftime("%Y-%m-%dT%H:%M:%S") if hasattr(one, "strftime") else one for one in (a, b))
         return np.asarray(a).dtype.kind in "fiu" or np.asarray(b).dtype.kind in "fiu" or list(a) == list(b)
     elif b.dtype.kind not in "fiu" or a.dtype.kind not in "fiu" or np.array_equal(a, b, equal_nan=True):
@@ -195,7 +200,8 @@ class Dimensions:
             if axis in ignored or length < 2 or source is None or (own := labels_of(cells, name)) is None:
                 continue
             labels, ghosts = self._labels(source, name), (len(own) - length) // 2
-            if labels is not None and _runs_against(labels, own[ghosts:ghosts + length]):
+            part = own[ghosts:ghosts + length]
+            if labels is not None and _runs_against(self._finest(labels, source, name, part), part):
                 raise BadInput(f"a block's DataArray has its {name} in another order than the grid, and cells are "
                                "matched by position: sort the field before the job, and not in a callback")
 
@@ -271,6 +277,17 @@ class Dimensions:
         if key not in self._read_labels:
             self._read_labels[key] = source, labels_of(source, name)
         return self._read_labels[key][1]
+
+    def _finest(self, labels: Any, source: Any, name: Hashable, part: Any) -> Any:
+        """`labels`; or the dates themselves if that is their text, and `part` has some that lie between seconds."""
+        key = _labels_key(source, name)
+        if not key or labels.dtype.kind != "U" or not np.any(getattr(part, "microsecond", 0)):
+            return labels
+        if (key := (*key, "exact")) not in self._read_labels:
+            self._read_labels[key] = source, exact_dates(source, name)
+        dates = self._read_labels[key][1]
+        # Another file may have the same dates with other errors of rounding, which only their text hides.
+        return dates if type(dates) is type(part) and part.isin(dates).all() else labels
 
     def _check_labels(self, source: Any, labelled: Mapping[Hashable, Any] | None = None) -> None:
         labelled = labelled or self._labelled

@@ -273,7 +273,6 @@ def with_dates(seconds, path):
     return xr.load_dataset(path).u, bw.open(path, "u")
 
 
-@pytest.mark.known_issue("dates-between-seconds-are-still-compared-as-text")
 @pytest.mark.parametrize("seconds", [np.arange(8) * 1.5 - 30, np.arange(8)[::-1] / 4], ids=["early", "falling"])
 def test_so_is_one_whose_dates_fall_or_precede_the_files_epoch(run, tmp_path, seconds):
     dated, opened = with_dates(seconds, tmp_path / "in.nc")
@@ -288,7 +287,6 @@ def test_so_is_one_whose_dates_fall_or_precede_the_files_epoch(run, tmp_path, se
         np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.nc").u, U)
 
 
-@pytest.mark.known_issue("dates-between-seconds-are-still-compared-as-text")
 def test_dates_on_a_half_second_are_the_same_in_xarray(tmp_path):
     dated, opened = with_dates(np.arange(8) * 1.5, tmp_path / "in.nc")
     try:
@@ -296,3 +294,15 @@ def test_dates_on_a_half_second_are_the_same_in_xarray(tmp_path):
     except bw.BadInput as refusal:
         assert "different coordinates" not in str(refusal)
         raise
+
+
+@pytest.mark.parametrize("seconds", [np.arange(8) * 1.5 - 30, np.arange(8)[::-1] / 4, np.arange(8)[::-1] / 32,
+                                     np.array([1, 0, 3, 2, 9, 8, 5, 4]) / 32, np.arange(8) * 86400.001],
+                         ids=["early", "falling", "falling within a second", "shuffled", "daily"])
+def test_a_tile_with_such_dates_in_the_files_order_is_written(run, tmp_path, seconds):
+    dated, opened = with_dates(seconds, tmp_path / "in.nc")
+    job = bw.Job.like(opened, blocks={"y": 2})
+    job.load(lambda block: dated[block.bounds])
+    job.write_field(tmp_path / "out.nc", like=opened, u=lambda tile: tile)
+    run(job)
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.nc").u, U)
