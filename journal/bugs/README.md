@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 438 bugs, 417 are fixed and 21 are open.
+Of 438 bugs, 418 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -352,7 +352,6 @@ Of 438 bugs, 417 are fixed and 21 are open.
 | --- | --- | --- | --- |
 | [A machine that is cut off before the start can begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | open |
 | [A machine that starts on a full disk exits with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | open |
-| [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -383,6 +382,7 @@ Of 438 bugs, 417 are fixed and 21 are open.
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
 | [After a failed start, the next one removed a `ledger` that was not its own](failed-start-removes-a-later-ledger.md) | lost data | 3 | fixed |
+| [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | fixed |
 | [A `finish` that waited for all children never returned](finish-waits-for-the-sweeper.md) | hang | 3 | fixed |
 | [All machines ignored `--from-start` if none had a copy of the record](from-start-is-ignored-without-a-copy-of-the-record.md) | broken promise | 3 | fixed |
 | [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |

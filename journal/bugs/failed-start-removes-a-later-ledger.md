@@ -13,6 +13,6 @@ Group: progress. Kind: lost data. Rank: 3. State: fixed.
 **Test.** `test_operator.py::test_a_ledger_that_was_put_there_since_such_a_start_is_not_removed`
 
 **Review.** A reviewer killed a start at its first and second sync, and the same command then ran. A `ledger` that held a file or a folder, or was a link to such a folder, was kept, and the start refused.
-But [other things with the start's names are still removed](failed-start-still-removes-what-has-its-names.md).
+But [other things with the start's names were still removed](failed-start-still-removes-what-has-its-names.md), which is fixed.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # After a failed start, the next one still removes a `secret` or `etcd` that is not its own
 
-Group: progress. Kind: lost data. Rank: 3. State: open.
+Group: progress. Kind: lost data. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix that spares a ledger](failed-start-removes-a-later-ledger.md).
 
@@ -9,8 +9,9 @@ a plain file named `ledger`, and a folder `ledger` that held only names ending i
 
 **Cause.** The mark `job-is-starting` outlives a start that fails, and does not say what that start had made.
 
-**Attempts.** The fix above spares all of these if they lie beside a folder `ledger` with anything else in it. Nothing has been tried for the rest.
+**Fix.** The mark holds the secret that the start is going to write, and a start's `etcd` has a mark of its own. Nothing is removed unless `secret` is that one, `ledger` is a folder with only the scratch files of the trial of links,
+and `etcd` has its mark and only the names that the members use. Otherwise the start is refused, and names what is in the way. The folders of the members themselves, `e0` to `e2`, are not searched.
 
-**To avoid it.** Keep nothing of your own under those names in a job's directory.
+**Test.** `test_operator.py::test_nor_is_any_other_file_of_the_users`, `test_nor_is_a_secret_that_has_replaced_that_of_such_a_start` and `test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added`
 
-**Test.** `test_operator.py::test_nor_is_any_other_file_of_the_users`, which is expected to fail.
+**Cost.** No more syncs. So a loss of power during a start may empty the mark, and what that start had made must then be removed by hand. So must the `secret` or `etcd` of an earlier build's failed start.

@@ -5,6 +5,7 @@
 
 #include <blockwork/sharing.hpp>
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "launcher/failed_start.hpp"
@@ -213,14 +214,51 @@ std::vector<std::string> comparable(std::vector<std::string> command) {
   return command;
 }
 
-// A launcher may have been killed, or have found the disk full, before it wrote job.json.
-void remove_unborn_job(const JobDir& dir) {
-  if (dir.holds_job() || !storage::status_of(dir.is_starting())) return;
-  // Such a launcher has written no record, so a ledger with more than scratch files is another's.
-  std::error_code absent;
-  for (const auto& entry : fs::directory_iterator(through_held(dir.ledger()), absent)) {
-    if (entry.path().extension() != ".tmp") return;
+// Whether `folder` is a folder, and no link to one, that holds only such names.
+bool holds_only(const fs::path& folder, const std::string& names) {
+  std::error_code error;
+  if (!fs::is_directory(fs::symlink_status(through_held(folder), error))) return false;
+  const std::regex pattern(names);
+  for (const auto& entry : fs::directory_iterator(through_held(folder), error)) {
+    if (!std::regex_match(entry.path().filename().string(), pattern)) return false;
   }
+  return !error;
+}
+
+// Tells the etcd of a start that is under way from that of a job, which has the same names.
+fs::path mark_in_etcd(const JobDir& dir) { return dir.etcd() / dir.is_starting().filename(); }
+
+// The mark holds the secret that this start is going to write, and so can prove it to be ours.
+std::string mark_start(const JobDir& dir, const JobFile& file) {
+  std::string secret = fmt::format("{:016x}{:016x}{:016x}{:016x}\n", random_number(),
+                                   random_number(), random_number(), random_number());
+  replace_file(dir.is_starting(), secret, file.own_etcd ? Durable::yes : Durable::no);
+  if (file.own_etcd) {
+    storage::claim_directory(dir.etcd());
+    replace_file(mark_in_etcd(dir), "", Durable::no);
+  }
+  return secret;
+}
+
+// A launcher may have been killed, or have found the disk full, before it wrote job.json. The user
+// may have put things there since, so nothing is removed unless that launcher made it all.
+void remove_unborn_job(const JobDir& dir) {
+  const auto is_there = [](const fs::path& path) {
+    std::error_code error;
+    return fs::symlink_status(through_held(path), error).type() != fs::file_type::not_found;
+  };
+  if (dir.holds_job() || !is_there(dir.is_starting())) return;
+  const std::string scratch = R"(\.[0-9a-f]{16}\.tmp)";
+  const std::string etcd_names =
+      R"(lock|e[0-2](\.log)?|members(\.spare)?\.json|(ca|member|client)\.(crt|key))";
+  const std::string mark = dir.is_starting().filename();
+  const std::string in_etcd = is_there(mark_in_etcd(dir)) ? mark + "|" + etcd_names : mark;
+  const std::string secret = read_anyones_file(dir.is_starting()).value_or("");
+  if (is_there(dir.secret()) && (secret.empty() || read_anyones_file(dir.secret()) != secret))
+    return;
+  if (is_there(dir.ledger()) && !holds_only(dir.ledger(), "trial" + scratch)) return;
+  if (is_there(dir.etcd()) && !holds_only(dir.etcd(), fmt::format("({})({})?", in_etcd, scratch)))
+    return;
   for (const fs::path& path : {dir.etcd(), dir.ledger(), dir.secret(), dir.is_starting()})
     fs::remove_all(through_held(path));
 }
@@ -350,8 +388,8 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
 
   // The ledger is checked before job.json is written, so that a mistake in its options leaves
   // nothing in the way of the next try.
-  if (!file.node && !was_here_before)
-    replace_file(dir.is_starting(), "", file.own_etcd ? Durable::yes : Durable::no);
+  const bool is_new_local_job = !file.node && !was_here_before;
+  const std::string new_secret = is_new_local_job ? mark_start(dir, file) : "";
   std::unique_ptr<EtcdCluster> etcd = file.own_etcd ? EtcdCluster::start(dir.etcd()) : nullptr;
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
@@ -359,7 +397,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   if (!was_here_before || file.ledger.is_in_object_store()) check_ledger(file.ledger);
   if (!was_here_before && file.node) check_ledger_version(*file.node);
   warn_if_unencrypted(file.ledger);
-  if (!was_here_before && !file.node) Secret::create(dir.secret());
+  if (is_new_local_job) replace_file(dir.secret(), new_secret, Durable::yes);
   const Secret secret = secret_for(dir, file);
   if (file.ledger.key.empty()) file.ledger.key = fmt::format("blockwork/{:016x}", secret.job());
   const NodeInstanceId instance(random_number());
@@ -369,6 +407,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   }
   write_job_file(dir, file, input_note, was_here_before);
   if (!file.node) fs::remove(through_held(dir.is_starting()));
+  if (file.own_etcd) fs::remove(through_held(mark_in_etcd(dir)));
 
   return {.dir = std::move(dir),
           .file = file,

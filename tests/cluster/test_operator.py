@@ -396,8 +396,7 @@ def test_a_ledger_that_was_put_there_since_such_a_start_is_not_removed(jobs):
     assert (dir / "secret").exists() and (dir / "ledger/record-00000001").exists()
 
 
-@pytest.mark.known_issue("failed-start-still-removes-what-has-its-names")
-@pytest.mark.parametrize("name", ["secret", "ledger", "etcd/notes"])
+@pytest.mark.parametrize("name", ["secret", "ledger", "etcd/notes", "etcd/members.json", "ledger/notes.tmp"])
 def test_nor_is_any_other_file_of_the_users(jobs, name):
     (dir := jobs.folder / "job").mkdir(0o700)
     (dir / "job-is-starting").touch()
@@ -405,3 +404,27 @@ def test_nor_is_any_other_file_of_the_users(jobs, name):
     (dir / name).write_text("mine")
     blockwork("drill --rounds 4", LAYOUT, "--dir", dir)
     assert (dir / name).is_file() and (dir / name).read_bytes() == b"mine"
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_nor_is_a_secret_that_has_replaced_that_of_such_a_start(jobs):
+    command = words("drill --rounds 4", LAYOUT, "--dir", jobs.folder / "job")
+    kill = words("strace -o /dev/null -e inject=fsync,fdatasync:signal=KILL:when=2")
+    subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
+    (secret := jobs.folder / "job/secret").unlink()
+    assert blockwork("secret", secret).returncode == 0
+    mine = secret.read_bytes()
+    again = blockwork(*command)
+    assert again.returncode == 2 and "is in the way" in again.stderr and secret.read_bytes() == mine
+
+
+@pytest.mark.skipif(not shutil.which("strace") or not shutil.which("etcd"), reason="needs strace and etcd")
+def test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added(jobs):
+    command = words("drill --rounds 4", LAYOUT, "--ledger etcd --json --dir", dir := jobs.folder / "job")
+    kill = ["strace", "-o", "/dev/null", "-P", dir, "-e", "inject=fsync,fdatasync:signal=KILL:when=3"]
+    subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert (dir / "secret").exists() and not (dir / "job.json").exists()
+    (dir / "etcd/notes").touch()
+    assert "is in the way" in blockwork(*command).stderr
+    (dir / "etcd/notes").unlink()
+    assert jobs.spawn([BLOCKWORK, *command], dir).outcome()["answer"] == drill_answer("--rounds 4")
