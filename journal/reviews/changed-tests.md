@@ -490,4 +490,8 @@ A reviewer who wrote neither mend read them. **Both were needed, and both are ac
 
 **`test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll` (8054df17) was wrong, and that reviewer replaced it.** It wanted two copies within 0.4 s, which a slow disk never gives, and it once passed without its fix.
 Now `stopped_clock.cpp` stops the launcher's time, so that its next poll never comes, and the test wants three copies all the same. Its only limit is the harness's, for a hang.
-It fails with that commit's change to `watch.cpp` and `machines.cpp` undone, and with the latter's alone. It passed ten times of ten on one core, and in 3 s and 12 s with 100 ms and 500 ms added to each sync. Nobody else has read the new test.
+It fails with that commit's change to `watch.cpp` and `machines.cpp` undone, and with the latter's alone. It passed ten times of ten on one core, and in 3 s and 12 s with 100 ms and 500 ms added to each sync.
+
+**A second reviewer, who wrote neither form, accepts it (8f7cb3e4).** The old test measured the disk. The new one is stricter: with the clock stopped no poll can make a copy, and it fails if the clock never stops.
+It passed five times of five on one core. With the change to `machines.cpp` undone, it gave up waiting for another copy (the harness's limit was cut to 15 s for that run alone).
+Like the old one, it watches only `epoch-record`, and not what the copy holds. The tests of a restored ledger cover that.
