@@ -133,5 +133,15 @@ alternating runs, in seconds, on 4 local machines of 4 workers. The census read 
 So a job that does little but commit takes 18% longer. We did not measure how much of that is SHA-256, and how much the reading back of replicas.
 These censuses are too short to commit, and show only a fixed cost. Nothing was measured on separate machines, on object stores or in Python.
 
+We measured again at 1132247b, with about a hundred more fixes, in the same way. The file was that of `blockwork synth 8,16,1024,2048`, and the catalogs were equal.
+
+| | c3405da | 1132247b |
+| --- | --- | --- |
+| census of NetCDF | 0.32 (0.32) | 0.38 (0.43) |
+| the same, with `--kill m1@2` | 0.54 (0.55) | 0.56 (0.60) |
+| the same drill | 15.0 (15.6) | 17.9 (19.8) |
+
+The drill takes 19% longer, and the three jobs together 38% more processor time. The costs of the later fixes of Python scripts, such as hashing an output that another job reads, are on their pages, and most were not measured.
+
 A census of a small Zarr store in a bucket makes 112 requests where it made 107, and 128 for 120 without consolidated metadata. The budgets of
 `test_each_byte_is_fetched_about_once_and_in_few_requests` have risen by those 5 and 8, which a second reader confirmed from the code. The cost is one request for each chunk of a coordinate, and none for those of a field. On a starved host both builds now and then fetch four chunks again, for a reason that we have not found.
