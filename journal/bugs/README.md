@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 438 bugs, 418 are fixed and 20 are open.
+Of 439 bugs, 419 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -48,6 +48,7 @@ Of 438 bugs, 418 are fixed and 20 are open.
 | [The last survivor of a script counted commits that had one copy](last-survivor-counts-commits-with-one-copy.md) | broken promise | 3 | fixed |
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
+| [A member whose disk was corrupted was refused as a stranger](member-with-a-corrupt-disk-is-a-stranger.md) | broken promise | 3 | fixed |
 | [Input that is not re-readable was loaded again without a word](one-off-input-is-loaded-again-without-a-word.md) | broken promise | 3 | fixed |
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |

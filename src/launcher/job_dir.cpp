@@ -109,6 +109,8 @@ bool is_local_store(const std::string& name) {
   return name.size() > 1 && name[0] == 'm' && name.find_first_not_of("0123456789", 1) == name.npos;
 }
 
+std::string instance_mark(std::uint64_t number) { return fmt::format("instance-{:016x}", number); }
+
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
   static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
@@ -330,6 +332,22 @@ void JobDir::remove_job() const {
   std::erase(names, from_start_mark);
   names.insert(names.end(), {"job.json", from_start_mark});
   for (const std::string& name : names) fs::remove_all(through_held(path_ / name));
+}
+
+void JobDir::mark_instance(NodeInstanceId instance) const {
+  const storage::File mark(path_ / instance_mark(instance.value), O_WRONLY | O_CREAT | O_NOFOLLOW);
+}
+
+std::vector<std::uint64_t> JobDir::marked_instances() const {
+  std::vector<std::uint64_t> instances;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(path_), ignored)) {
+    const std::string name = entry.path().filename();
+    std::uint64_t instance = 0;
+    std::from_chars(name.data() + (name.rfind('-') + 1), name.data() + name.size(), instance, 16);
+    if (name == instance_mark(instance)) instances.push_back(instance);
+  }
+  return instances;
 }
 
 void JobDir::mark_from_start() const { replace_file(path_ / from_start_mark, "", Durable::yes); }

@@ -14,6 +14,7 @@
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
+//   instance-*    empty; one for each launch of `blockwork node`, named after its instance
 //   job-is-starting   until job.json is written: the ledger and secret are ours, and hold nothing
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores, each marked with the run that it serves
@@ -169,6 +170,10 @@ class JobDir {
   void write(JobFile job) const;                 // without the signatures of URLs
   void remove_stores() const;                    // as far as it can
   void remove_job() const;                       // but for its logs, so that another can start here
+
+  // JobFile::node_instances once more, as the names of files that have no contents to damage.
+  void mark_instance(NodeInstanceId instance) const;  // as far as it can
+  std::vector<std::uint64_t> marked_instances() const;
 
   // The mark stays until the ledger has dropped the commit, so that a stop cannot lose it.
   void mark_from_start() const;

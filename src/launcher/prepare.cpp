@@ -284,12 +284,16 @@ bool check_dir(const JobDir& dir, const JobPlace& place, const JobFile& file,
   return holds_job;
 }
 
+// A damaged job.json may still parse, with other numbers. An earlier build has left no marks.
 std::vector<std::uint64_t> earlier_node_instances(const JobDir& dir) {
+  std::vector<std::uint64_t> instances = dir.marked_instances();
   try {
-    return dir.read().node_instances;
-  } catch (const BadInput&) {
-    return {};
+    for (const std::uint64_t instance : dir.read().node_instances) {
+      if (std::ranges::count(instances, instance) == 0) instances.push_back(instance);
+    }
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it is absent or damaged
   }
+  return instances;
 }
 
 // A real machine goes on even if its disk is full, which may hold the very replicas that a paused
@@ -404,6 +408,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   if (file.node) {
     file.node_instances = earlier_node_instances(dir);
     file.node_instances.push_back(instance.value);
+    dir.mark_instance(instance);  // writing job.json syncs the directory
   }
   write_job_file(dir, file, input_note, was_here_before);
   if (!file.node) fs::remove(through_held(dir.is_starting()));

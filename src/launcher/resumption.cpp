@@ -184,6 +184,10 @@ void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch) {
   job.runs_again = job.was_here_before = true;
   job.from_start = false;
   job.setup.instance = NodeInstanceId(random_number());
+  if (job.file.node) {
+    job.file.node_instances.push_back(job.setup.instance.value);
+    job.dir.mark_instance(job.setup.instance);
+  }
   job.setup.joining.peer.reset();
   job.setup.joining.record.reset();
 }

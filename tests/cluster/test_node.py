@@ -3,12 +3,14 @@
 import base64
 import http.client
 import json
+import random
 import re
 import shutil
 import signal
 import socket
 import sys
 
+import disks
 import pytest
 from harness import BLOCKWORK, blockwork, wait_until, words
 from probe import Probe
@@ -53,6 +55,21 @@ def test_machines_that_only_find_an_old_outcome_do_not_call_the_job_done(jobs, s
     for _ in range(2):
         for node in [start_node(name, command) for name in names]:
             assert node.wait() != 0 and re.search("another ledger|--from-start", node.stderr)
+
+
+def test_a_member_whose_disk_was_corrupted_before_it_saved_anything_is_no_stranger(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    command = probe.command("--json --commit 5")
+    nodes = {name: start_node(name, command) for name in NAMES}
+    nodes["ash"].wait_for(lambda s: s["committed_round"] and [m["alive"] for m in s["machines"]] == [True] * 3)
+    nodes.pop("cedar").kill()
+    probe.clear("slow")
+    assert set(answers(nodes).values()) == {None, probe.answer()}
+    disks.corrupt(jobs.folder / "cedar", random.Random(1))
+    for mark in list((jobs.folder / "cedar").rglob("run-*")):  # made with the store's first write
+        mark.unlink()
+    returned = start_node("cedar", command)
+    assert returned.wait() == 0, returned.stderr
 
 
 def test_a_node_can_start_late_and_again(jobs, start_node):
