@@ -57,6 +57,6 @@ number of times, it is used for at most a minute, and its register's name includ
 Resources had the same trap, since a job that was refused for want of memory could never have been given more. Until the job has
 begun, a machine that comes back with other figures therefore starts a new generation of them.
 
-Nothing is shared [once the job is done](bugs/finished-job-is-judged-by-an-old-index.md).
+Nothing is shared [once the job is done](bugs/finished-job-is-judged-by-an-old-index.md), nor, with `--peers`, by [a machine that is launched again](bugs/old-index-lets-a-refused-resume-pause.md).
 
 The minute is the one place where two machines' wall clocks are compared. If they disagree, a machine inspects for itself.

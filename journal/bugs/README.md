@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 439 bugs, 419 are fixed and 20 are open.
+Of 440 bugs, 420 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -224,6 +224,7 @@ Of 439 bugs, 419 are fixed and 20 are open.
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
 | [A job's notes grew with each temporary file of its callbacks](notes-grow-with-each-temporary-file.md) | broken promise | 3 | fixed |
+| [A machine took an old index from the ledger, and paused where it should have been refused](old-index-lets-a-refused-resume-pause.md) | hang | 3 | fixed |
 | [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
 

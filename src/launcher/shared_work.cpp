@@ -36,6 +36,12 @@ bool is_job_still_to_be_done(const LedgerPlace& ledger) try {
   return false;
 }
 
+// A machine that a peer serves leaves no count of its launches. When it comes back and finds no
+// peer, it would take the results of the launch in which it was served.
+bool may_have_been_served_before(const NodeOptions& node) {
+  return !node.peers.empty() && JobDir(node.dir).holds_job();
+}
+
 std::vector<Bytes> compute_all(std::size_t parts, const ComputePart& compute) {
   std::vector<Bytes> results;
   for (std::size_t part = 0; part < parts; ++part) results.push_back(compute(part));
@@ -136,7 +142,8 @@ std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const Compu
   return from_bytes<std::vector<Bytes>>(agree_on(node, work, [&](storage::Registers& registers) {
     // The program's later jobs go on sharing, although the first is then done.
     static bool may_share = false;
-    may_share = may_share || is_job_still_to_be_done(node.ledger);
+    may_share =
+        may_share || (!may_have_been_served_before(node) && is_job_still_to_be_done(node.ledger));
     if (!may_share) return to_bytes(compute_all(parts, compute));
     return to_bytes(SharedWork(registers, node.name, compute, {}).run(work, parts));
   }));

@@ -81,6 +81,21 @@ def test_a_machine_that_a_peer_had_served_takes_no_index_from_before_the_job_end
         assert again.wait() == 2, again.stdout + again.stderr
 
 
+def test_nor_one_from_before_the_job_was_stopped(jobs, start):
+    paths, _ = write_days(jobs.folder, 8, format="NETCDF3_CLASSIC")
+    (jobs.folder / "linger").touch()
+    nodes = [start(number, [JOB, "sst", *paths, "--commit 4"]) for number in range(3)]
+    nodes[0].wait_for(lambda status: status["committed_round"] and len(status["machines"]) == 3)
+    jobs.end_all()
+    (jobs.folder / "linger").unlink()
+    old = paths[3].stat()
+    paths[3].write_bytes(paths[4].read_bytes())
+    os.utime(paths[3], ns=(old.st_atime_ns, old.st_mtime_ns))
+    for again in [jobs.resume(node) for node in nodes[1:]]:
+        assert again.wait() == 2, again.stdout + again.stderr
+        assert "changed while it was being read" not in again.stderr  # that is said only once the job has run
+
+
 def test_a_job_is_resumed_through_its_peer(jobs, start):
     paths, total = write_days(jobs.folder, 8)
     (jobs.folder / "linger").touch()
