@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 440 bugs, 420 are fixed and 20 are open.
+Of 442 bugs, 420 are fixed and 22 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -184,6 +184,7 @@ Of 440 bugs, 420 are fixed and 20 are open.
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [One machine's report of a change stops a sound job if the others cannot examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | open |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
+| [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | open |
 | [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
@@ -352,6 +353,7 @@ Of 440 bugs, 420 are fixed and 20 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | open |
 | [A machine that is cut off before the start can begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | open |
 | [A machine that starts on a full disk exits with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |

@@ -19,4 +19,6 @@ This ends the refusal of a callback that depends on its earlier calls. For one t
 
 **Review.** A tester read the change and timed a short job, which [waited 10 s for its trials](a-short-cpp-job-waits-for-needless-trials.md). That is fixed.
 
+**Second review.** Since samples whose trials disagree are skipped, the job that draws in half of its calls was resumed four times out of four. The test of that failed without the change.
+
 **Cost.** The launcher of a C++ job has one more process, `blockwork-trial`. Each host runs up to 16 sampled steps of one block again for up to three of its machines, three times if they end in a merge, beside the job. Once it has delivered, a launcher waits up to 10 s for the last of them.

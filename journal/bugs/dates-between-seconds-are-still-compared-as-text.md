@@ -14,4 +14,7 @@ In `is_same_coordinate`, a date on a half second matches the text of either neig
 
 **Test.** `test_dimensions.py::test_so_is_one_whose_dates_fall_or_precede_the_files_epoch`, `test_dates_on_a_half_second_are_the_same_in_xarray` and `test_a_tile_with_such_dates_in_the_files_order_is_written`
 
+**Review.** A reviewer joined two files, in the standard and `noleap` calendars, with dates 0.25 s apart, and with hours given as days in float32 and float64.
+Every tile in the right order was written, and every reversed one was put back or refused.
+
 **Cost.** Such a tile may be refused where one with whole seconds is put back. A worker that meets such dates reads the time axis once more.

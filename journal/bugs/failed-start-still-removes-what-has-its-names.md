@@ -14,4 +14,7 @@ and `etcd` has its mark and only the names that the members use. Otherwise the s
 
 **Test.** `test_operator.py::test_nor_is_any_other_file_of_the_users`, `test_nor_is_a_secret_that_has_replaced_that_of_such_a_start` and `test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added`
 
+**Review.** A reviewer killed a start, or failed one of its calls, at 25 places before `job.json`, and killed one with its own etcd among its renames. The same command then ran.
+But [a second kill, during the removal, leaves `etcd` in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md).
+
 **Cost.** No more syncs. So a loss of power during a start may empty the mark, and what that start had made must then be removed by hand. So must the `secret` or `etcd` of an earlier build's failed start.

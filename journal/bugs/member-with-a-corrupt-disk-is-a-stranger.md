@@ -12,4 +12,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_node.py::test_a_member_whose_disk_was_corrupted_before_it_saved_anything_is_no_stranger`
 
+**Review.** A reviewer saw the test fail without the marks, and the case that showed the bug pass with them.
+
 **Cost.** One empty file in `--store` for each launch, and one listing of that directory.

@@ -15,4 +15,7 @@ A machine with an empty directory can still take an index that is under a minute
 
 **Test.** `test_peers.py::test_nor_one_from_before_the_job_was_stopped`
 
+**Review.** A reviewer saw the test fail without the fix, at its last line, and the story that showed the bug pass with it.
+An unchanged job gave the right sum when it was resumed with its peer, without it, and with one store wiped. No large input was tried.
+
 **Cost.** On a resume, each peer opens every file, where the peers used to divide them. `blockwork slurm` names peers by itself. The time was not measured.

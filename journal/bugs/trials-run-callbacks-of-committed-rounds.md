@@ -20,4 +20,7 @@ Without the trials a resume would mix two captured values again. That is a wrong
 **Test.** `test_identity.py::test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume`; for what is fixed, `test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time`.
 The audit cannot see the trials, since it records by appending.
 
+**Review.** A reviewer saw `mkdir`, `symlink`, `link` and `chmod` take no effect in a resume, and the test of that fail with the earlier guard.
+But the cost below [can be a wrong answer](a-trial-does-not-find-the-link-that-it-made.md), which is worse than those effects.
+
 **Cost.** A callback that makes a folder or link and then depends on finding it may fail in a trial, and is then not compared, or give something else there.

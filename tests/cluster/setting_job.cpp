@@ -9,6 +9,7 @@
 #include <blockwork/blockwork.hpp>
 #include <filesystem>
 #include <fstream>
+#include <stdexcept>
 #include <thread>
 #include <unordered_map>
 
@@ -37,6 +38,16 @@ static void leave_marks() {
   utimensat(AT_FDCWD, "marks/file", nullptr, 0);
 }
 
+// As for a Fortran routine, the file "forcing" is read under another name.
+static int linked_forcing() {
+  if (!std::filesystem::exists("forcing")) return 0;
+  std::ignore = symlink("forcing", "fort.10");
+  int forcing = 0;
+  if (!(std::ifstream("fort.10") >> forcing) && std::filesystem::exists("insist"))
+    throw std::runtime_error("no forcing");
+  return forcing;
+}
+
 int main(int argc, char** argv) {
   int loaded = 0;
   int first = 0;
@@ -50,7 +61,7 @@ int main(int argc, char** argv) {
   job.each([first](Tile& tile) {
     std::ofstream("log", std::ios::app) << "first\n";
     leave_marks();
-    tile.gains[1] = first + draw();
+    tile.gains[1] = first + draw() + linked_forcing();
   });
   job.merge(count, std::plus());
   job.each([second](Tile& tile) { tile.gains[2] = second; });

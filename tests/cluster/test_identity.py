@@ -126,6 +126,27 @@ def test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_tim
     assert jobs.resume(stopped).wait() == 2
 
 
+def finish_and_remove_the_link(jobs):
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    (jobs.folder / "forcing").write_text("7")
+    job = finish_after_its_trials(jobs)
+    (jobs.folder / "fort.10").unlink()
+    return job
+
+
+@pytest.mark.known_issue("a-trial-does-not-find-the-link-that-it-made")
+def test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link(jobs):
+    (jobs.folder / "insist").touch()
+    job = finish_and_remove_the_link(jobs)
+    (jobs.folder / "settings").write_text("1 2 1 1")
+    assert jobs.resume(job).wait() == 2
+
+
+@pytest.mark.known_issue("a-trial-does-not-find-the-link-that-it-made")
+def test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused(jobs):
+    assert jobs.resume(finish_and_remove_the_link(jobs)).wait() == 0, jobs.latest.stderr
+
+
 @pytest.mark.known_issue("trials-run-callbacks-of-committed-rounds")
 def test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume(jobs, stopped, draws):
     draws.write(bytes(99))

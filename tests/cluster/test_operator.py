@@ -428,3 +428,27 @@ def test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added(jobs):
     assert "is in the way" in blockwork(*command).stderr
     (dir / "etcd/notes").unlink()
     assert jobs.spawn([BLOCKWORK, *command], dir).outcome()["answer"] == drill_answer("--rounds 4")
+
+
+@pytest.mark.known_issue("a-kill-while-a-failed-start-is-cleared-leaves-etcd")
+@pytest.mark.skipif(not shutil.which("strace") or not shutil.which("etcd"), reason="needs strace and etcd")
+def test_so_it_is_if_the_start_that_was_removing_it_is_killed_too(jobs):
+    command = words("drill --rounds 4", LAYOUT, "--ledger etcd --dir", dir := jobs.folder / "job")
+
+    def kill_at(calls, number):
+        kill = words(f"strace -o /dev/null -e inject={calls}:signal=KILL:when={number}")
+        subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
+
+    kill_at("?rename,?renameat,renameat2", 6)  # among its certificates
+    mark = dir / "etcd/job-is-starting"
+    for number in range(1000):  # files are removed in the order of the listing, so the mark must not be last
+        mark.unlink()
+        mark.touch(0o600)
+        (dir / f"etcd/ca.crt.{number:016x}.tmp").touch(0o600)
+        if list(mark.parent.iterdir())[-1] != mark:
+            break
+    for _ in list(mark.parent.iterdir()):
+        if mark.exists():
+            kill_at("unlinkat", 2)
+    again = blockwork(*command)
+    assert again.returncode == 0, again.stderr

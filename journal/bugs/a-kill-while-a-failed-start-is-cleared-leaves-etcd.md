@@ -1,0 +1,15 @@
+# A start that is killed while it clears away a failed one leaves an `etcd` that is in the way
+
+Group: progress. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** A reviewer of [the fix that removes only what a start has made](failed-start-still-removes-what-has-its-names.md), which brought it.
+
+**How it showed.** A start with `--ledger etcd` was killed while it wrote its certificates, and the next while it removed them. At 4 of 7 places for the second kill, the third start was refused: "etcd is in the way; use an empty --dir". Nothing had been saved, and nothing was lost.
+
+**Cause.** `remove_unborn_job` removes `etcd` in the order of its listing. Once `etcd/job-is-starting` has gone, nothing shows that the rest is ours.
+
+**Attempts.** None yet. Remove that mark after everything else in `etcd`.
+
+**To avoid it.** Remove `etcd` by hand, or use another `--dir`.
+
+**Test.** `test_operator.py::test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`, which is expected to fail.
