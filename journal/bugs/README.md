@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 442 bugs, 420 are fixed and 22 are open.
+Of 442 bugs, 421 are fixed and 21 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -184,7 +184,6 @@ Of 442 bugs, 420 are fixed and 22 are open.
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
 | [One machine's report of a change stops a sound job if the others cannot examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | open |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
-| [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | open |
 | [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
@@ -221,6 +220,7 @@ Of 442 bugs, 420 are fixed and 22 are open.
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
+| [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |

@@ -1,6 +1,6 @@
 # A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes
 
-Group: identity. Kind: wrong answer. Rank: 3. State: open.
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the change that keeps trials from making links](trials-run-callbacks-of-committed-rounds.md), which brought it.
 
@@ -8,11 +8,11 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 If the callback threw when it could not read, a resume with another gain was accepted, and ended with status 0. If it went on with 0, an unchanged resume was refused.
 With the link left in place, or with the guard as it was before, the first was refused and the second accepted.
 
-**Cause.** In a trial, `symlink`, `link` and `mkdir` seem to succeed and do nothing (`runtime/file_guard.cpp`). So the callback takes a path that no worker takes.
+**Cause.** In a trial, `symlink`, `link` and `mkdir` had been made to seem to succeed and do nothing (`runtime/file_guard.cpp`). So the callback takes a path that no worker takes.
 A trial that fails is not compared, and one that gives something else counts as a change. By reading, a machine whose own disk has never had the link or folder is in the same position.
 
-**Attempts.** None yet. Let these calls take effect again, as they did when no answer was wrong. To end the trial at them would mend only the refusal.
+**Fix.** That change is undone, so these calls take effect again. To end the trial at them would have mended only the refusal.
 
-**To avoid it.** Make such links and folders before `run`, and pass captured values to `add_to_fingerprint`.
+**Test.** `test_identity.py::test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link` and `test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused`.
 
-**Test.** `test_identity.py::test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link` and `test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused`, which are expected to fail.
+**Cost.** A trial repeats those side effects, which is [an open bug](trials-run-callbacks-of-committed-rounds.md).

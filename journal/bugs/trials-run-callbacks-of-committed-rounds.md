@@ -9,18 +9,13 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 **Cause.** A resume, and a machine that returns, runs the local steps of a few blocks again, to see whether [a captured value has changed](resume-mixes-two-values-captured-in-cpp.md). So does each launch, to learn what to expect.
 No state from such a trial enters the job. But its guard (`runtime/file_guard.cpp`) is a list of system calls, and allows the rest.
 
-**Attempts.** In a trial, the calls that make a folder, a link or a pipe, or change a file's mode, owner, times or extended attributes, now seem to succeed and do nothing. That ends the effects above.
-The promise as worded stays broken, because the callback still runs. What it reads from a named pipe is gone, as the test shows. By reading, it can also use System V queues, locks and `ioctl`;
+**Attempts.** In a trial, the calls that make a folder, a link or a pipe, or change a file's mode, owner, times or extended attributes, were made to seem to succeed and do nothing. That ended the effects above,
+but [could give a wrong answer](a-trial-does-not-find-the-link-that-it-made.md), and was undone. The promise as worded would have stayed broken, because the callback still runs. What it reads from a named pipe is gone, as the test shows. By reading, it can also use System V queues, locks and `ioctl`;
 on a resume it can change shared memory that is in no file, and use the network if the job's declared input is remote; and without seccomp no system call is guarded.
 No list can close this: a read that takes from a queue is the same call as one that a callback needs for its answer. And only running a C++ lambda shows what it captures.
 Without the trials a resume would mix two captured values again. That is a wrong answer, and worse, so they stay.
 
 **To avoid it.** Give callbacks no side effects. Or use `blockwork resume --unchanged`, which tries no earlier sample, if you know that nothing has changed.
 
-**Test.** `test_identity.py::test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume`; for what is fixed, `test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time`.
+**Test.** `test_identity.py::test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume` and `test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time`.
 The audit cannot see the trials, since it records by appending.
-
-**Review.** A reviewer saw `mkdir`, `symlink`, `link` and `chmod` take no effect in a resume, and the test of that fail with the earlier guard.
-But the cost below [can be a wrong answer](a-trial-does-not-find-the-link-that-it-made.md), which is worse than those effects.
-
-**Cost.** A callback that makes a folder or link and then depends on finding it may fail in a trial, and is then not compared, or give something else there.

@@ -135,23 +135,6 @@ void end_before_any_effect(const Leeway& leeway) {
                           SYS_renameat2, SYS_execve}) {
     rules.always(call, SECCOMP_RET_TRAP);
   }
-  // These seem to succeed and do nothing, like an append. To end the trial would leave a step that
-  // only makes sure of its log's folder uncompared.
-  constexpr std::uint32_t pretend = SECCOMP_RET_ERRNO | 0;
-  constexpr long fchmodat2_call = 452;  // on every processor; older headers lack the name
-  rules.always(fchmodat2_call, pretend);
-  for (const long call :
-       {SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_fchmod, SYS_fchmodat, SYS_fchown,
-        SYS_fchownat, SYS_utimensat, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr,
-        SYS_lremovexattr, SYS_fremovexattr}) {
-    rules.always(call, pretend);
-  }
-#ifdef __x86_64__
-  for (const long call : {SYS_mkdir, SYS_mknod, SYS_symlink, SYS_link, SYS_chmod, SYS_chown,
-                          SYS_lchown, SYS_utime, SYS_utimes, SYS_futimesat}) {
-    rules.always(call, pretend);
-  }
-#endif
 #ifdef SYS_renameat
   rules.always(SYS_renameat, SECCOMP_RET_TRAP);
 #endif

@@ -114,6 +114,7 @@ def test_nor_is_one_whose_worker_and_trials_drew_the_same_rare_value(jobs, draws
     assert jobs.resume(job).wait() == 0, jobs.latest.stderr
 
 
+@pytest.mark.known_issue("trials-run-callbacks-of-committed-rounds")
 def test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time(jobs, stopped):
     file = jobs.folder / "marks" / "file"
     file.parent.mkdir()
@@ -134,7 +135,6 @@ def finish_and_remove_the_link(jobs):
     return job
 
 
-@pytest.mark.known_issue("a-trial-does-not-find-the-link-that-it-made")
 def test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link(jobs):
     (jobs.folder / "insist").touch()
     job = finish_and_remove_the_link(jobs)
@@ -142,7 +142,6 @@ def test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link(job
     assert jobs.resume(job).wait() == 2
 
 
-@pytest.mark.known_issue("a-trial-does-not-find-the-link-that-it-made")
 def test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused(jobs):
     assert jobs.resume(finish_and_remove_the_link(jobs)).wait() == 0, jobs.latest.stderr
 
