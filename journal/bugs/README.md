@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 442 bugs, 421 are fixed and 21 are open.
+Of 442 bugs, 422 are fixed and 20 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -353,7 +353,6 @@ Of 442 bugs, 421 are fixed and 21 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | open |
 | [A machine that is cut off before the start can begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | open |
 | [A machine that starts on a full disk exits with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
@@ -383,6 +382,7 @@ Of 442 bugs, 421 are fixed and 21 are open.
 | [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
+| [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
 | [After a failed start, the next one removed a `ledger` that was not its own](failed-start-removes-a-later-ledger.md) | lost data | 3 | fixed |

@@ -1,6 +1,6 @@
 # A start that is killed while it clears away a failed one leaves an `etcd` that is in the way
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix that removes only what a start has made](failed-start-still-removes-what-has-its-names.md), which brought it.
 
@@ -8,8 +8,8 @@ Group: progress. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** `remove_unborn_job` removes `etcd` in the order of its listing. Once `etcd/job-is-starting` has gone, nothing shows that the rest is ours.
 
-**Attempts.** None yet. Remove that mark after everything else in `etcd`.
+**Fix.** That mark is removed after everything else in `etcd`.
 
-**To avoid it.** Remove `etcd` by hand, or use another `--dir`.
+**Test.** `test_operator.py::test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`
 
-**Test.** `test_operator.py::test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`, which is expected to fail.
+**Cost.** None.

@@ -259,6 +259,11 @@ void remove_unborn_job(const JobDir& dir) {
   if (is_there(dir.ledger()) && !holds_only(dir.ledger(), "trial" + scratch)) return;
   if (is_there(dir.etcd()) && !holds_only(dir.etcd(), fmt::format("({})({})?", in_etcd, scratch)))
     return;
+  // Each mark outlasts what it vouches for, since this launcher may be killed too.
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(through_held(dir.etcd()), absent)) {
+    if (entry.path().filename() != mark) fs::remove_all(entry.path());
+  }
   for (const fs::path& path : {dir.etcd(), dir.ledger(), dir.secret(), dir.is_starting()})
     fs::remove_all(through_held(path));
 }

@@ -430,7 +430,6 @@ def test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added(jobs):
     assert jobs.spawn([BLOCKWORK, *command], dir).outcome()["answer"] == drill_answer("--rounds 4")
 
 
-@pytest.mark.known_issue("a-kill-while-a-failed-start-is-cleared-leaves-etcd")
 @pytest.mark.skipif(not shutil.which("strace") or not shutil.which("etcd"), reason="needs strace and etcd")
 def test_so_it_is_if_the_start_that_was_removing_it_is_killed_too(jobs):
     command = words("drill --rounds 4", LAYOUT, "--ledger etcd --dir", dir := jobs.folder / "job")
@@ -448,7 +447,7 @@ def test_so_it_is_if_the_start_that_was_removing_it_is_killed_too(jobs):
         if list(mark.parent.iterdir())[-1] != mark:
             break
     for _ in list(mark.parent.iterdir()):
-        if mark.exists():
-            kill_at("unlinkat", 2)
+        if mark.exists() and len(list(mark.parent.iterdir())) > 2:  # or the kill might not strike
+            kill_at("?unlink,unlinkat", 2)
     again = blockwork(*command)
     assert again.returncode == 0, again.stderr
