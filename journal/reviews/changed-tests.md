@@ -495,3 +495,14 @@ It fails with that commit's change to `watch.cpp` and `machines.cpp` undone, and
 **A second reviewer, who wrote neither form, accepts it (8f7cb3e4).** The old test measured the disk. The new one is stricter: with the clock stopped no poll can make a copy, and it fails if the clock never stops.
 It passed five times of five on one core. With the change to `machines.cpp` undone, it gave up waiting for another copy (the harness's limit was cut to 15 s for that run alone).
 Like the old one, it watches only `epoch-record`, and not what the copy holds. The tests of a restored ledger cover that.
+
+## The test of a kill while a failed start is cleared away (2027-01-06)
+
+0aaf89ba changed the trigger of `test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`. A tester who wrote neither form checked it. **The change was needed, and the test does not fail by chance, but it is not quite as strict.**
+
+- The fixed code removes plain files by `unlink`, so a kill at `unlinkat` alone would not strike. With more than two entries left there is always a second call to strike at. In 26 runs of the test's steps with the fix, on ext4 and tmpfs, every kill struck and the last start ran.
+- Without the fix the test fails here, as did its steps in 24 runs of 24, in which the mark was listed second, third or fourth of seven.
+- But it now stops killing when two entries are left. If the mark is listed next to last, it is therefore never removed, and the test passes without the fix. With that order forced, the new steps passed twice on a build without the fix, and the old ones failed twice.
+  On ext4 the order depends on the file system's hash seed, so on some disks the test would miss the bug's return.
+
+Not yet mended: the test should arrange for at least two entries to be listed after the mark, and assert that they are.
