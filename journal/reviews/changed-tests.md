@@ -505,4 +505,4 @@ Like the old one, it watches only `epoch-record`, and not what the copy holds. T
 - But it now stops killing when two entries are left. If the mark is listed next to last, it is therefore never removed, and the test passes without the fix. With that order forced, the new steps passed twice on a build without the fix, and the old ones failed twice.
   On ext4 the order depends on the file system's hash seed, so on some disks the test would miss the bug's return.
 
-Not yet mended: the test should arrange for at least two entries to be listed after the mark, and assert that they are.
+The test now adds files until two are listed after the mark, as the tester asked. It does not assert that, since with a rare hash seed a thousand would not do.

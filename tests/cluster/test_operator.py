@@ -440,11 +440,11 @@ def test_so_it_is_if_the_start_that_was_removing_it_is_killed_too(jobs):
 
     kill_at("?rename,?renameat,renameat2", 6)  # among its certificates
     mark = dir / "etcd/job-is-starting"
-    for number in range(1000):  # files are removed in the order of the listing, so the mark must not be last
+    for number in range(1000):  # files are removed in the order of the listing, so two must follow the mark
         mark.unlink()
         mark.touch(0o600)
         (dir / f"etcd/ca.crt.{number:016x}.tmp").touch(0o600)
-        if list(mark.parent.iterdir())[-1] != mark:
+        if mark not in list(mark.parent.iterdir())[-2:]:
             break
     for _ in list(mark.parent.iterdir()):
         if mark.exists() and len(list(mark.parent.iterdir())) > 2:  # or the kill might not strike
