@@ -123,3 +123,31 @@ The tests of all 16 open pages failed as expected. Eight of those bugs are wrong
 | [resume-mixes-two-values-captured-in-cpp](../bugs/resume-mixes-two-values-captured-in-cpp.md) | 6, 92 |
 | [resume-mixes-what-a-callback-looks-up](../bugs/resume-mixes-what-a-callback-looks-up.md) | 6, 92 |
 | [slow-copy-lands-on-a-later-store](../bugs/slow-copy-lands-on-a-later-store.md) | 6, 78 |
+
+## Repeated after the last fixes
+
+Another reviewer who wrote none of the code ran the campaign and the audit's three parts side by side, once each, at
+
+    7724cb8031b826492bbbd2b78cabf11bbc80f156
+
+**No job gave a wrong answer or lost a commit. But the series and the campaign both ended with status 1.**
+Two later changes to the code were not checked: 134547a8, which lets trials make folders and links again, and 0aaf89ba. The reproducers and the tests of the open bugs were not run.
+
+| part | what it met | result |
+| --- | --- | --- |
+| `test_limits.py`, timed | | All 7 pass. |
+| `trials.py` | 181 faults in 10 jobs, 29 while blocks were moving; 1,098,143 callbacks | Passes. |
+| `local_series.py` | 128 faults in 371 jobs, 49 while blocks were moving; 298,726 callbacks | **Fails** in 3 jobs, by G. The longest stall was 27.4 s, and status took 1.5 s at most. |
+| `promises.sh --seed 480000 --first all --seconds 600 --jobs 4` | 633 faults in 120 trials; 169,212 callbacks | **Fails** in 4, by E. It rejected 142 kinds of doctored record, and accepted none; no record suited two more. |
+
+**E showed again**, and is [open](../bugs/a-machine-that-starts-on-a-full-disk-exits-with-2.md): with seeds 480068, 480088, 480112 and 480118, a machine whose disk was full as a later job of its script began exited with 2. That breaks promise 71.
+
+**G is new, and seems to be the audit's own mistake.** In the series (seed 1, jobs `bulk-218` to `bulk-220`), five launchers of m0 exited with 2, for "a job is still running" or "Address already in use".
+Both were true. m0 had begun `bulk-218` 0.07 s into a `kill_everything`, and the logs show that this launcher outlived the fault, and ended well over 3 s later. It held the lock and the port meanwhile.
+The probable cause, by reading: `local_series.py` kills only the lane's session, and leaves the launcher to `setpriv --pdeathsig`, which does nothing if the lane dies before that has been set.
+It was not repeated, and the test has not been mended.
+
+A, B, C and D did not show, and the story `changed_input`, which had shown C, passed 4 times of 4. Neither run can see F.
+
+**No verdict changes: the same 20 promises are broken.** Only 71 was seen to break in this run. [B](../bugs/member-with-a-corrupt-disk-is-a-stranger.md) and [C](../bugs/old-index-lets-a-refused-resume-pause.md) are fixed, but 53, 88 and 92 are still broken by pages in the table above.
+[The rest of A](../bugs/a-step-that-repeats-a-rare-value-is-refused.md) (35, 61, 71, 79), [D](../bugs/a-machine-that-is-cut-off-before-the-start-begins-alone.md) (39) and [F](../bugs/trials-run-callbacks-of-committed-rounds.md) (27) are open. Promise 134 was again not checked.
