@@ -7,6 +7,7 @@
 #include "core/linux.hpp"
 #include "launcher/dependencies.hpp"
 #include "launcher/program_dir.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -53,6 +54,27 @@ void refuse_if_running(const bw::JobDir& program_dir) {
                   program_dir.path().string()));
 }
 
+// For a job that is done. What cannot be read says nothing.
+bool is_program_unfinished(const bw::JobDir& dir) try {
+  const bw::JobFile job = dir.read();
+  if (!job.node) {
+    const bw::JobDir program(bw::program_dir_of(dir, job));
+    return bw::storage::status_of(program.program_goes_on()).has_value();
+  }
+  const bool is_slurms_dir = job.node->name.empty();
+  if (!is_slurms_dir && job.node->jobs_dir.empty()) return false;
+  const bw::SequenceDir sequence(is_slurms_dir ? bw::program_dir_of(dir, job)
+                                               : bw::fs::path(job.node->jobs_dir));
+  const int latest = sequence.latest_job();
+  // Slurm's command marks an ending whenever it exits, but removes the last result only on success.
+  if (is_slurms_dir || job.node->is_slurms) return sequence.has_result(latest);
+  using Fate = bw::SequenceDir::Fate;
+  if (sequence.has(latest, Fate::ended)) return sequence.has(latest, Fate::failed);
+  return latest > 1 || sequence.has_result(latest);
+} catch (const std::exception&) {
+  return false;
+}
+
 struct Report {
   std::string text;  // or why there is none
   int exit_status = 0;
@@ -60,7 +82,12 @@ struct Report {
 };
 
 Report report_on(const std::string& dir, bool json) try {
-  const bw::Status status = bw::look_up_status(latest_job_in(dir));
+  const bw::JobDir latest = latest_job_in(dir);
+  bw::Status status = bw::look_up_status(latest);
+  // A ledger that is silent may share a hung file system with the program's directory.
+  const bool may_look = status.ledger_answers || latest.read().own_etcd;
+  status.is_program_unfinished =
+      status.state == bw::JobState::done && may_look && is_program_unfinished(latest);
   return {json ? as_json(status) : as_text(status), 0, status.ledger_answers};
 } catch (const bw::BadInput& error) {
   return {error.what(), 2};
@@ -187,7 +214,7 @@ int restart(const Words& words) {
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
     if (record.outcome || !record.commit || record.start_over) return false;
     if (!dropped) dropped = record.commit->generation;
-    record.start_over = true;
+    record.start_over = bw::StartOver::on_machines_left;
     return dropped == record.commit->generation;
   });
   bw::say("the job will load its input again");

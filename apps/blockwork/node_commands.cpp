@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "commands.hpp"
 #include "launcher/job_dir.hpp"
 #include "runtime/words.hpp"
@@ -97,6 +99,10 @@ std::string whole_path(const std::string& path) {
 }
 
 bw::LedgerPlace ledger_from(const Texts& texts, const std::string& default_name) {
+  if (std::regex_search(texts.job, std::regex(R"(\.job-\d+(\.\d+)?$)"))) {
+    throw bw::BadInput(
+        "a name that ends in .job-N is kept for a program's later jobs; choose another --job");
+  }
   const std::string job = texts.job.empty() ? default_name : texts.job;
   bw::LedgerPlace place{.key = "blockwork/" + job,
                         .ca = whole_path(texts.ca),

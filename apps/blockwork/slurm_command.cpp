@@ -10,6 +10,7 @@
 
 #include "commands.hpp"
 #include "launcher/delivery.hpp"
+#include "launcher/dependencies.hpp"
 #include "launcher/health_news.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
@@ -20,6 +21,7 @@
 #include "slurm_dir.hpp"
 #include "step_outputs.hpp"
 #include "storage/permissions.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace command {
 namespace {
@@ -78,6 +80,9 @@ class Allocation {
     const LastCall last = LastCall::in(dir_);
     repeats_success_ = last.has_succeeded && handover_.resume_dir.empty() &&
                        SlurmRun::current().is_requeue_of(last.run);
+    // Slurm repeats --unchanged, but the user's word does not cover what has changed since.
+    if (!handover_.resume_dir.empty() && SlurmRun::current().is_requeue_of(last.run))
+      unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
@@ -86,9 +91,13 @@ class Allocation {
   std::optional<int> run(bool may_pass_over) {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
+    // A machine that started sooner would wait for the result's holder, and then give it up.
+    if (resumed_ && is_done_elsewhere(read_ledger())) end_waiting_machines();
+    ledger_.reset();  // with its threads, since each step is forked
     for (Step& step : steps_) start(step);
     outputs_.start_copying();
     std::optional<bw::Clock::time_point> deadline;  // once there has been a signal
+    std::optional<bool> was_done;                   // the latest job, when this call began
     while (true) {
       std::this_thread::sleep_for(100ms);
       reap();
@@ -98,7 +107,9 @@ class Allocation {
         for (Step& step : steps_) step.exited_early = step.exit_status.has_value();
       }
       const bw::Status status = bw::status_of(ledger);
+      if (!was_done) was_done = resumed_ && status.state == bw::JobState::done;
       if (const Step* last = step_that_ends_it(ledger)) {
+        if (*was_done && last->exit_status != 2) last = witness_of_change(last);
         if (may_pass_over && repeats_success_ && last->exit_status == 2) return std::nullopt;
         const bool has_answer = status.state == bw::JobState::done && last->exit_status == 0;
         const bool is_final = has_answer || status.state == bw::JobState::failed;
@@ -108,10 +119,8 @@ class Allocation {
       if (const Step* refused = refused_holder(status)) return relay(*refused, status);
       show(status);
       if (bw::StopSignals::count() == 0) continue;
-      if (!deadline) {
-        deadline = bw::Clock::now() + bw::Timeouts::grace_to_save - 1s;
-        ask_to_save();
-      }
+      if (!deadline) deadline = bw::Clock::now() + bw::Timeouts::grace_to_save - 1s;
+      ask_to_save(status);
       if (bw::StopSignals::count() > 1 || bw::Clock::now() > *deadline || have_members_left(status))
         stop(status);
     }
@@ -148,12 +157,27 @@ class Allocation {
       job = describe_job(command);
       job.ledger = first_ledger_;
     }
-    if (request_.store.empty() && std::cmp_less(steps_.size(), job.machines)) {
-      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", job.machines));
+    if (const int stores = request_.store.empty() ? count_stores(job.machines) : 0;
+        std::cmp_less(steps_.size(), stores)) {
+      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", stores));
     }
     job.machines = static_cast<int>(steps_.size());
     dir_.write(job);
     if (is_asked && handover_.from_start) start_again();
+  }
+
+  // The last call may have had more nodes than ever took part, as when it was refused.
+  int count_stores(int machines) const {
+    const auto is_used = [&](const std::string& machine) {
+      const bw::JobDir first(dir_.path() / "stores" / machine);
+      for (int job = 1; job <= sequence_.latest_job(); ++job) {
+        const bw::JobDir own(job == 1 ? first.path() : first.later_job(job));
+        if (bw::storage::run_of_store(own.store(machine))) return true;
+      }
+      return false;
+    };
+    while (machines > 0 && !is_used(fmt::format("m{}", machines - 1))) --machines;
+    return machines;
   }
 
   // A ledger that does not answer may well have a job.
@@ -213,29 +237,38 @@ class Allocation {
     for (const int latest = sequence_.latest_job(); job_ < latest;) {
       ledger_.reset();
       bw::JobDir dir(sequence_.of_job(++job_));
-      const bw::LedgerPlace place = sequence_.ledger_of(job_, first_ledger_);
       if (job_ > 1) {
         bw::JobFile file = dir_.read();
-        file.ledger = place;
+        file.ledger = sequence_.ledger_of(job_, first_ledger_);
         file.start = sequence_.start();
         file.position.program_dir = "..";
         dir.lock(request_.share_with);
         dir.write(file);
         bw::say(fmt::format("job {} of the program is in {}", job_, dir.path().string()));
       }
-      ledger_.emplace(place);
       later_dir_ = std::move(dir);
       health_news_ = {};
     }
+    if (!ledger_) ledger_.emplace(sequence_.ledger_of(job_, first_ledger_));
     return *ledger_;
   }
 
-  // Whether the job is done but no machine here has its result, so that none can go on.
+  // Whether the job is done but no machine here has its result, or can compute that again from the
+  // commit, so that none can go on.
   bool is_done_elsewhere(const bw::LedgerReading& ledger) const {
     if (!ledger.ended() || ledger.record->outcome->kind != bw::OutcomeKind::done) return false;
-    const Words holders = result_holders(*ledger.record);
-    return std::ranges::none_of(
-        steps_, [&](const Step& step) { return std::ranges::count(holders, step.machine) > 0; });
+    const bw::Record& record = *ledger.record;
+    const Words holders = result_holders(record);
+    const auto is_holder = [&](const Step& step) {
+      return std::ranges::count(holders, step.machine) > 0;
+    };
+    const auto is_member = [&](const Step& step) {
+      return record.view->find(step.machine).has_value();
+    };
+    if (std::ranges::any_of(steps_, is_holder)) return false;
+    return std::ranges::none_of(steps_, is_member) ||
+           !bw::may_go_back_to_commit(record, sequence_.ledger_of(job_, first_ledger_),
+                                      request_.share_with);
   }
 
   // Makes a job.json for the shared directory, so that status, report and resume work on it.
@@ -378,6 +411,17 @@ class Allocation {
     return refused;
   }
 
+  // A finished job's result is out of date if any one machine has found a change, whatever the
+  // others have made of it.
+  const Step* witness_of_change(const Step* otherwise) const {
+    const auto witness = std::ranges::find_if(steps_, [&](const Step& step) {
+      return step.exit_status == 2 &&
+             bw::read_file(output(step, "err")).value_or("").find(bw::words_for_a_change) !=
+                 std::string::npos;
+    });
+    return witness == steps_.end() ? otherwise : &*witness;
+  }
+
   int relay(const Step& step, const bw::Status& status) {
     const std::string errors = bw::read_file(output(step, "err")).value_or("");
     std::fwrite(errors.data(), 1, errors.size(), stderr);
@@ -394,6 +438,7 @@ class Allocation {
                                       bw::command_on("resume", dir_.path())));
     }
     if (is_done) {
+      show_refusals();
       fs::remove(bw::through_held(
           sequence_.result_of(job_)));  // so that a resume writes the last output again
       note_success();
@@ -402,6 +447,17 @@ class Allocation {
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
+  }
+
+  // A machine may have refused for a reason that no other can see, such as a file on its own disk.
+  void show_refusals() {
+    reap();
+    for (const Step& step : steps_) {
+      if (step.exit_status != 2) continue;
+      bw::say(fmt::format("warning: {} has refused to take part:", step.node.name));
+      std::fputs(bw::read_file(output(step, "err")).value_or("").c_str(), stderr);
+      return;  // the others' reason is most likely the same
+    }
   }
 
   void note_success() const {
@@ -426,9 +482,32 @@ class Allocation {
   }
 
   // This fails once Slurm is ending the job, and then Slurm has signalled the steps itself.
-  static void ask_to_save() {
-    bw::say("saving before it stops");
-    std::ignore = std::system(R"(scancel --quiet --signal=TERM "$SLURM_JOB_ID" 2>/dev/null)");
+  // One task of an array has the array's own id, which to scancel means all of them. Other jobs
+  // keep their id, since they may only have inherited an array's variables.
+  static void signal_steps(std::string_view name) {
+    const std::string command = fmt::format(
+        R"(id=$SLURM_JOB_ID; [ "$id" != "$SLURM_ARRAY_JOB_ID" ] || id="$id"_$SLURM_ARRAY_TASK_ID; )"
+        R"(scancel --quiet --signal={} "$id" 2>/dev/null)",
+        name);
+    std::ignore = std::system(command.c_str());
+  }
+
+  // Only a launcher that watches its job heeds the quiet signal. So SIGTERM follows, but not while
+  // that job may still be saving, which it would set back if callbacks run programs.
+  void ask_to_save(const bw::Status& status) {
+    const bool is_first = !asked_at_;
+    const std::pair reached(job_, status.counters.commits);
+    if (is_first) {
+      bw::say("saving before it stops");
+      asked_at_ = reached;
+    }
+    const bool is_at_work =
+        status.state == bw::JobState::running || status.state == bw::JobState::recovering;
+    if (is_at_work && reached == asked_at_) {
+      if (is_first) signal_steps(bw::QuietStopSignal::name);
+    } else if (!std::exchange(has_sent_sigterm_, true)) {
+      signal_steps("TERM");
+    }
   }
 
   [[noreturn]] void stop(const bw::Status& status) const {
@@ -448,6 +527,8 @@ class Allocation {
   const std::string self_ = fs::read_symlink("/proc/self/exe");
   const bw::Handover handover_ = bw::Handover::from_environment();
   const Request& request_;
+  std::optional<std::pair<int, std::uint64_t>> asked_at_;  // to save: the job, and its commits
+  bool has_sent_sigterm_ = false;
   std::vector<Step> steps_;
   bw::JobDir dir_;
   bw::SequenceDir sequence_;

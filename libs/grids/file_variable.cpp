@@ -225,6 +225,43 @@ std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const D
   return CoordinatePair{*x, *y};
 }
 
+void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
+                         const Dataset& dataset, bool is_height) {
+  // POP, CICE and MOM5 say in a map's name whose points it has.
+  const std::string name = lowered(chosen.name());
+  if (is_height ? name.starts_with("tlon") || name.ends_with("_t")
+                : name.starts_with("ulon") || name.ends_with("_u") || name == "geolon_c") {
+    return;
+  }
+  const auto middle_row = [&](const FileVariable& map) {
+    const std::int64_t row = field.rows() / 2;
+    return as_map(map).sample<double>({{row, 0}, {row + 1, field.columns()}});
+  };
+  const auto is_same = [](double one, double other) {
+    return !(std::abs(std::remainder(one - other, 360)) > 1e-4);  // beyond float32's rounding
+  };
+  for (const std::string& other : field.named_coordinates()) {
+    const std::vector<FileVariable> found = variables_named(dataset, other);
+    if (other == chosen.name() || found.empty() || !is_map_of(found[0], field) ||
+        !is_angle(found[0], 'e', "lon")) {
+      continue;
+    }
+    const Array<double> ours = middle_row(chosen);
+    const Array<double> theirs = middle_row(found[0]);
+    if (std::ranges::equal(ours.values(), theirs.values(), is_same)) continue;
+    // A map with only "lon" in its name may be in radians, or a spacing. That of other points
+    // would lie within a cell of ours.
+    std::int64_t distant = 0;
+    for (std::int64_t i = 0; i < field.columns(); ++i) {
+      distant += std::abs(std::remainder(ours.values()[i] - theirs.values()[i], 360)) > 5 ? 1 : 0;
+    }
+    const bool is_surer = chosen.in_degrees_toward('e') && !found[0].in_degrees_toward('e');
+    if (is_surer && 2 * distant > field.columns()) continue;
+    field.refuse(fmt::format("'{}' names both '{}' and '{}' as its longitude; give --x and --y",
+                             field.name(), chosen.name(), other));
+  }
+}
+
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
   if (axes.x.metres() || field.rows() == 0) return false;
   for (const std::string& name : field.named_coordinates()) {

@@ -61,6 +61,10 @@ struct CoordinatePair {
 std::optional<CoordinatePair> own_axes(const FileVariable& field);
 // The longitude and latitude that belong to the field, or else its own axes.
 std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset);
+// After arithmetic, xarray makes a field name all the maps on its axes, so the first of them may be
+// that of other points.
+void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
+                         const Dataset& dataset, bool is_height);
 // Whether the field names a 2-D latitude that varies along a row, so that its 1-D axes in degrees
 // are only nominal.
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes);

@@ -20,9 +20,14 @@ class Plane {
     const Variable all = field.values();
     Box box = all.box();
     for (int axis = 0; axis < field.rank() - 2; ++axis) box.upper[axis] = 1;
-    box.lower[field.rank() - 2] = (field.rows() - rows) / 2;
+    first_row = (field.rows() - rows) / 2;
+    box.lower[field.rank() - 2] = first_row;
     box.upper[field.rank() - 2] = box.lower[field.rank() - 2] + rows;
     std::ranges::copy(all.sample<double>(box).values(), std::back_inserter(values_));
+  }
+
+  bool has_less_than(double value) const {
+    return std::ranges::any_of(values_, [&](double one) { return one < value; });
   }
 
   double at(std::int64_t j, std::int64_t i) const { return values_[j * columns + i]; }
@@ -30,8 +35,11 @@ class Plane {
     return std::isfinite(at(j, i)) && at(j, i) != 0;
   }
 
+  bool holds(double value) const { return std::ranges::find(values_, value) != values_.end(); }
+
   std::int64_t rows;
   std::int64_t columns;
+  std::int64_t first_row;
 
  private:
   std::vector<double> values_;
@@ -109,6 +117,21 @@ std::optional<double> value_of_land(const Plane& field) {
   return commonest->first;
 }
 
+// Whether the mask has land under most of the faces that hold a value. Otherwise it is water's.
+bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
+  const std::int64_t end = std::min(faces.first_row + faces.rows, mask.shape()[2]);
+  const std::int64_t columns = std::min(faces.columns, mask.shape()[3]);
+  if (end <= faces.first_row) return false;
+  const Array<double> sea = mask.sample<double>({{0, 0, faces.first_row, 0}, {1, 1, end, columns}});
+  std::int64_t majority = 0;
+  for (std::int64_t j = faces.first_row; j < end; ++j) {
+    for (std::int64_t i = 0; i < columns; ++i) {
+      if (faces.at(j - faces.first_row, i) == value) majority += sea(0, 0, j, i) >= 0.01 ? -1 : 1;
+    }
+  }
+  return majority > 0;
+}
+
 }  // namespace
 
 void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
@@ -128,17 +151,31 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
   }
 }
 
-void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells) {
+void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
+                         const ModelGrid& model) {
   const bool is_from_xarray = std::isnan(field.info->number_or("_FillValue", 0));
   // bw.census marks a field that remembers how it was stored, but no longer has those values.
   const bool is_changed = is_computed(field) || !field.info->text("blockwork_changed").empty();
-  if (!is_changed && !(is_from_xarray && cells.x.name().ends_with("_rho"))) return;
-  if (const std::optional<double> land = value_of_land(Plane(field))) {
+  if (!is_changed && !is_from_xarray) return;
+  const Plane plane(field);
+  // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
+  // applies.
+  constexpr double default_fill = 9.969209968386869e36;
+  if (is_from_xarray && plane.holds(default_fill)) {
     field.refuse(fmt::format(
-        "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
-        "masked; give the model's own files, mask the land with .where(), or give --mask",
-        field.name(), *land));
+        "'{}' holds NetCDF's default fill value, which xarray has not masked; give the model's own "
+        "files, or mask the land with .where()",
+        field.name()));
   }
+  const bool is_roms = cells.x.name().ends_with("_rho");
+  const std::optional<double> land = value_of_land(plane);
+  if (!land || (model.mask && !lies_on_land(plane, *land, *model.mask))) return;
+  // Of other models than ROMS, such land is the default fill of integers, which is about the least.
+  if (!is_changed && !is_roms && plane.has_less_than(*land)) return;
+  field.refuse(fmt::format(
+      "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
+      "masked; give the model's own files, or mask the land with .where(){}",
+      field.name(), *land, model.stagger == Stagger::none ? " or --mask" : ""));
 }
 
 }  // namespace bw::grids

@@ -14,6 +14,7 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
                             const CoordinatePair& cells, const ModelGrid& model);
 
 // xarray does not mask the land of packed ROMS output, and arithmetic then makes it a value.
-void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells);
+void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
+                         const ModelGrid& model);
 
 }  // namespace bw::grids

@@ -4,6 +4,7 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/grids/model_grid.hpp>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "grids/file_axes.hpp"
@@ -154,7 +155,10 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
     return {*named};
   }
   const std::optional<CoordinatePair> own = own_coordinates(u, dataset);
-  if (own && !own->is_1d()) return {*own, stagger};
+  if (own && !own->is_1d()) {
+    check_one_longitude(u, own->x, dataset, options.ssh.has_value());
+    return {*own, stagger};
+  }
   if (const std::optional<FileVariable> x = v.coordinate(-1); own && x) return {{*x, own->y}};
 
   const auto about = [&](int axis) {
@@ -168,6 +172,36 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
       u.name(), about(-2), about(-1)));
 }
 
+// On 1-D axes, u is taken to point along x. On a map projection, the east may lie far from that.
+void check_east_is_along_x(const FileVariable& u, const ModelAxes& axes, const Dataset& dataset) {
+  if (axes.spherical || u.info->text("standard_name").find("eastward") == std::string::npos) return;
+  const std::optional<CoordinatePair> maps = own_coordinates(u, dataset);
+  if (!maps || maps->is_1d()) return;
+  constexpr double radians = std::numbers::pi / 180;
+  constexpr double max_angle = 5 * radians;  // which changes W by about a hundredth
+  const Coordinates2D points = maps->points();
+  const double sign = axes.x.values.back() < axes.x.values.front() ? -1 : 1;
+  std::int64_t measured = 0;
+  std::int64_t turned = 0;
+  for (const Box& rows : sample_rows(points)) {
+    std::vector<double> x(rows.cells());
+    std::vector<double> y(rows.cells());
+    points.read(rows, x.data(), y.data());
+    for (std::int64_t at = 1; at < rows.cells(); ++at) {
+      const double east = sign * std::remainder(x[at] - x[at - 1], 360) * std::cos(y[at] * radians);
+      const double north = y[at] - y[at - 1];
+      if (at % points.columns == 0 || !(std::hypot(east, north) > 0)) continue;
+      ++measured;
+      turned += std::abs(std::atan2(north, east)) > max_angle ? 1 : 0;
+    }
+  }
+  if (10 * turned <= measured) return;  // a few steps lead to the constant of a tile of land
+  u.refuse(fmt::format(
+      "'{0}' is eastward by its standard_name, but by '{1}' and '{2}' its axis x does not point "
+      "east; give --x {1} --y {2}, or if it does point along x, --components east",
+      u.name(), maps->x.name(), maps->y.name()));
+}
+
 // The rest of a large grid is checked as its geometry is computed.
 void check_latitudes(const CoordinatePair& pair, const Coordinates2D& points) {
   try {
@@ -177,9 +211,39 @@ void check_latitudes(const CoordinatePair& pair, const Coordinates2D& points) {
   }
 }
 
+// Whether `holds` for one of the strips of rows that cover a plane. It reads no further than that.
+bool any_strip(std::int64_t rows, const auto& holds) {
+  constexpr std::int64_t max_rows_at_once = 256;
+  for (std::int64_t first = 0, end = 0; first < rows; first = end) {
+    end = std::min(first + std::clamp<std::int64_t>(first, 1, max_rows_at_once), rows);
+    if (holds(first, end)) return true;
+  }
+  return false;
+}
+
+// A cell without a position is land, so the catalog would be empty whatever the velocities are.
+void check_has_positions(const CoordinatePair& pair, const Coordinates2D& points) {
+  const auto has_position = [&](const Box& box) {
+    return std::ranges::any_of(points.positions(box),
+                               [](const Position& one) { return std::isfinite(one[0]); });
+  };
+  if (std::ranges::any_of(sample_rows(points), has_position) ||
+      any_strip(points.rows, [&](std::int64_t first, std::int64_t end) {
+        return has_position({{first, 0}, {end, points.columns}});
+      })) {
+    return;
+  }
+  pair.x.refuse(fmt::format(
+      "'{}' and '{}' give no cell a position, as they are missing or constant; give the model's "
+      "own grid file. In xarray, keep them out of arithmetic, and drop a mesh's axis of time "
+      "before merging it",
+      pair.x.name(), pair.y.name()));
+}
+
 void set_curvilinear_axes(const CellCoordinates& cells, const Coordinates2D& points,
                           std::int64_t columns, ModelAxes& axes) {
   if (!points.metres) check_latitudes(cells.pair, points);
+  check_has_positions(cells.pair, points);
   const CurvilinearGrid& grid = axes.curvilinear.emplace(points, cells.stagger, columns);
   if (grid.first_column() + grid.columns() > columns) {
     cells.pair.x.refuse("u has more columns around the globe than v; give --x and --y");
@@ -212,6 +276,59 @@ Variable find_mask(const FileVariable& mask, std::int64_t levels, std::int64_t r
   }
   mask.refuse(fmt::format("{} is not on the {} by {} by {} cells; give another --mask",
                           mask.describe(), levels, rows, columns));
+}
+
+// An image has 255 for the sea. But that is NetCDF's default fill, and so all would be land.
+void check_not_an_image(const FileVariable& mask, const Variable& values) {
+  const Attributes& attributes = mask.info->attributes;
+  if (mask.info->type != DataType::uint8 || attributes.contains("_FillValue") ||
+      attributes.contains("missing_value")) {
+    return;
+  }
+  const std::int64_t rows = values.shape()[y_axis];
+  const std::int64_t columns = values.shape()[x_axis];
+  constexpr std::int64_t rows_at_once = 256;
+  bool has_fill = false;
+  for (std::int64_t first = 0; first < rows; first += rows_at_once) {
+    const std::int64_t end = std::min(first + rows_at_once, rows);
+    const Array<float> cells = values.sample({{0, 0, first, 0}, {1, 1, end, columns}});
+    for (std::int64_t j = first; j < end; ++j) {
+      for (std::int64_t i = 0; i < columns; ++i) {
+        if (cells(0, 0, j, i) > 0) return;
+        has_fill = has_fill || std::isnan(cells(0, 0, j, i));
+      }
+    }
+  }
+  if (!has_fill) return;
+  mask.refuse(fmt::format(
+      "the mask '{}' has only 0 and 255, which is NetCDF's default fill, so all would be land; "
+      "give the sea 1, or give the mask a _FillValue",
+      mask.name()));
+}
+
+// Whether `holds` for a value of the first snapshot, in the first `levels` levels.
+bool any_value(const Variable& values, std::int64_t levels, const auto& holds) {
+  for (std::int64_t k = 0; k < levels; ++k) {
+    const auto in_strip = [&](std::int64_t first, std::int64_t end) {
+      const Array<double> strip =
+          values.sample<double>({{0, k, first, 0}, {1, k + 1, end, values.shape()[x_axis]}});
+      return std::ranges::any_of(strip.values(), holds);
+    };
+    if (any_strip(values.shape()[y_axis], in_strip)) return true;
+  }
+  return false;
+}
+
+// A tile that is all land has no sea in its mask either, but then nothing flows there.
+void check_has_sea(const FileVariable& mask, const Variable& values, const ModelField& field) {
+  if (any_value(values, values.shape()[depth_axis], [](double one) { return one >= 0.01; }) ||
+      !any_value(field.values, 1, [](double one) { return std::isfinite(one) && one != 0; })) {
+    return;
+  }
+  mask.refuse(fmt::format(
+      "the mask '{}' has no sea, though '{}' has values; give the model's own mask, or none. In "
+      "xarray, keep it out of arithmetic, and drop a mesh's axis of time before merging it",
+      mask.name(), field.name));
 }
 
 // A mask of the right shape may yet say that it lies elsewhere.
@@ -267,6 +384,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     if (!options.x && cells.pair.is_swapped()) {
       u.refuse(fmt::format("{} has x before y; swap them (ncpdq -a)", u.describe()));
     }
+    if (!options.components && !options.ssh) check_east_is_along_x(u, model.axes, dataset);
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
       remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
@@ -297,13 +415,18 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     model.mask = find_mask(mask, std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
     check_mask(mask, u, cells.pair, dataset, options);
+    check_not_an_image(mask, *model.mask);
+    check_has_sea(mask, *model.mask, model.fields[0]);
     used.push_back(*model.mask);
-  } else {
-    check_land_not_lost(u, cells.pair);
-    check_land_not_lost(v, cells.pair);
   }
   for (const ModelField& field : model.fields) used.push_back(field.values);
+  // This lists a store's chunks, and says best what is wrong with it, so it precedes what follows.
   model.rereadable = Variable::rereadable_of(used);
+  // A mask removes cells. But on a C-grid, one on the coast still takes in its closed face.
+  if (!model.mask || model.stagger != Stagger::none) {
+    check_land_not_lost(u, cells.pair, model);
+    check_land_not_lost(v, cells.pair, model);
+  }
   remarks.repeated_columns = drop_repeated_columns(model);
   model.summary = summarize(model, remarks);
   return model;

@@ -1,5 +1,5 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
-choose_sources(sources NETCDF "/(netcdf4|hdf5_storage|netcdf_writer)\\.cpp$")
+choose_sources(sources NETCDF "/(netcdf4|hdf5_storage|netcdf_hashes|netcdf_writer)\\.cpp$")
 add_library(blockwork_io STATIC ${sources})
 add_library(Blockwork::io ALIAS blockwork_io)
 target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)

@@ -6,6 +6,7 @@
 
 #include "io/cache/chunk_reader.hpp"
 #include "io/coordinates.hpp"
+#include "io/input_packings.hpp"
 #include "io/inspection.hpp"
 #include "io/rereadable.hpp"
 #include "io/units.hpp"
@@ -112,6 +113,7 @@ Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
   const std::uint64_t opening = ++openings;  // the same on all machines, as they run one program
   for (io::FileIndex& index : io::inspect_files(distinct, opening)) {
     index.opening = opening;
+    io::note_packings_of(index);
     std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
     shared = std::make_shared<const io::FileIndex>(std::move(index));
   }

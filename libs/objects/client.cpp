@@ -174,6 +174,7 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
                     reply.status, "");
     }
     add_page(listing, reply.body, name);
+    if (options.after_page) options.after_page();
     if (std::erase_if(listing.objects, is_beyond) > 0 || !has_more) break;
     listing.is_complete = pages < options.max_pages;
     if (!listing.is_complete) break;

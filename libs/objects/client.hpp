@@ -47,6 +47,7 @@ struct ListOptions {
   std::string last{};       // and no greater than this, unless it is empty.
   std::size_t max_pages = SIZE_MAX;
   int page_objects = 1000;
+  std::function<void()> after_page{};
 };
 
 struct Listing {

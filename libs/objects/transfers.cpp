@@ -112,7 +112,9 @@ void set_request(Handle& handle) {
   for (const auto& [name, value] : transfer.headers) {
     handle.headers = curl_slist_append(handle.headers, (name + ": ").append(value).c_str());
   }
-  handle.set(CURLOPT_URL, transfer.url.c_str());
+  std::string url;  // curl refuses a space, which the name of a Zarr array may have
+  for (const char letter : transfer.url) url += letter == ' ' ? "%20" : std::string(1, letter);
+  handle.set(CURLOPT_URL, url.c_str());
   handle.set(CURLOPT_HTTPHEADER, handle.headers);
   handle.set(CURLOPT_CUSTOMREQUEST, transfer.method.c_str());
   handle.set(CURLOPT_NOBODY, long{transfer.method == "HEAD"});

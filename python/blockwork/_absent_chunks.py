@@ -13,9 +13,10 @@ from typing import Any
 
 from . import _engine
 from ._errors import BadInput
+from ._identity import normalised
 from ._imports import when_imported
 
-_DOCUMENTS = {"zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"}
+DOCUMENTS = {"zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"}
 _MAX_REMEMBERED = 1 << 16
 _OLD_ONES_AT_ONCE = 16
 
@@ -59,7 +60,7 @@ def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], c
     folder = next(filter(_is_array, (root / above for above in pathlib.Path(key).parents)), None)
     if folder is None:
         raise BadInput(f"{root / key}: cannot be read, and nor can the metadata of its array; restore the store")
-    directory, name = os.path.abspath(folder), str((root / key).relative_to(folder))
+    directory, name = normalised(folder), str((root / key).relative_to(folder))
     if name in chunks.get(os.path.realpath(folder), ()) or (directory in listed and _engine.is_listed(directory, name)):
         raise BadInput(f"{root / key}: changed while it was being read; start a new job")
     if directory not in listed and os.path.realpath(folder) not in chunks:
@@ -103,7 +104,7 @@ def start_worker(listed: Container[str], chunks: dict[str, set[str]], began_ns: 
 
         async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
             value = await plain_get(store, key, *arguments, **keywords)
-            if value is not None or os.path.basename(key) in _DOCUMENTS:
+            if value is not None or os.path.basename(key) in DOCUMENTS:
                 return value
             _check_never_written(store.root, key, listed, chunks)
             return await plain_get(store, key, *arguments, **keywords)  # the store may have come back just now

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _census_input, _engine, _identity, _node, _notebook, _options, _provenance, _read_back, _urls
+from ._census_copy import digest_of
 from ._datasets import expanded_paths
 from ._errors import BadInput, JobFailed
 
@@ -96,7 +97,7 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             run_options = _options.run_options({"dir": Path(scratch, "job")})
         catalog, outcome = output or "", {}
 
-        def run(handover: bytes, job_dir: bytes, held_dir: Callable[[], str]) -> None:
+        def run(handover: bytes, job_dir: bytes, held_dir: Callable[[], str], advice: Callable[[], bytes]) -> None:
             nonlocal catalog
             catalog = output or _scratch_catalog(shared_name, Path(os.fsdecode(job_dir)))
             words = [*paths, *_options.as_words(dict(options, output=catalog, json=True)), *command_line.given]
@@ -104,16 +105,16 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
                 cleanup.callback(os.close, held := os.open(held_dir(), os.O_PATH))
                 catalog = f"/proc/self/fd/{held}/{os.path.basename(catalog)}"
             if not is_copy:
-                return outcome.update(_run(words, os.fsdecode(handover), prints=command_line.json))
+                return outcome.update(_run(words, os.fsdecode(handover), advice, prints=command_line.json))
             told = json.loads(handover)
-            earlier = _EarlierCensus(held_dir(), paths, identity, [catalog, options.get("labels")])
+            earlier = _EarlierCensus(held_dir(), paths, identity, [catalog, options.get("labels"), options.get("map")])
             if told["place"]["resumed"] and not told["place"]["from_start"] and (saved := earlier.outcome()):
                 if command_line.json:
                     print(json.dumps(saved), flush=True)
                 return outcome.update(saved)
             if told["place"]["resumed"]:  # the copy is another file in each run
                 told["place"] |= dict(from_start=True, may_differ=True)
-            outcome.update(_run(words, json.dumps(told), prints=command_line.json))
+            outcome.update(_run(words, json.dumps(told), advice, prints=command_line.json))
             earlier.replace(outcome)
 
         is_copy = "copy_of" in options
@@ -121,6 +122,8 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         _engine.run_command_job(run_options, identity, run)
         if "delivered_by" in outcome:
             return None
+        if options.get("map"):
+            _engine.note_written_by_job(os.fsencode(os.path.expanduser(options["map"])))
         if output is None and shared_name:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
         with _read_back.as_published(os.fspath(catalog), bytes.fromhex(outcome.pop("summary"))) as held:
@@ -138,10 +141,7 @@ class _EarlierCensus:
     def __init__(self, job_dir: str, copies: list[str], options: str, outputs: list[Any]) -> None:
         self._file = Path(job_dir, ".blockwork-census.json")
         self._outputs = [_identity.absolute(path) for path in outputs if path]
-        self._identity = [_identity.hash_of_code(), options]
-        for path in copies:
-            with open(path, "rb") as copy:
-                self._identity.append(hashlib.file_digest(copy, "sha256").hexdigest())
+        self._identity = [_identity.hash_of_code(), options, *map(digest_of, copies)]
 
     def _state(self) -> str | None:
         if not all(map(os.path.exists, self._outputs)):  # as in a bucket
@@ -189,7 +189,6 @@ def _read_csv(path: str | os.PathLike) -> "pandas.DataFrame":
 
 def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     """A .nc or .zarr catalog, with the columns of a .csv one."""
-    import cftime
     import pandas
 
     with _read_back.open_dataset(os.fspath(path), decode_times=False, mask_and_scale=False) as catalog:
@@ -199,9 +198,10 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
         table["polarity"] = table["polarity"].map(words).astype("category")
         if "time" in table:
             times, about = table.pop("time"), catalog["time"].attrs
-            with contextlib.suppress(KeyError, ValueError):  # its units name no dates
-                dates = cftime.num2date(times.unique(), about["units"], about.get("calendar", "standard"))
-                table["date"] = times.map(dict(zip(times.unique(), (date.isoformat() for date in dates))))
+            units, calendar = about.get("units", ""), about.get("calendar", "standard")
+            dates = {time: _engine.format_date(float(time), units, calendar) for time in times.unique()}
+            if all(dates.values()) and _engine.format_date(0., units, calendar):  # else its units name no dates
+                table["date"] = times.map(dates)
     return table
 
 
@@ -212,7 +212,7 @@ def _scratch_catalog(shared_name: str | None, job_dir: Path) -> Path:
     return job_dir / ".blockwork-census.csv"
 
 
-def _run(words: list[str], handover: str, prints: bool) -> dict[str, Any]:
+def _run(words: list[str], handover: str, advice: Callable[[], bytes], prints: bool) -> dict[str, Any]:
     environment = os.environ | {_node.HANDOVER_VARIABLE: handover, "BLOCKWORK_NOTE_SUMMARY": "1"}
     if in_notebook := _notebook.is_in_notebook():
         environment["BLOCKWORK_PROGRESS_AS_JSON"] = "1"
@@ -221,7 +221,7 @@ def _run(words: list[str], handover: str, prints: bool) -> dict[str, Any]:
           subprocess.Popen([_command(), "census", *words], env=environment | keys, text=True,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                            preexec_fn=_engine.die_with_parent) as job,
-          _passing_on_signals(job, in_notebook), _notebook.ProgressBar() as bar):
+          _passing_on_signals(job, in_notebook) as received, _notebook.ProgressBar() as bar):
         assert job.stdout and job.stderr
         try:
             for line in job.stderr:
@@ -236,11 +236,15 @@ def _run(words: list[str], handover: str, prints: bool) -> dict[str, Any]:
             if in_notebook:  # where nothing can be resumed, so there is no point in waiting for it to save
                 _stop_at_once(job)
             raise
+    if job.returncode == 0:  # a writer that has stalled may have had to take its first answer back
+        printed = printed.removesuffix("\n").rpartition("\n")[2] + "\n"
     if prints:
         print(printed, end="", flush=True)
     if job.returncode != 0:
         reason = said.strip().removeprefix("blockwork: ")
-        if job.returncode < 0:
+        if job.returncode < 0 and received and not in_notebook:  # it has no handler while it inspects its input
+            reason = os.fsdecode(advice())
+        elif job.returncode < 0:
             reason = f"the census was ended by a signal: {signal.strsignal(-job.returncode)}"
         raise (BadInput if job.returncode == 2 else JobFailed)(reason)
     return json.loads(printed)
@@ -257,8 +261,8 @@ def _stop_at_once(job: subprocess.Popen) -> None:
 
 
 @contextlib.contextmanager
-def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[None]:
-    """So that the census saves its work when the script is told to stop, as a `Job` does."""
+def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[dict[int, float]]:
+    """So that the census saves its work when the script is told to stop, as a `Job` does. Gives the signals so far."""
     received: dict[int, float] = {}
     may_echo = os.getppid() != 0 and os.getpgid(os.getppid()) == os.getpgrp()  # as `timeout` sends each signal twice
 
@@ -274,7 +278,7 @@ def _passing_on_signals(job: subprocess.Popen, in_notebook: bool) -> Iterator[No
     is_main = threading.current_thread() is threading.main_thread()
     before = {number: signal.signal(number, pass_on) for number in numbers if is_main}
     try:
-        yield
+        yield received
     finally:
         for number, handler in before.items():
             signal.signal(number, signal.SIG_DFL if handler is None else handler)

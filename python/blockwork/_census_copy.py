@@ -9,6 +9,7 @@ from its v. So fields from different files go into different files again, each w
 import concurrent.futures
 import contextlib
 import functools
+import hashlib
 import os
 import re
 import sys
@@ -18,7 +19,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _urls
+from . import _fields, _graphs, _urls
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
 from ._retries import repeated
@@ -48,6 +49,12 @@ def is_longitude(name: Any, variable: Any) -> bool:
                                                    or "lon" in str(name).lower())
 
 
+def is_longitude_or_latitude(name: Any, variable: Any) -> bool:
+    """More strictly than `_is_coordinate`, to which "relative_depth" would be one."""
+    return bool(re.match("degree[s_ ]*[en]", _units(variable)) or (_is_coordinate(name, variable) and re.search(
+        "(^|_|geo|^[tux])(lon|lat)(g|gitude|itude)?($|_)|^(glamt|gphit|[xy]c|[xy]_rho)$", str(name).lower())))
+
+
 def used_names(dataset: Any, named: Collection[str]) -> list[str]:
     """The variables that can bear on the catalog. `named` are those that options name."""
     variables = dataset.variables
@@ -67,15 +74,25 @@ def open_file(path: str, **options: Any) -> Any:
         return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None, **options)
 
 
+def digest_of(path: str) -> str:
+    """The same cells give a copy with the same bytes."""
+    with open(path, "rb") as copy:
+        return hashlib.file_digest(copy, "sha256").hexdigest()
+
+
 class Description:
     """For each file to be written, its variables. Those of fields stay lazy until they are written."""
 
-    def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str]) -> None:
-        self._dataset = dataset
+    def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str],
+                 axes_in_files: Callable[[str], tuple[Any, ...]]) -> None:
+        """`axes_in_files` gives the axes with which a field was stored, or none if no file tells."""
+        self._dataset, self._axes_in_files = dataset, functools.cache(axes_in_files)
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
             VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
+        self.chosen_coordinates: Collection[str] = ()  # those that the census takes for the cells'
+        self._has_values: dict[str, np.ndarray] = {}  # for each field with snapshots, whether each has any
         self._files: dict[str | None, dict[str, Any]] = {}
         for name in self._fields:  # one that was computed has no source, and goes with another
             source = variables[name].encoding.get("source")
@@ -105,9 +122,30 @@ class Description:
         return {name: variables[name] for name in self._dataset.coords
                 if variables[name].dims in [(axis,) for axis in undated] and _holds_dates(variables[name])}
 
+    def _unmarked_times(self) -> set[str]:
+        """The census takes the first of four axes for time, but that of three for depth unless it says otherwise."""
+        variables, found = self._dataset.variables, set()
+        for name, field in ((name, variables[name]) for name in self._fields if variables[name].ndim == 3):
+            axis, stored_axes = field.dims[0], list(field.encoding.get("preferred_chunks", ()))
+            if len(field.encoding.get("original_shape", ())) != 3 and not str(axis).lower().startswith("time"):
+                stored_axes = stored_axes or list(self._axes_in_files(name))
+            is_duration = axis in variables and (variables[axis].dtype.kind == "m" or bool(
+                re.fullmatch("s|sec(ond)?s?|min(ute)?s?|h|hours?|days?|months?|years?", _units(variables[axis]))))
+            if len(field.encoding.get("original_shape", stored_axes)) == 4:  # a level or a snapshot was picked
+                was_snapshot = any(str(one).lower().startswith("time") or (one in variables and _holds_dates(
+                    variables[one])) for one in stored_axes if one not in field.dims)
+                is_time = is_duration or (not was_snapshot and axis in [
+                    *stored_axes[:1], *self._dataset.encoding.get("unlimited_dims", ())])
+            else:
+                is_time = is_duration and "dtype" not in field.encoding
+            found |= {axis} if is_time else set()
+        return found
+
     def _refuse_moving_coordinates(self) -> None:
         """As the census would the files. Models write NaN, 0 or -1 for the tiles that they leave out."""
         for name, variable in self._repeated.items():
+            if name not in self.chosen_coordinates and not is_longitude_or_latitude(name, variable):
+                continue  # a field such as relative_vorticity
             first = variable[0].values
             for step in range(1, len(variable)):
                 later = variable[step].values
@@ -164,8 +202,13 @@ class Description:
         import netCDF4
         import xarray
 
+        # An axis without a coordinate can say that it is time only by its name.
+        new_names = {axis: f"time_{axis}" for axis in self._unmarked_times() if axis not in self._dataset.variables}
+        variables = {name: _with_axes_renamed(variable, new_names) for name, variable in variables.items()}
         axes = {name: _as_axis(variable) for name, variable in variables.items()
                 if variable.dims == (name,) or (variable.ndim == 1 and _holds_dates(variable))}
+        for name in axes.keys() & self._unmarked_times():
+            axes[name].attrs["axis"] = "T"
         dates = " ".join(str(name) for name, variable in axes.items() if variable.dims != (name,))
         # These mark a made-up ocean, and NEMO's files.
         source = {key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")}
@@ -185,19 +228,58 @@ class Description:
                 if with_fields or name not in self._fields:
                     with _reading_here(variable) as read:
                         for index in _slices(variable.shape):
-                            stored[index] = form.pack(repeated(functools.partial(read, variable[index])))
+                            part = repeated(functools.partial(read, variable[index]))
+                            if name in self._fields:
+                                form.refuse_unknown_land(part)
+                                self._note_snapshots(name, index, part)
+                            stored[index] = form.pack(part)
+
+    def _note_snapshots(self, name: str, index: Any, part: np.ndarray) -> None:
+        field = self._dataset.variables[name]
+        if not (field.ndim == 4 or (field.ndim == 3 and self._is_time(field.dims[0]))):
+            return
+        has = self._has_values.setdefault(name, np.zeros(len(field), bool))
+        if index is ...:
+            has |= np.isfinite(part).any(axis=tuple(range(1, part.ndim)))
+        elif not has[index[0]]:
+            has[index[0]] = np.isfinite(part).any()
+
+    def _is_time(self, axis: Any) -> bool:
+        """As the census will take the first of three axes in the copy."""
+        coordinate = self._dataset.variables.get(axis)
+        return str(axis).lower().startswith("time") or axis in self._unmarked_times() or (
+            coordinate is not None and (_holds_dates(coordinate) or coordinate.attrs.get("axis") == "T"))
+
+    def refuse_padded_snapshots(self, u: str, v: str) -> None:
+        """After `write`. xarray's outer join gives NaN for a velocity whose file is missing, which would be land."""
+        for one, other in (u, v), (v, u):
+            has, other_has = self._has_values.get(one), self._has_values.get(other)
+            if has is None or other_has is None or not has.any():
+                return
+            if (lacking := np.flatnonzero(other_has & ~has)).size:
+                raise BadInput(f"snapshot {lacking[0]} has values of {other} but none of {one}, as when xarray has "
+                               f"joined files and one of {one} was missing. Add it, leave out that snapshot, or pass "
+                               "the paths instead")
+
+
+def _cells_of(part: Any, **options: Any) -> np.ndarray:
+    """`values` would drop a mask that Dask's chunks have."""
+    if not hasattr(part._data, "dask"):
+        return part.values
+    cells = part._data.compute(**options)
+    return _fields.unmasked(cells) if part.dtype.kind == "f" else np.asarray(cells)
 
 
 @contextlib.contextmanager
 def _reading_here(variable: Any) -> Iterator[Callable[[Any], np.ndarray]]:
     """Gives what reads a part of it. In Dask's other processes, no `Watch` would see Zarr miss a chunk."""
     if not _is_computed_elsewhere(variable._data):
-        yield lambda part: part.values
+        yield _cells_of
         return
     import dask.threaded
 
-    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        yield lambda part: part.compute(scheduler=dask.threaded.get, pool=pool).values
+    with concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(variable._data)) as pool:
+        yield functools.partial(_cells_of, scheduler=dask.threaded.get, pool=pool)
 
 
 def _is_computed_elsewhere(data: Any) -> bool:
@@ -209,6 +291,13 @@ def _is_computed_elsewhere(data: Any) -> bool:
     if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
         return False
     return not ("distributed" in sys.modules and sys.modules["distributed"].futures_of(data))
+
+
+def _with_axes_renamed(variable: Any, new_names: Mapping[Any, str]) -> Any:
+    if new_names.keys() & set(variable.dims):
+        variable = variable.to_base_variable()
+        variable.dims = tuple(new_names.get(axis, axis) for axis in variable.dims)
+    return variable
 
 
 def _as_axis(variable: Any) -> Any:

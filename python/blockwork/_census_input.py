@@ -15,14 +15,18 @@ from typing import Any
 
 import numpy as np
 
-from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _versions
+from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _remote, _versions, _watching
+from ._dependencies import may_be_input
 from ._errors import BadInput
-from ._packing import PACKING
+from ._openings import plane_as_opened, source_of
+from ._packing import LEAST_FILL, PACKING, holds_fill
+from ._places import places_of
 from ._retries import repeated
-from ._watching import Watch
+from ._task_files import TaskFiles, may_open_files, refuse_if_changed
 from ._xarray import Files
 
-_LEAST_FILL = 1e30  # NetCDF's default is 1e37, and no velocity is
+# Those of the cells, whatever a field names, as in `find_known_grid` in libs/grids/stagger.cpp.
+_KNOWN_LONGITUDES = {"lon_rho", "glamt", "geolon", "XC"}
 
 
 def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callable[[], str]) -> list[str]:
@@ -32,7 +36,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     files, used = Files(), [dataset[name] for name in _census_copy.used_names(dataset, named)]
     files.inspect(used)
-    description = _census_copy.Description(dataset, options, named)
+    description = _census_copy.Description(dataset, options, named, lambda name: _axes_in_files(dataset, name))
     try:
         model, files_suffice = _recognise(description, options), True
     except BadInput:  # the script may have given the fields coordinates that their files do not name
@@ -49,19 +53,50 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     if not options.get("x"):
         _refuse_lost_coordinates(dataset, u, model)
     if paths is None:
+        if not options.get("x"):
+            _refuse_lost_maps(dataset, u, model)
+            _refuse_renamed_cells(dataset, model)
+        if not options.get("ssh"):
+            _refuse_lost_units(dataset, u, v, model, options)
         if model.components.name == "grid" and not (options.get("components") or options.get("ssh")):
+            _refuse_lost_orientation(dataset, u)
             _refuse_other_directions(dataset, u, model)
         if not options.get("stagger") and u.name != v.name and may_share_coordinates:
             _refuse_merged_stores(dataset, u, v, model)
+        _refuse_interleaved(u, v)
+        _refuse_doubled_axes(u)
+        _refuse_other_scale(dataset, u, v, model, options)
         for field in u, v:
             _refuse_mixed_units(dataset, field)
             _refuse_lost_land(dataset, field, description)
         _versions.warn_if_untested()
-        folder, watch = folder_for_copy(), Watch(lists_remote=False)  # the census itself watches only the copy
-        with watch.reading(one.variable._data for one in used):
+        description.chosen_coordinates = model.coordinate_names()
+        paths = _copy(description, files, used, folder_for_copy())
+        if not _read_same_files(dataset, u.name, v.name):  # or else those files lack the values
+            description.refuse_padded_snapshots(u.name, v.name)
+    return paths
+
+
+def _copy(description: _census_copy.Description, files: Files, used: list[Any], folder: str) -> list[str]:
+    """The census itself watches only the copy. If the input may only have grown, or gained a link, a second copy
+    with the same bytes shows that none of these cells have changed."""
+    def write() -> tuple[list[str], list[Any]]:
+        with (watch := _watching.Watch(lists_remote=False)).reading(one.variable._data for one in used):
             files.inspect(used, afresh=True)
-            paths = description.write(folder)
-        watch.check()
+            _remote.refuse_replaced_files(watch.arrays)
+            with tasks.noting() if any(map(may_open_files, used)) else contextlib.nullcontext():
+                paths = description.write(folder)
+        refuse_if_changed(tasks.find_change(may_be_input))
+        return paths, watch.doubted()
+
+    tasks = TaskFiles()
+    paths, doubted = write()
+    if doubted:
+        first = list(map(_census_copy.digest_of, paths))
+        for array in doubted:
+            _watching.forget_cells(array)
+        if list(map(_census_copy.digest_of, write()[0])) != first:
+            raise _watching.changed(doubted[0])
     return paths
 
 
@@ -81,6 +116,12 @@ def _unread_files(dataset: Any, name: str) -> list[str]:
     return sorted({os.path.dirname(path) if os.path.isdir(path) else path for path in paths})
 
 
+def _read_same_files(dataset: Any, u: str, v: str) -> bool:
+    """Of lazy variables. The path of a Zarr array is that of its store and then its name."""
+    of_u, of_v = ({path.removesuffix(f"/{name}") for path in places_of(dataset[name])} for name in (u, v))
+    return bool(of_u) and of_u == of_v
+
+
 def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
     """The path and the Dataset of the file that a variable came from. If it has forgotten that, as it does in
     arithmetic, those of all that the rest of the Dataset remembers, and that it has yet to read."""
@@ -94,6 +135,16 @@ def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
             continue
         with file:
             yield path, file
+
+
+def _axes_in_files(dataset: Any, name: str) -> tuple[Any, ...]:
+    """If the field has been renamed, those of the variables that have its axes and one more, if they agree."""
+    own, of_others = set(dataset.variables[name].dims), set()
+    for _, file in _sources(dataset, name):
+        if name in file.variables:
+            return file.variables[name].dims
+        of_others |= {one.dims for one in file.variables.values() if one.ndim == 4 and own < set(one.dims)}
+    return of_others.pop() if len(of_others) == 1 else ()
 
 
 def _steps(to: np.ndarray, start: Any, wraps: bool) -> np.ndarray:
@@ -163,6 +214,43 @@ def _refuse_mixed_units(dataset: Any, field: Any) -> None:
                        "one of the files; or if you have converted it in the script, call .load() first")
 
 
+def _fate_of_centimetres(model: Any) -> str | None:
+    """As the summary words it. None for other units."""
+    return found[0] if (found := re.search("(left in|converted from) centimetres$", model.summary)) else None
+
+
+def _fate_in_files(dataset: Any, u: Any, v: Any, options: Mapping[str, Any]) -> str | None:
+    """`_fate_of_centimetres` for the files that the Dataset remembers, or None if they do not tell."""
+    paths = [*_unread_files(dataset, u.name)[:1], *_unread_files(dataset, v.name)[:1],
+             *map(source_of, (u, v, *u.coords.values(), dataset))]
+    if not (paths := [path for path in dict.fromkeys(filter(None, paths)) if os.path.exists(path) or "://" in path]):
+        return None
+    with contextlib.suppress(BadInput, OSError, ValueError):
+        with _census_copy.open_file(paths[0], decode_times=False) as file:
+            names = {name for name in file.variables if name in (u.name, v.name)} or {
+                name for name in file.variables if _census_copy.VELOCITIES.fullmatch(str(name))}  # they were renamed
+        if len(names) < 2:  # each velocity had its own file, or the script has computed them
+            return "converted from centimetres" if names else None
+        named = {key: options.get(key) for key in ("u", "v") if options.get(key) in names}
+        return _fate_of_centimetres(_model_grids.recognise(paths[:1], named | {"ignore_dates": True}))
+    return None
+
+
+def _refuse_other_scale(dataset: Any, u: Any, v: Any, model: Any, options: Mapping[str, Any]) -> None:
+    """On shared 1-D axes, the census converts centimetres or not by the layout of the files, which a copy may lack."""
+    ours = _fate_of_centimetres(model)
+    is_described = any(map(options.get, ("ssh", "x", "stagger", "components", "mask")))
+    if not ours or is_described or u.dims != v.dims or dataset.variables[model.coordinate_names()[0]].ndim > 1:
+        return
+    if ours.startswith("converted") and all(dim in u.coords for dim in u.dims):
+        return  # for a reason that its files have too
+    is_of_zarr = any("chunks" in one.encoding and "source" not in one.encoding for one in (u, v, *u.coords.values()))
+    if (theirs := _fate_in_files(dataset, u, v, options)) != ours and (theirs or is_of_zarr):
+        raise BadInput(f"{u.name} and {v.name} would be {ours}, but those of the Dataset's files "
+                       f'{"are not" if theirs else "may not be"}. Pass the paths, or give stagger="none" to have '
+                       "them converted. If you have converted them in the script, correct their `units`")
+
+
 def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]:
     """For each file of a field in which xarray gives land a value: its path, the first plane's land, and that value."""
     for path, file in _sources(dataset, field.name):
@@ -191,9 +279,8 @@ def _refuse_lost_land(dataset: Any, field: Any, description: _census_copy.Descri
     is_computed = "dtype" not in field.encoding
     plane = repeated(field[(0,) * (field.ndim - 2)].compute)
     ours = plane.values
-    if is_computed and field.dtype.kind == "f" and (abs(ours[np.isfinite(ours)]) > _LEAST_FILL).any():
-        raise BadInput(f"xarray does not mask the land of {field.name}, which holds a fill value. Pass the paths "
-                       "instead, or mask it with .where() first")
+    if is_computed and field.dtype.kind == "f" and (abs(ours[np.isfinite(ours)]) > LEAST_FILL).any():
+        raise holds_fill(field.name)
     for path, land, value in _unmasked_land(dataset, field):
         if is_computed:
             is_lost = not np.isnan(ours).any() or (ours == value).any()
@@ -223,6 +310,13 @@ def _refuse_lost_stagger(dataset: Any, u: Any, v: Any, model: Any) -> None:
                        'coordinates. Pass the paths instead, or give stagger="after", "before" or "none"')
 
 
+def _lie_between(points: np.ndarray, axis: np.ndarray) -> bool:
+    """Whether those within an axis are staggered against it, and not its own points, perhaps rounded or refined."""
+    points, axis = sorted((np.unique(points), np.unique(axis)), key=lambda one: -np.ptp(one) / max(len(one) - 1, 1))
+    places = np.interp(points[(axis[0] < points) & (points < axis[-1])], axis, np.arange(len(axis)))
+    return places.size > 0 and bool(np.median(abs(places - places.round())) > 0.25)
+
+
 def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
     """xarray records no source for a variable of Zarr, and `xr.merge` drops that of the Dataset."""
     if model.stagger.name != "none" or u.dims[-2:] != v.dims[-2:]:
@@ -236,6 +330,8 @@ def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
                 _census_copy.open_file(of_v[0], decode_times=False) as other:
             may_differ = any(name in one.variables and name in other.variables
                              and not one.variables[name].equals(other.variables[name]) for name in names)
+    elif any(map(_lie_between, plane_as_opened(u), plane_as_opened(v))):  # as after join="override"
+        may_differ = True
     else:  # merging aligns the axes, but keeps any one of two maps
         is_of_zarr = any("chunks" in one.encoding and "source" not in one.encoding
                          for one in (u, v, dataset[names[0]]))
@@ -246,6 +342,40 @@ def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
                        'same coordinates. Pass the paths instead, or give stagger="after", "before" or "none"')
 
 
+def _refuse_interleaved(u: Any, v: Any) -> None:
+    """xarray's outer join of a C-grid's axes leaves no cell with both velocities, so all would be land."""
+    if u.name == v.name or u.dims[-2:] != v.dims[-2:]:
+        return
+    has_u, has_v = (np.isfinite(repeated(one[(0,) * (one.ndim - 2)].compute).values) for one in (u, v))
+    if has_u.any() and has_v.any() and not (has_u & has_v).any():
+        raise BadInput(f"no cell has both {u.name} and {v.name}, as when xarray has joined the axes of a staggered "
+                       "grid. Pass the paths instead")
+
+
+def _refuse_doubled_axes(field: Any) -> None:
+    """xarray's outer join keeps both versions of an axis on which files differ, if only by rounding. Each snapshot
+    then has stripes of NaN, which would be land."""
+    def has_values(axis: Any, places: Any) -> np.ndarray:
+        part = field.variable.isel(dict.fromkeys(field.dims[:-2], 0) | {axis: places})
+        return np.isfinite(repeated(part.compute).values).any(
+            axis=tuple(number for number, other in enumerate(part.dims) if other != axis))
+
+    for axis in field.dims[-3:]:
+        if axis not in field.coords or field[axis].dtype.kind != "f" or field.sizes[axis] < 3:
+            continue
+        steps = np.pad(abs(np.diff(field[axis].values)), 1)
+        twins = np.flatnonzero(100 * steps[1:-1] < np.maximum(steps[:-2], steps[2:]))
+        if axis in field.dims[-2:]:
+            has = has_values(axis, slice(None))
+            is_striped = (has[twins] != has[twins + 1]).any() or (has.sum() >= 8 and not (has[1:] & has[:-1]).any())
+        else:  # each level is a plane to read. Those at 0, 5 and 1000 m are uneven, but none is doubled
+            twins = twins[100 * steps[1:-1][twins] < abs(field[axis].values[twins])]
+            is_striped = twins.size > 0 and has_values(axis, slice(twins[0], twins[0] + 2)).sum() == 1
+        if is_striped:
+            raise BadInput(f"{field.name} has stripes of NaN along {axis}, as when xarray has joined files that differ "
+                           'in that axis. Pass the paths instead, or if it is only by rounding, give join="override"')
+
+
 def _refuse_lost_coordinates(dataset: Any, u: Any, model: Any) -> None:
     """Arithmetic drops the names of a field's coordinates, and the first that fit may be another field's."""
     longitudes = [name for name, variable in dataset.variables.items()
@@ -253,3 +383,67 @@ def _refuse_lost_coordinates(dataset: Any, u: Any, model: Any) -> None:
     has_forgotten = not u.encoding and "coordinates" not in u.attrs
     if has_forgotten and len(longitudes) > 1 and model.coordinate_names()[0] in longitudes:
         raise BadInput(f"{u.name} no longer says which of {longitudes} is its longitude: give x= and y=")
+
+
+def _refuse_lost_maps(dataset: Any, u: Any, model: Any) -> None:
+    """Only the names of a field's coordinates say that its 1-D axes are nominal, as in MOM5, or which of two maps is
+    its own. Arithmetic drops those names, and `rename` leaves the old ones."""
+    named = str((u.encoding | u.attrs).get("coordinates") or "").split()
+    is_stale = any(name not in dataset.variables and re.search("lon|lat", name, re.I) for name in named)
+    if not is_stale and (named or "dtype" in u.encoding):
+        return
+    maps = {name: variable for name, variable in dataset.variables.items() if variable.dims[-2:] == u.dims[-2:]
+            and variable.ndim > 1 and _census_copy.is_longitude_or_latitude(name, variable)}
+    longitudes = [name for name, variable in maps.items() if _census_copy.is_longitude(name, variable)]
+    x, y = model.coordinate_names()[:2]
+    if is_stale and len(longitudes) > 1 and x in longitudes and x not in _KNOWN_LONGITUDES:
+        raise BadInput(f"{u.name} no longer says which of {longitudes} is its longitude: give x= and y=")
+    axis = dataset.variables[y]
+    if axis.ndim > 1 or not longitudes or re.fullmatch("k?m|(kilo)?met.*", str(axis.attrs.get("units")).lower()):
+        return
+    for name in sorted(maps.keys() - longitudes):  # as `has_nominal_axes` in libs/grids/file_variable.cpp
+        for row in 0, -1:
+            line = repeated(maps[name][(0,) * (maps[name].ndim - 2) + (row,)].compute).values
+            if (line := line[abs(line) <= 90]).size and np.ptp(line) > np.ptp(axis.values) / axis.size:
+                raise BadInput(f"{u.name} no longer says whether it lies on {x} and {y}, or on the bent grid of "
+                               f"{name}: give x= and y=")
+
+
+def _refuse_renamed_cells(dataset: Any, model: Any) -> None:
+    """The census knows the cells of a C-grid only by the names of their maps, and without those takes others."""
+    chosen = model.coordinate_names()[0]
+    if model.stagger.name == "none" or chosen in _KNOWN_LONGITUDES:
+        return
+    for name, ours in dataset.variables.items():
+        if name == chosen or ours.ndim < 2 or not ("source" in ours.encoding and _census_copy.is_longitude(name, ours)):
+            continue
+        for path, file in _sources(dataset, name):
+            for old in sorted(_KNOWN_LONGITUDES & set(file.variables)) if name not in file.variables else ():
+                if file.variables[old].dims[-2:] == ours.dims[-2:]:
+                    raise BadInput(f"{name} seems to be {old} of {path}, and only by that name is it known to be the "
+                                   "longitude of the cells: give x= and y=")
+
+
+def _lost_attributes(dataset: Any, field: Any, key: str) -> Iterator[tuple[str, str]]:
+    """The path and the value, for each of its files that has an attribute which arithmetic has dropped."""
+    for path, file in _sources(dataset, field.name) if not field.attrs.get(key) else ():
+        if field.name in file.variables and (value := file.variables[field.name].attrs.get(key)):
+            yield path, str(value).lower()
+
+
+def _refuse_lost_orientation(dataset: Any, u: Any) -> None:
+    """Without its `standard_name`, a velocity that has been turned to the east would be turned again."""
+    for path, name in _lost_attributes(dataset, u, "standard_name"):
+        if "eastward" in name:
+            raise BadInput(f"{u.name} is eastward in {path}, but has lost its standard_name: give "
+                           'components="east", or "grid" if you have turned it')
+
+
+def _refuse_lost_units(dataset: Any, u: Any, v: Any, model: Any, options: Mapping[str, Any]) -> None:
+    """Without its `units`, a velocity in centimetres would not be converted."""
+    for field in u, v:
+        for path, units in _lost_attributes(dataset, field, "units"):
+            if re.match("cm|centim", units) and (dataset.variables[model.coordinate_names()[0]].ndim > 1 or str(
+                    _fate_in_files(dataset, u, v, options)).startswith("converted")):
+                raise BadInput(f"{field.name} is in {units} in {path}, but has lost its units: set them again, as by "
+                               f'.assign_attrs(units="{units}"), or "m/s" if you have converted it')

@@ -1,5 +1,7 @@
 """Whose a piece of code is, which version of it is installed, and what its functions name."""
 
+import ast
+import base64
 import collections
 import contextlib
 import dis
@@ -11,6 +13,7 @@ import os
 import re
 import sys
 import sysconfig
+import warnings
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from types import CodeType
@@ -18,11 +21,21 @@ from typing import Any
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep, os.path.dirname(os.__file__) + os.sep
 _INSTALLED = re.compile(r"(.*/(?:site|dist)-packages)/([^/.]+)")
+# A path and its hash, if it has one; but not the installer's remarks, as in `ruamel.yaml-1.dist-info/INSTALLER`.
+_RECORDED = re.compile(rb"^((?![^/]*\.dist-info/)(\w+)[/.][^,\n]*(?<!\.pyc),[^,\n]*)", re.M)
 # Their objects are means of doing something, and hold no value that decides an answer.
 PACKAGES_OF_MEANS = {
     "aiohttp", "asyncio", "botocore", "concurrent", "contextvars", "distributed", "fsspec", "icechunk", "ipykernel",
     "locket", "logging", "multiprocessing", "obstore", "psutil", "queue", "requests", "s3fs", "selectors", "socket",
     "ssl", "subprocess", "tempfile", "thread", "threading", "threadpoolctl", "tqdm", "urllib3"}
+
+
+def parse(source: str | bytes) -> list[ast.AST]:
+    """All of its nodes, or none if it is not Python."""
+    with warnings.catch_warnings(), contextlib.suppress(SyntaxError, ValueError):
+        warnings.simplefilter("ignore")  # the import has given them
+        return list(ast.walk(ast.parse(source)))
+    return []
 
 
 def instructions(code: CodeType) -> Iterator[dis.Instruction]:
@@ -35,6 +48,10 @@ def instructions(code: CodeType) -> Iterator[dis.Instruction]:
 def names_in_code(code: CodeType) -> set[str]:
     """Of the globals, attributes and modules that it uses."""
     return {step.argval for step in instructions(code) if step.opcode in dis.hasname}
+
+
+def attributes_set_by(code: CodeType) -> set[str]:
+    return {step.argval for step in instructions(code) if step.opname == "STORE_ATTR"}
 
 
 def texts_in_code(code: CodeType) -> set[str]:
@@ -167,24 +184,43 @@ def _hash_of_sources(place: Path) -> str:
 
 @functools.cache
 def _records_in(folder: str) -> dict[str, list[tuple[str, list[bytes]]]]:
-    """For each package, the distributions that have installed code in it, with their lines of RECORD."""
+    """For each package, the distributions that have installed code or data in it, with their lines of RECORD."""
     records: dict[str, list[tuple[str, list[bytes]]]] = {}
     for record in sorted(Path(folder).glob("*.dist-info/RECORD")):
         lines: dict[bytes, list[bytes]] = {}
         with contextlib.suppress(OSError):
-            for line, package in re.findall(rb"^((\w+)[^,\n]*\.(?:py|so),[^,\n]*)", record.read_bytes(), re.M):
+            for line, package in _RECORDED.findall(record.read_bytes()):
                 lines.setdefault(package, []).append(line)
         for package, own in lines.items():
-            records.setdefault(package.decode(), []).append((record.parent.name.lower(), sorted(own)))
+            records.setdefault(package.decode(), []).append((record.parent.name, sorted(own)))
     return records
 
 
 @functools.cache
 def version_in(folder: str, package: str) -> str:
     """Covers the hashes that pip has recorded too, since a group's own package often changes under one number."""
-    if records := _records_in(folder).get(package):
+    if records := [(name.lower(), lines) for name, lines in _records_in(folder).get(package, ())]:
         return hashlib.sha256(repr(records).encode()).hexdigest()
     return "".join(map(_hash_of_sources, sorted([*Path(folder).glob(package), *Path(folder).glob(f"{package}.*[yo]")])))
+
+
+@functools.cache
+def edits_in(folder: str, package: str) -> str:
+    """A hash of those of its files that were made to differ from what pip installed. This asks for the time of each."""
+    edits = hashlib.sha256()
+    for distribution, lines in _records_in(folder).get(package, ()):
+        for name, _, recorded in (line.partition(b",sha256=") for line in lines):
+            with contextlib.suppress(OSError):
+                modified = (file := Path(folder, os.fsdecode(name))).stat().st_mtime_ns
+                if modified > _installed_ns(folder, distribution) and recorded != (
+                        found := base64.urlsafe_b64encode(hashlib.sha256(file.read_bytes()).digest()).rstrip(b"=")):
+                    edits.update(name + found)
+    return edits.hexdigest()[:32]
+
+
+@functools.cache
+def _installed_ns(folder: str, distribution: str) -> int:
+    return os.stat(f"{folder}/{distribution}/RECORD").st_mtime_ns
 
 
 def _place_of(package: str) -> str | None:

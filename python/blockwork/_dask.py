@@ -15,14 +15,13 @@ import functools
 import itertools
 import math
 import operator
-import os
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
-from . import _fields
+from . import _fields, _graphs
 from ._datasets import selection_of
 from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
 from ._retries import repeated
@@ -218,16 +217,10 @@ class Translator:
             keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
             # The pool's threads must have ended before the workers are forked.
             with (self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]),
-                  concurrent.futures.ThreadPoolExecutor(self._thread_count()) as pool):
+                  concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(self._array)) as pool):
                 graph = dask.array.optimize(self._graph_for(name), keys)
                 chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
-            self._computed[name] = dict(zip(keys, map(np.asarray, chunks)))
-
-    def _thread_count(self) -> int:
-        """netCDF4 is not safe for threads, and `from_array`, unlike xarray, puts no lock around it."""
-        sources = [source for name, layer in self._graph.layers.items() if name.startswith("original-")
-                   for source in layer.values()]
-        return 1 if any(type(one).__module__.startswith("netCDF4") for one in sources) else len(os.sched_getaffinity(0))
+            self._computed[name] = dict(zip(keys, map(np.asanyarray, chunks)))
 
     def _is_worth_computing(self, name: str) -> bool:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
@@ -257,6 +250,8 @@ class Translator:
     def _translate(self, name: str) -> Translation:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
         if name in self._computed:
+            # Later steps may look at a mask, as `filled` does, so it is left to Dask.
+            require(not any(map(np.ma.isMaskedArray, self._computed[name].values())))
             array, chunks = _joined({key[1:]: chunk for key, chunk in self._computed[name].items()})
             return Indexed(array), chunks
         if inputs == {f"original-{name}"}:

@@ -23,6 +23,9 @@ _ROUNDING_PER_NUDGE = 30
 # On doubles, an error passes if it is below this share of the tolerance for float32, or of the result's range, which an
 # offset does not widen. The rounding of a function's own weights does not follow its input.
 _NEGLIGIBLE = 2.0 ** -16
+# Weights in float32 make an error of the offset, too. It passes if it is below these shares of the largest value and of
+# the range, and if an input that is all offset has the same error.
+_OF_OFFSET, _OF_RANGE = 2.0 ** -22, 2.0 ** -10
 _MAX_LINE_CELLS = 1 << 21
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
@@ -69,6 +72,15 @@ def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.nda
 def _scaled(array: np.ndarray, direction: int) -> np.ndarray:
     """By a little more than the last bit of a float32, so that all is rounded anew. The cells keep their order."""
     return np.where(array == np.rint(array), array, array * (1 + direction * 1.37 * 2.0 ** -23)).astype(array.dtype)
+
+
+def _levelled(array: np.ndarray, level: float) -> np.ndarray:
+    """Whole numbers and gaps stay."""
+    return np.where(abs(array - np.rint(array)) > 0, level, array).astype(array.dtype)
+
+
+def _level_of(array: np.ndarray) -> float:
+    return np.median(array[abs(array - np.rint(array)) > 0])
 
 
 def _within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
@@ -228,6 +240,15 @@ class DepthCheck:
             up, down = compute(whole, 1, _scaled), compute(whole, -1, _scaled)
             return _ROUNDING_PER_NUDGE * _largest(up + down - 2 * cells, 2.0 ** -52 * cells)
 
+        def error_of_offset(limit: float) -> np.ndarray | float:
+            """By how much the two blocks differ on a level input, where that is below `limit`."""
+            with contextlib.suppress(Exception):  # it may divide by the input's variance
+                levels = [_level_of(array) if array.dtype == np.float64 else None for array in read(box)]
+                one, another = (cut(self._func(*(array if level is None else _levelled(array, level) for array, level
+                                                 in zip(read(whole), levels))), whole) for whole in (box, other_box))
+                return np.where(abs(one - another) <= limit, one - another, 0)
+            return 0
+
         # A function that fails on a shape which the job never gives it has done nothing wrong.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
             ours, other = cut(result, box), compute(other_box)
@@ -241,6 +262,9 @@ class DepthCheck:
             if _differences(ours, other, least).any() and _has_doubles(read(box)):
                 finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
             differs = _differences(ours, other, finer)
+            if finer < tolerance and differs.any():
+                limit = min(_OF_OFFSET * _largest(ours), _OF_RANGE * _range_of(ours, trials[0][2]))
+                differs &= _differences(ours, other + error_of_offset(limit), finer)
             for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error
                 differs &= ~(_differences(cells, nudged[0], tolerance) | _differences(cells, nudged[1], tolerance))
             return differs.any() and not _differences(other, compute(other_box), finer).any()  # not if it is random

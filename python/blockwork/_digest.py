@@ -13,6 +13,7 @@ import datetime
 import enum
 import fcntl
 import functools
+import gc
 import hashlib
 import io
 import itertools
@@ -32,7 +33,7 @@ import numpy as np
 from . import _code, _engine, _helpers, _identity, _seeds
 from ._code import is_analysts, names_in_code, variables_of
 from ._datasets import Dataset, Variable
-from ._dependencies import checksum_of_file
+from ._dependencies import checksum_of_file, describe_new_folder
 from ._errors import BadInput
 from ._model_grids import CurvilinearGrid, ModelGrid
 from ._stamps import is_remote, name_if_remote
@@ -43,6 +44,12 @@ _MEANS = {
     "_abc._abc_data", "_weakrefset.WeakSet", "dask.SerializableLock", "matplotlib.CallbackRegistry",
     "matplotlib.FigureCanvasBase", "os._Environ", "weakref.WeakKeyDictionary", "weakref.WeakValueDictionary",
     "weakref.finalize", "xarray.CombinedLock", "xarray.SerializableLock", "zarr.Store", "zarr.StorePath"}
+_CONTENT_OF_MEANS = {"fsspec.FSMap": "root", "fsspec.OpenFile": "path", "multiprocessing.SharedMemory": "buf",
+                     "requests.Response": "_content", "subprocess.CompletedProcess": "stdout",
+                     "zarr.FsspecStore": "path", "zarr.LocalStore": "root"}
+_REPORTERS = ("logging.", "tqdm.")  # not even the analyst's subclass of one decides an answer
+_CLOCKS = time.time, time.monotonic, time.perf_counter
+_MAX_COMPARED_RESULTS = 1000  # of one function's cache
 _NAMESPACES = {"argparse", "types"}  # the packages in whose objects the attributes are the analyst's
 _COMPILED_FUNCTIONS = {"builtins.fortran", "nanobind.nb_func", "_ctypes.CFuncPtr"}  # their libraries count
 # What Dask's layers and tasks compute. Their other attributes are names and caches.
@@ -116,24 +123,32 @@ def _name_of(array: Any) -> str:
     return _RANDOM_NAME.sub("", str(getattr(array, "name", None)))
 
 
+def _is_reading(value: Any, clock: Any) -> bool:
+    """Whether this process may have read it from that clock. No setting looks like one by chance."""
+    return type(value) is float and 0 <= clock() - value <= _identity.age_of_process_seconds() and (
+        clock is time.time or value != round(value, 2))
+
+
+def _is_start_time(value: Any) -> bool:
+    if type(value) is datetime.datetime and value.year > 1970:
+        return _is_reading(value.timestamp(), time.time)
+    return any(_is_reading(value, clock) for clock in _CLOCKS)
+
+
 def _start_times(variables: Mapping[str, Any], names: set[str]) -> set[str]:
     """Those of a function's variables that were read, in this process, from a clock that it calls too.
 
-    They differ in every run, as in `time.time() - started`. No setting looks like one by chance.
+    They differ in every run, as in `time.time() - started`.
     """
     def calls(clock: Any, *owners: Any) -> bool:
         return any(value is clock or (clock.__name__ in names and any(value is owner for owner in owners))
                    for value in variables.values())
 
-    def is_reading(value: Any, now: float) -> bool:
-        return type(value) is float and 0 <= now - value <= _identity.age_of_process_seconds()
-
-    found = {name for clock in (time.time, time.monotonic, time.perf_counter) if calls(clock, time)
-             for name, value in variables.items()
-             if is_reading(value, clock()) and (clock is time.time or value != round(value, 2))}
+    found = {name for clock in _CLOCKS if calls(clock, time)
+             for name, value in variables.items() if _is_reading(value, clock)}
     if calls(datetime.datetime.now, datetime, datetime.datetime):
         found |= {name for name, value in variables.items()
-                  if type(value) is datetime.datetime and is_reading(value.timestamp(), time.time())}
+                  if type(value) is datetime.datetime and _is_start_time(value)}
     return found
 
 
@@ -156,7 +171,7 @@ def _contents_of(path: Any) -> list[int]:
     return [about.st_size, checksum_of_file(path) if about.st_size <= _MAX_HASHED_FILE_BYTES else about.st_mtime_ns]
 
 
-def _place_to_write(value: Any) -> str | None:
+def place_to_write(value: Any) -> str | None:
     """The path of a memory map, or of a local Zarr array or group, if it is open for writing."""
     if isinstance(value, np.ndarray):
         is_shared = value.flags.writeable and getattr(value, "mode", None) != "c"
@@ -181,7 +196,7 @@ def _effect(use: str, is_group: bool) -> str:
 def _is_only_filled(array: Any, uses: list[str]) -> bool:
     """Whether it is a memory map whose cells these uses assign to, and never read."""
     effects = {"writes" if re.fullmatch(r"(\[\] )*\.fill", use) else _effect(use, is_group=False) for use in uses}
-    return isinstance(array, np.ndarray) and effects - {""} == {"writes"} and _place_to_write(array) is not None
+    return isinstance(array, np.ndarray) and effects - {""} == {"writes"} and place_to_write(array) is not None
 
 
 def _without_outputs(table: Any, uses: list[str], keys: list[Any]) -> Any:
@@ -214,6 +229,34 @@ def _held_by(value: Any) -> Any:
         with contextlib.suppress(LookupError):
             return [value.get()]
     return value
+
+
+def _content_of_means(value: Any, kinds: frozenset[str]) -> list[Any]:
+    """Most such objects hold nothing that decides an answer. These hold a result, or say where the input is."""
+    if "concurrent.Future" in kinds:
+        return [value.result()] if value.done() and not value.cancelled() and value.exception() is None else []
+    if "multiprocessing.ShareableList" in kinds:
+        return list(value) if value.shm.buf is not None else []
+    if is_analysts(type(value).__module__) and not any(kind.startswith(_REPORTERS) for kind in kinds):
+        names = {name for method in vars(type(value)).values() if isinstance(method, FunctionType)
+                 for name in _code.attributes_set_by(method.__code__)}
+        return [_Named(name, one) for name, one in sorted(getattr(value, "__dict__", {}).items())
+                if name in names and not _is_start_time(one)]
+    return [getattr(value, name, None) for kind, name in _CONTENT_OF_MEANS.items() if kind in kinds]
+
+
+def _functions_in(compiled: Any) -> list[Any]:
+    """Those of Python that it calls, if it is from `np.frompyfunc` or `ctypes.CFUNCTYPE`."""
+    return [one for one in gc.get_referents(compiled) if callable(one) and not isinstance(one, type)]
+
+
+def _results_in(cached: Any) -> Iterable[tuple[Any, Any]]:
+    """The keys and values of a `functools.lru_cache`, which shows them only to the garbage collector."""
+    about, held = cached.cache_info(), gc.get_referents(cached)
+    if about.maxsize is None:
+        return [item for one in held if type(one) is dict and one is not vars(cached) for item in list(one.items())]
+    return [(key, value) for key, value, link in zip(held, held[1:], held[2:])
+            if type(link) is type and link.__name__ == "_lru_list_elem"][:about.currsize]
 
 
 def _is_setting(value: Any, depth: int) -> bool:
@@ -317,10 +360,13 @@ class Digest:
         self.uncompared: dict[str, None] = {}
         self.temporary: dict[str, str] = {}
         self.left_out = left_out
+        self._held: dict[str, list[str]] = {}  # by a name for messages, digests for `unshared` in the order of the walk
+        self._cached: list[Any] = []  # the analyst's functions that keep their results
         self._open_for_both: list[tuple[str, Any]] = []  # such files, each with its variable
         self._variable = ""  # the analyst's, in which the walk is
         self._words: set[str] = set()  # the names and texts that the analyst's code has at hand
         self._holders: dict[int, tuple[str, Mapping[str, Any]]] = {}  # their entries count if that code may name them
+        self.holds_loose_result = False  # of a job that has a loose identity
         self._taken: set[tuple[int, str]] = set()  # of those entries
         self._written: dict[str, str] = {}  # for each path that a function assigns to, the variable's name
         self._rows: dict[str, tuple[str, Any, list]] = {}  # the Zarr arrays that are used by rows: how each row is
@@ -346,6 +392,7 @@ class Digest:
             digest = self._joined(digest, self._arrays_read_by_rows())
             self._refuse_updates_in_place()
             self._count_files_open_for_both()
+            self.unshared |= {name: self._joined("", sorted(digests)) for name, digests in self._held.items()}
             if self._listed and self._may_list:
                 self.unshared[_ORDER_OF_STORE] = self._joined("", self._unordered(self._listed))
             return digest
@@ -354,6 +401,19 @@ class Digest:
                            "inside the callback, or name it in job.leave_out_of_fingerprint") from None
         finally:
             sys.setrecursionlimit(limit)
+
+    def cached_results(self) -> dict[str, str | list]:
+        """By a name for messages, the digests of what the script has left in the caches of the functions that were met.
+        A callback that gets one of those does not look up again what it was made from."""
+        digest, found = Digest(self.left_out), {}
+        for cached in self._cached:
+            makes_folders = "mkdtemp" in cached.__wrapped__.__code__.co_names
+            for key, value in itertools.islice(_results_in(cached), _MAX_COMPARED_RESULTS):
+                with contextlib.suppress(BadInput):  # it may be only for the script
+                    if not _is_start_time(value):
+                        found[f"{cached.__module__}.{cached.__qualname__} ({digest.of(key)})"] = (
+                            makes_folders and describe_new_folder(value)) or digest.of(value)
+        return found
 
     def _count_files_open_for_both(self) -> None:
         """A worker cannot write to such a file, so it is input if the analyst's code has a way to read it."""
@@ -383,7 +443,7 @@ class Digest:
                 continue
             for read, (written, name) in itertools.product(_identity.paths_of(array), self._written.items()):
                 if (read := os.path.abspath(read)) == written or (
-                        _place_to_write(array) and read.startswith(written + os.sep)):
+                        place_to_write(array) and read.startswith(written + os.sep)):
                     raise BadInput(
                         f"the job both reads and assigns to `{name}` ({read}), but after a failure a callback runs "
                         "again, and would read what it had written. Write to another array, in a variable of its "
@@ -464,7 +524,7 @@ class Digest:
             about += [type(array), Lookup(getattr(array, "__dict__", {}))]
         # A mapped file may be larger than memory. But the time of one that the script has filled says nothing.
         if (paths := _identity.paths_of(array)) and not (array.flags.writeable and (
-                not _place_to_write(array) or _identity.is_recent(min(paths)))):
+                not place_to_write(array) or _identity.is_recent(min(paths)))):
             self.arrays.append(array)
             owner = array
             while isinstance(owner.base, np.ndarray):
@@ -489,6 +549,8 @@ class Digest:
             return [value.__qualname__, value.__self__, _code.version_of(value.__module__)]
         if isinstance(value, FunctionType):
             return self._parts_of_function(value)
+        if isinstance(value, np.ufunc) and value.__name__.endswith(" (vectorized)"):
+            return [value.nin, value.nout, value.identity, _functions_in(value)]
         if value is random:
             return [random.seed.__self__]
         if isinstance(value, type) and is_analysts(value.__module__):
@@ -556,7 +618,7 @@ class Digest:
                 used[name] = self._lookups.setdefault(id(value), (value, Lookup(value)))[1]
             elif "xarray.Dataset" in _kinds(type(value)) and _only_looks_up(value, uses, code):
                 used[name] = self._parts_of_xarray(value, is_ordered=False)
-            elif place := _place_to_write(value):
+            elif place := place_to_write(value):
                 used[name] = self._as_read(name, value, place, code)
                 if used[name] is value and _is_only_filled(value, _helpers.uses_of(name, code, variables)):
                     used[name] = value.shape, str(value.dtype)
@@ -657,6 +719,11 @@ class Digest:
             return [value.fget if isinstance(value, property) else value.__func__]
         if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()) and (
                 not isinstance(value, functools.partial)):
+            self._count_in_resumes([(name, one) for name, one in sorted(vars(value).items()) if name[0] != "_" and (
+                _is_setting(one, depth=3) or isinstance(one, (np.ndarray, np.generic))) and not _is_start_time(one)])
+            if "functools._lru_cache_wrapper" in kinds and type(value.__wrapped__) is FunctionType and (
+                    is_analysts(str(value.__module__))):
+                self._cached.append(value)
             return [value.__wrapped__]  # as by Numba or functools.cache
         if _package(value) == __package__ or "blockwork.Job" in kinds:
             return self._parts_of_our_own(value)
@@ -672,7 +739,11 @@ class Digest:
             self.temporary[self._variable + "'" * earlier] = os.path.abspath(value.name)
         if "multiprocessing.SynchronizedBase" not in kinds and (
                 kinds & _MEANS or {kind.partition(".")[0].lstrip("_") for kind in kinds} & _code.PACKAGES_OF_MEANS):
+            self._count_in_resumes([one for one in _content_of_means(value, kinds)
+                                    if type(one) is not _Named or one.name not in self.left_out])
             return []
+        if "_ctypes.CFuncPtr" in kinds and not hasattr(value, "__name__"):
+            return _functions_in(value)
         if kinds & _COMPILED_FUNCTIONS or "ctypes.CDLL" in kinds:
             return [getattr(value, "__name__", None) if callable(value) else None]
         if "multiprocessing.SynchronizedBase" in kinds:
@@ -686,6 +757,11 @@ class Digest:
         if isinstance(value, weakref.ref):
             return [value()]
         return self._parts_of_pickle(value)
+
+    def _count_in_resumes(self, parts: list[Any]) -> None:
+        """Machines may differ in these, as in the folder of their own copy of the input."""
+        if parts:
+            self._held.setdefault(f"what `{self._variable or 'a callback'}` holds", []).append(self._joined("", parts))
 
     def _cannot_compare(self, value: Any) -> Iterable[Any]:
         what = f"a {_package(value)}.{type(value).__name__}".replace("builtins.", "")
@@ -720,7 +796,8 @@ class Digest:
         if "blockwork.Merged" in kinds:
             return [value._index]
         if "blockwork.Result" in kinds:
-            return [value._grid, value._identity]
+            self.holds_loose_result |= bool(value._fingerprint)
+            return [value._grid, _identity.is_loose() and value._fingerprint or value._identity]
         if kinds & {"blockwork.Job", "blockwork.Answer"}:
             return [Lookup((name, one) for name, one in vars(value).items() if name[0] != "_")]
         return [value._description] if "blockwork.Table" in kinds else self._parts_of_pickle(value)

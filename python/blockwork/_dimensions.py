@@ -1,6 +1,7 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
 import datetime
+import posixpath
 from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from ._datasets import Variable, exact_dates
 from ._errors import BadInput
+from ._fields import unmasked
 
 _REORDERED = ("two variables have the same {} in different orders: call v.reindex_like(u) or v.sortby(...) "
               "before the job")
@@ -25,12 +27,30 @@ def names_of(source: Any) -> tuple[Hashable, ...] | None:
     return tuple(names) if isinstance(names, (tuple, list)) and None not in names else None
 
 
+def is_time(field: Any, dim: Hashable) -> bool:
+    return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
+
+
 def labels_of(field: Any, dim: Hashable) -> Any:
     """None if it has no coordinate there. A variable of `bw.open` has none along a dimension that was cut."""
     if not isinstance(field, Variable):
         return field.indexes[dim] if dim in getattr(field, "xindexes", ()) else None
     labels = field._labels[dim]() if dim in field._labels else None
     return labels if labels is not None and len(labels) == field.sizes[dim] else None
+
+
+def stored_labels(array: Any, dim: str) -> np.ndarray | None:
+    """The numbers that the file of a variable of netCDF4 or Zarr has as its coordinate there, if any."""
+    if type(array).__module__.startswith("zarr"):
+        import zarr
+
+        try:
+            axis = zarr.open_array(array.store, path=posixpath.join(posixpath.dirname(array.path), dim), mode="r")
+        except (FileNotFoundError, ValueError):
+            return None
+    else:
+        axis = array.group().variables.get(dim) if hasattr(type(array), "group") else None
+    return unmasked(axis[:]) if names_of(axis) == (dim,) and np.dtype(axis.dtype).kind in "fiu" else None
 
 
 def is_same_coordinate(a: Any, b: Any) -> bool:
@@ -54,7 +74,7 @@ def is_same_coordinate(a: Any, b: Any) -> bool:
     return np.array_equal(a.astype("f4"), b.astype("f4"), equal_nan=True)
 
 
-def _is_reordered(a: Any, b: Any) -> bool:
+def is_reordered(a: Any, b: Any) -> bool:
     """Other values may be meant, such as a later day. The same in another order hardly are."""
     if len(a) != len(b) or is_same_coordinate(a, b):
         return False
@@ -82,7 +102,7 @@ def _runs_against(labels: Any, part: Any) -> bool:
     shares_seconds = text is not dates and dates.is_unique and not part.is_unique
     if shares_seconds and labels.is_monotonic_increasing and part.isin(labels).all():
         return not dates.is_monotonic_increasing  # the text does not show their order within a second
-    return labels.nlevels == part.nlevels and _is_reordered(labels[labels.isin(part)], part)
+    return labels.nlevels == part.nlevels and is_reordered(labels[labels.isin(part)], part)
 
 
 def _labels_key(source: Any, name: Hashable) -> Any:
@@ -102,7 +122,7 @@ def joined_lessons(earlier: tuple[dict, dict], later: tuple[dict, dict]) -> tupl
         raise BadInput("blocks began with variables whose dimensions are in different orders, so some have transposed "
                        "the grid: name its axes, as in bw.Job(..., dims=('y', 'x'))")
     for name in earlier[1].keys() & later[1].keys():
-        if _is_reordered(earlier[1][name], later[1][name]):
+        if is_reordered(earlier[1][name], later[1][name]):
             raise BadInput(_REORDERED.format(name))
     return later[0] | earlier[0], later[1] | earlier[1]
 
@@ -294,5 +314,5 @@ class Dimensions:
         for name in labelled.keys() & set(names_of(source) or ()):
             if source is labelled[name] or (theirs := self._labels(source, name)) is None:
                 continue
-            if (ours := self._labels(labelled[name], name)) is not None and _is_reordered(ours, theirs):
+            if (ours := self._labels(labelled[name], name)) is not None and is_reordered(ours, theirs):
                 raise ValueError(_REORDERED.format(name))

@@ -30,6 +30,8 @@ def unmasked(cells: Any) -> np.ndarray:
     Masked integers become floats, whether or not a cell is masked, so that all blocks have one type. Those that would
     be rounded stay integers if no cell is masked, and are otherwise refused.
     """
+    if type(cells).__module__.startswith("xarray.") and hasattr(type(cells), "data") and cells.chunks is not None:
+        cells = cells.data
     if hasattr(cells, "dask"):  # its chunks may be masked
         cells = cells.compute()
     if not isinstance(cells, np.ma.MaskedArray):

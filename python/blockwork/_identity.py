@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import contextvars
+import io
 import os
 import sys
 import time
@@ -13,10 +14,14 @@ from typing import Any
 
 import numpy as np
 
-from . import _code
+from . import _code, _engine, _graphs
 from ._errors import BadInput
 
 _CHECKSUM_PART_BYTES = 16 << 20
+
+# This process's own copies of objects in a store. Nobody changes one, and its inode is new in each launch, so it
+# is not watched. It counts by its name, its size and its time, which stands for the object's version.
+downloads: set[str] = set()
 
 
 def _code_files() -> Iterator[Path]:
@@ -63,9 +68,8 @@ def is_recent(path: str) -> bool:
 def stacks_under(lazy: Any) -> Iterator[list[Any]]:
     """For each array that xarray has opened, its wrappers from the outermost on, and then the array."""
     if hasattr(lazy, "dask"):
-        for name, layer in lazy.dask.layers.items():
-            for opened in layer.values() if name.startswith("original-") else ():
-                yield from stacks_under(opened)
+        for opened in _graphs.arrays_under(lazy):
+            yield from stacks_under(opened)
         return
     stack = [lazy]
     while hasattr(stack[-1], "array"):
@@ -93,6 +97,9 @@ def paths_of_leaf(lazy: Any) -> Iterator[str]:
         yield os.path.join(root, zarr_array.path)
     elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str) and os.path.exists(file):
         yield file
+    elif arguments := getattr(getattr(getattr(lazy, "datastore", None), "_manager", None), "_args", None):
+        if isinstance(file := getattr(arguments[0], "raw", arguments[0]), io.FileIO) and not file.closed:
+            yield from filter(os.path.isfile, [os.readlink(f"/proc/self/fd/{file.fileno()}")])
 
 
 def paths_of(source: Any) -> set[str]:
@@ -112,14 +119,22 @@ def is_url(path: Any) -> bool:
     return isinstance(path, str) and path.startswith(("s3://", "http://", "https://"))
 
 
+def normalised(path: str | os.PathLike) -> str:
+    """Like `abspath`, except that `..` after a link leads where it does for the system."""
+    head, up, tail = f"/{os.fspath(path)}/".rpartition("/../")
+    if up and (real := os.path.realpath(above := (head + up)[1:])) != os.path.realpath(os.path.abspath(above)):
+        return os.path.normpath(f"{real.rstrip('/')}/{tail}")
+    return os.path.abspath(path)
+
+
 def absolute(path: str | os.PathLike) -> str:
-    return os.fspath(path) if is_url(path) else os.path.abspath(os.path.expanduser(path))
+    return os.fspath(path) if is_url(path) else normalised(os.path.expanduser(path))
 
 
 def input_files(sources: Iterable[Any], without: Iterable[str] = ()) -> list[str]:
     """The files and folders behind paths and arrays, of which one in memory has none. An array's are left out
     if they are in `without`, or are the Zarr store around one of those."""
-    covered = {each for path in without for each in (path, os.path.dirname(path))}
+    covered = {each for path in without for each in (path, os.path.dirname(path))} | downloads
     paths = {path for source in sources for path in map(absolute, paths_of(source))
              if path not in covered or isinstance(source, (str, os.PathLike))}
     return sorted(paths)
@@ -196,6 +211,24 @@ def times_left_to(files: UntimedFiles | None) -> Iterator[None]:
         _untimed.reset(token)
 
 
+_earlier_outputs: contextvars.ContextVar[set[int] | None] = contextvars.ContextVar("earlier_outputs", default=None)
+
+
+@contextlib.contextmanager
+def loosely(earlier_outputs: set[int]) -> Iterator[None]:
+    """For a job's loose identity, which names these outputs of the program by their numbers alone. A resume may
+    write them again with another time and size, and the engine compares what they hold."""
+    token = _earlier_outputs.set(earlier_outputs)
+    try:
+        yield
+    finally:
+        _earlier_outputs.reset(token)
+
+
+def is_loose() -> bool:
+    return _earlier_outputs.get() is not None
+
+
 def _name_of(path: str) -> str:
     return path.partition("?")[0] if "://" in path else os.path.basename(path.rstrip("/"))
 
@@ -203,9 +236,14 @@ def _name_of(path: str) -> str:
 def origin(files: Iterable[tuple[str, int, int]], array: str = "") -> list[tuple[str, int, int]]:
     """Which files an array comes from, given each one's path, size and time. A machine may have its copies in a
     folder of its own. In a Zarr store, the size and time are those of the document of `array`."""
-    untimed = _untimed.get()
-    return [untimed.name(array, path, *stamp) if untimed and "://" not in path else (_name_of(path), *stamp)
-            for path, *stamp in files]
+    untimed, outputs = _untimed.get(), _earlier_outputs.get()
+
+    def name(path: str, *stamp: int) -> tuple[str, int, int]:
+        if outputs and (number := _engine.numbers_of_earlier_outputs([path])[0]) in outputs:
+            return _name_of(path), -1, number
+        return untimed.name(array, path, *stamp) if untimed and "://" not in path else (_name_of(path), *stamp)
+
+    return [name(*file) for file in files]
 
 
 def origin_of(array: Any) -> list[tuple[str, int, int]]:

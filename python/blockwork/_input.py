@@ -8,9 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from . import _absent_chunks, _engine, _fields, _identity
+from . import _absent_chunks, _chunk_reads, _engine, _fields, _identity
 from ._datasets import Dataset, Variable
-from ._digest import Digest, cells_of
+from ._declared_paths import DeclaredPaths
+from ._digest import Digest, cells_of, place_to_write
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._lazy import Corner, View
@@ -30,13 +31,30 @@ def files_to_watch(declared: Sequence[Any], without: Iterable[str] = ()) -> list
                                  without)
 
 
+def _lazy_among(values: Iterable[Any], arrays: Sequence[Any]) -> list[Any]:
+    """Those of xarray and Dask, and those that are among `arrays`."""
+    known, kinds = set(map(id, arrays)), {"xarray.core.dataarray", "xarray.core.dataset", "dask.array.core"}
+    return [one for one in values if id(one) in known or (
+        str(type(one).__module__) in kinds and type(one).__name__ in ("DataArray", "Dataset", "Array"))]
+
+
+def _files_with_coordinates(lazy: Sequence[Any]) -> list[str]:
+    return files_to_watch([*lazy, *(axis for one in lazy if type(one).__module__.startswith("xarray.core.")
+                                    for axis in one.coords.values())])
+
+
 class Input:
     """Reads for the blocks of one grid."""
 
     def __init__(self) -> None:
         self._files = Files()
+        self.task_files = self._files.of_tasks
+        self.declared_paths = DeclaredPaths(self.task_files)
         self.listed: set[str] = set()  # with all the Zarr arrays that the engine has listed for the latest run
         self.chunks: dict[str, set[str]] = {}  # of the other local ones
+        self._unchecked: set[str] = set()  # the files and stores of that run that their own libraries read
+        self.read_only: _chunk_reads.Stamps = {}  # of those, the Zarr arrays that are watched chunk by chunk
+        self.writable: set[str] = set()
 
     def prepare(self, declared: Sequence[Any], named: Iterable[Any], digest: Digest) -> None:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
@@ -50,13 +68,15 @@ class Input:
                     if (view := self._files.view_of(variable)) and (known := view.fingerprint()) is not None:
                         digest.assume(cells_of(variable), known)
 
-    def rereadable(self, declared: Sequence[Any], others: Sequence[Any]) -> tuple[Any, list]:
+    def rereadable(self, declared: Sequence[Any], others: Sequence[Any], named_by_load: Sequence[Any],
+                   named_later: Sequence[Any]) -> tuple[Any, list]:
         """The engine's Rereadable, and the sizes and times of the files that only `others` read.
 
-        Those are all the input that the job can reach. They count even if the job is not re-readable.
+        Those are all the input that the job can reach. They count even if the job is not re-readable. If it is,
+        the last two have what its callbacks can reach.
         """
         stored = {path: variable for source in declared
-                  for path, variable in self._files.stored_under(source).items()}
+                  for path, variable in self._files.stored_under(source).items() if path not in _identity.downloads}
         own = [source._raw for source in declared if isinstance(source, (Variable, Dataset))]
         paths = files_to_watch(declared, without=stored)
         if urls := list(filter(_identity.is_url, paths)):
@@ -67,11 +87,44 @@ class Input:
         more = [one._raw.rereadable() for one in others if isinstance(one, (Variable, Dataset))]
         stamps = _engine.stamps_of(more_paths)
         parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
-        rereadable = _engine.Rereadable(paths + more_paths, parts + more)
+        self._unchecked = {*paths, *more_paths}
+        self.declared_paths.prepare(declared, filter(None, map(place_to_write, [*others, *named_later])))
+        self._choose_chunks_to_watch(others, set(more_paths), named_later)
+        unloaded = self.read_only.keys() - _files_with_coordinates(
+            _lazy_among(named_by_load, others) if self.read_only else [])
+        rereadable = _engine.Rereadable([path for path in paths + more_paths if path not in unloaded],
+                                        [*parts, *more, _engine.Rereadable.checked_by_python(sorted(unloaded))])
         self.listed = {path for part in parts + more for path in part.paths()}
         self.listed |= self._files.list_chunks(others, without=self.listed)
         self.chunks = _absent_chunks.chunks_under(paths + more_paths, without=self.listed)
         return rereadable, [stamps, *(one.stamps() for one in more)]
+
+    def may_read_unchecked(self, values: Iterable[Any], arrays: Sequence[Any]) -> bool:
+        """Whether any of `values` is an array of the input that the engine does not read itself.
+
+        One that is open for writing does not count, since a callback may hand it on to be written. Nor
+        does one that is watched chunk by chunk.
+        """
+        lazy = _lazy_among(values, [one for one in arrays if not place_to_write(one)])
+        return bool(unchecked := self._unchecked - self.read_only.keys()) and not unchecked.isdisjoint(
+            files_to_watch(lazy))
+
+    def _choose_chunks_to_watch(self, arrays: Sequence[Any], undeclared: set[str], named: Sequence[Any]) -> None:
+        """Of the Zarr arrays that may as well be the job's output: those that xarray has opened and `load` was not
+        told of, and those that are open for writing or are reached through a group."""
+        read_only, writable = ({_chunk_reads.folder_of(one) for one in arrays if bool(place_to_write(one)) == flag}
+                               for flag in (False, True))
+        if folders := undeclared & read_only:
+            folders.intersection_update(_files_with_coordinates(
+                [one for one in _lazy_among(named, ()) if type(one).__name__ != "Array"]))
+        self.read_only = _chunk_reads.stamps_under(sorted(folders))
+        above = tuple(f"{folder}/" for one in named if (folder := _chunk_reads.folder_of(one)) and (
+            place_to_write(one) or type(one).__name__ == "Group"))
+        self.writable = {path for path in self._unchecked if f"{path}/".startswith(above)} | (folders & writable)
+
+    def may_be_filled(self) -> set[str]:
+        """What is watched file by file, since the job may write to it too."""
+        return {*self.writable, *self.read_only, *self.declared_paths.roots}
 
     def check_computed(self) -> None:
         self._files.check_computed()

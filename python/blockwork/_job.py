@@ -8,8 +8,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_absent_chunks, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node, _notebook,
-               _options, _pickling, _remote, _seeds, _settings, _sources, _state)
+from . import (_absent_chunks, _chunk_reads, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node,
+               _notebook, _options, _pickling, _remote, _seeds, _settings, _sources, _state, _task_files)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -81,6 +81,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         self._unused_scopes = 0
         self._compares_dimensions = False
         self._checks_remote = False  # whether the plan ends in the check of remote input
+        self._checks_task_files = False  # likewise, of the files that tasks of Dask open
+        self._has_tasks = False  # whether any such task may run
+        self._checks_files = False  # whether it checks those that xarray and the like read after loading
+        self._make: Any = None  # what `load` was given
 
     @classmethod
     def like(cls, source: Any, blocks: Mapping[str, int] | None = None,
@@ -203,7 +207,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self.grid._dimensions.declare(variable)
         # A state that is a view of the script's own array would change the input of a replay.
         self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), is_rereadable)
-        self._is_rereadable = is_rereadable
+        self._is_rereadable, self._make = is_rereadable, source
         return source
 
     def each(self, work: Callback) -> Callback:
@@ -446,15 +450,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         reachable = self._variables.reachable()
-        untimed = _identity.UntimedFiles() if self._is_rereadable else None
-        digest, values = self._digest(inputs, named, untimed)
-        if untimed and not untimed.are_told_apart():
-            digest, values = self._digest(inputs, named, untimed := None)
+        digest, values, untimed = self._digest(inputs, named, self._is_rereadable)
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays, *self._named_by_load_and_later())
+        loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         with _seeds.global_state() as state:
             self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if state is not None and "np.random" not in self._left_out:  # libraries draw from it unseen
             digest.unshared["the state of NumPy's global generator"] = digest_of(state)
-        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays)
+        if not loose_values and not self._is_rereadable and any(stamps):
+            loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
         times = [numbers[1::3] for numbers in stamps], untimed and untimed.times()
         if self._is_rereadable:  # the engine then compares times and versions, and can tell a restored file
             stamps = [[numbers[0::3] for numbers in stamps], untimed and untimed.places_in(rereadable.paths())]
@@ -462,26 +466,43 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         remote = _remote.RemoteInput(digest.arrays, set(rereadable.paths()), self.grid._input.etag_of)
         live = _forking.live_objects(self._variables.functions(), [*inputs, *named], [*digest.arrays, *digest.others])
         self._compare_dimensions_in_last_step(reachable)
+        self._check_files_after_loading(digest.arrays)
         with remote:
             self.grid._input.check_computed()  # from here on, the job watches its input
             self._check_in_last_step(remote)
-            identity = repr((_identity.hash_of_code(), values, stamps, remote.stamps, self._identity,
-                             _identity.seed_of_hash(named)))
+            rest = _identity.hash_of_code(), remote.stamps, self._identity, _identity.seed_of_hash(named)
+            identity = repr((values, stamps, rest))
+            loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             dependencies = Dependencies(digest.unshared, digest.uncompared, rereadable.paths(), digest.imported,
-                                        self._left_out, _settings.digests(self._left_out), digest.temporary)
+                                        self._left_out, _settings.digests(self._left_out), digest.temporary,
+                                        digest.cached_results())
+            self._has_tasks = any(map(_task_files.may_open_files, [*inputs, *self._loaded, *reachable]))
+            if self._has_tasks or self.grid._input.may_be_filled():
+                self._check_task_files_in_last_step(dependencies, run_options.check)
             if dependencies.uncompared:
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
                      "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")
             with _explaining_refusals():
-                return self._launch(run_options, identity, times, rereadable, dependencies, remote, live, finish)
+                return self._launch(run_options, identity, loose, times, rereadable, dependencies, remote, live, finish)
 
     def _digest(self, inputs: list[Any], named: Iterable[Any],
-                untimed: _identity.UntimedFiles | None) -> tuple[Digest, str]:
-        with _identity.times_left_to(untimed):
+                is_untimed: bool) -> tuple[Digest, str, _identity.UntimedFiles | None]:
+        with _identity.times_left_to(untimed := _identity.UntimedFiles() if is_untimed else None):
             self.grid._input.prepare(inputs, [*named, *self._loaded], digest := Digest(self._left_out))
-            return digest, digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
-                                      if not isinstance(one, (str, os.PathLike))],
-                                     self._variables.callbacks, self._calls, self.grid._dimensions.declared)
+            values = digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
+                                if not isinstance(one, (str, os.PathLike))],
+                               self._variables.callbacks, self._calls, self.grid._dimensions.declared)
+        return self._digest(inputs, named, False) if untimed and not untimed.are_told_apart() else (
+            digest, values, untimed)
+
+    def _loose_digest(self, inputs: list[Any], named: Iterable[Any], digest: Digest, paths: list[str]) -> Any:
+        """None unless the job depends on an output of an earlier one. See `_identity.loosely`."""
+        numbers = _engine.numbers_of_earlier_outputs(paths)
+        if not any(numbers) and not digest.holds_loose_result:
+            return None
+        with _identity.loosely(set(numbers) - {0}):
+            _, values, untimed = self._digest(inputs, named, True)
+        return values, numbers, untimed and untimed.places_in(paths)
 
     def _compare_dimensions_in_last_step(self, reachable: list[Any]) -> None:
         """Each worker learns the order of the axes, and of their coordinates, from the first variable that it reads."""
@@ -490,6 +511,22 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._compares_dimensions = True
             self._plan.name_steps("check dimensions")
             self._plan.merge(lambda state, lent: dimensions.lessons(), joined_lessons, _merging.hints(()))
+
+    def _named_by_load_and_later(self) -> tuple[list[Any], list[Any]]:
+        """Nothing for a job that is not re-readable, whose input is not watched."""
+        if not self._is_rereadable:
+            return [], []
+        (of_load := Variables(self.grid)).callbacks.append(self._make)
+        return of_load.reachable(), self._variables.reachable(without=self._make)
+
+    def _check_files_after_loading(self, arrays: Sequence[Any]) -> None:
+        """Any callback may call `block.read`. But the engine looks again at the files that it does not read itself,
+        before each commit and at the end, only if the plan has a step that reads."""
+        if not self._checks_files and self.grid._input.may_read_unchecked(
+                self._variables.reachable(without=self._make), arrays):
+            self._checks_files = True
+            self._plan.name_steps("check input")
+            self._plan.read(lambda state, lent: state)
 
     def _check_in_last_step(self, remote: _remote.RemoteInput) -> None:
         """Outputs are published as soon as the plan has run. The merge waits until every block has read its input."""
@@ -505,15 +542,56 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._plan.close_when(self._plan.open_when(is_changed))
         self._remote = remote
 
-    def _launch(self, run_options: Any, identity: str, times: Any, rereadable: Any, dependencies: Dependencies,
-                remote: _remote.RemoteInput, live: list[Any], finish: Callable[[Result], None] | None) -> Result:
-        results = []
+    def _check_task_files_in_last_step(self, dependencies: Dependencies, is_check: bool) -> None:
+        """Each host knows only what its own workers have opened. An error on one alone would be blamed on that
+        machine, and its blocks given to another. So all learn of a change before any raises it."""
+        def has_read(state: Any, lent: Any) -> list[tuple[int, str]]:
+            """Gives the folders that this worker has written to, since another host may only read them."""
+            self._changed_task_file = None
+            return files.filled_among(self._may_be_filled)
+
+        def look(state: Any, lent: Any) -> str:
+            filled = all_have_read._value(self.grid, lent, False)
+            if self._changed_task_file is None:  # once in each worker
+                files.learn_filled(filled)
+                self._changed_task_file = files.find_change(self._may_be_input)
+            return self._changed_task_file
+
+        def learn(state: Any, lent: Any) -> str:
+            if path := found._value(self.grid, lent, False):
+                files.note_changed(path)
+                self._changed_task_file = path
+            return path
+
+        def refuse(lent: Any) -> bool:
+            _task_files.refuse_if_changed(PlanContext(self.grid, lent).get(known))
+            return False
+
+        files = self.grid._input.task_files
+        if not self._checks_task_files:  # a job may be run again
+            self._checks_task_files = True
+            self._plan.name_steps("check input")
+            all_have_read, found, known = (
+                Merged(self.grid, self._plan.merge(value_of, combine, _merging.hints(())))
+                for value_of, combine in ((has_read, lambda a, b: sorted({*a, *b})), (look, max), (learn, max)))
+            self._plan.close_when(self._plan.open_when(refuse))
+        self._may_be_input, self._changed_task_file = dependencies.may_be_input, None
+        # A check compares each block's value between placements. It runs on one host, whose workers share a log.
+        self._may_be_filled = () if is_check else self.grid._input.may_be_filled()
+
+    def _launch(self, run_options: Any, identity: str, loose: Any, times: Any, rereadable: Any,
+                dependencies: Dependencies, remote: _remote.RemoteInput, live: list[Any],
+                finish: Callable[[Result], None] | None) -> Result:
+        results, files = [], self.grid._input.task_files
         of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
         run_options.finish_may_change_outputs = finish is not None
 
+        def result_from(raw: Any) -> Result:
+            return Result(self.grid, raw, of_result, loose.fingerprint if loose else b"")
+
         def deliver(raw: Any) -> dict[str, Any]:
             remote.check_unchanged()
-            results.append(result := Result(self.grid, raw, of_result))
+            results.append(result := result_from(raw))
             if finish is not None:
                 finish(result)
             _forking.flush_streams()
@@ -526,16 +604,23 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             _state.save_with_states(self.grid._dimensions.axis_of)
             _state.check_before_saving(dependencies.before_saving)
             dependencies.start_worker()
+            if log:
+                files.start_worker(log, dependencies.read_open_log, dependencies.launched_ns, self._has_tasks)
+            self.grid._input.declared_paths.start_worker(dependencies.read_open_log)
+            _chunk_reads.start_worker(self.grid._input.read_only, self.grid._input.writable, files)
 
         _forking.flush_streams()
         meanwhile = None if run_options.check else self._meanwhile  # a check forks several times
-        with _notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background:
+        with (_task_files.new_log() if self._checks_task_files else contextlib.nullcontext() as log,
+              _notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background):
             raw = self._plan.run(run_options, identity, rereadable, dependencies, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
-                                 bar.show if _notebook.is_in_notebook() else None)
-        if not results:
-            remote.check_unchanged()
-        return results[0] if results else Result(self.grid, raw, of_result)
+                                 bar.show if _notebook.is_in_notebook() else None, loose)
+        # What `finish` was given here may have been declared void meanwhile, and computed again.
+        if results and results[-1]._result.has_values_of(raw):
+            return results[-1]
+        remote.check_unchanged()
+        return result_from(raw)
 
     def _source(self, cells: Any, note_type: Callable[[np.dtype], None] = lambda dtype: None,
                 unordered_axes: Sequence[int] = (), answers_block: bool = False) -> Any:
@@ -569,7 +654,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
     def _seeded(self, callback: Callable, others: int) -> Callable:
         """Every function of the analyst's that runs for a block is called through this; see `with_block`."""
         self._variables.check(callback)
-        return _absent_chunks.checked(self._generators.seeded(with_block(callback, self.grid, others)))
+        return self.grid._input.declared_paths.checked(
+            _absent_chunks.checked(self._generators.seeded(with_block(callback, self.grid, others))))
 
     def _combiner(self, combine: Callable) -> Callable:
         self._variables.check(combine)

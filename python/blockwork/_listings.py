@@ -49,11 +49,14 @@ def describe(path: str, began_ns: int) -> dict[str, list]:
         for series, names in _names_by_series(path).items()}
 
 
-def is_same(path: str, then: dict[str, list], holds_output: bool, written: Container[str]) -> bool:
-    """Among output, only an old series that the job does not add to is taken for input. `written` has series."""
+def is_same(path: str, then: dict[str, list], holds_output: bool, written: Container[str], is_written_in: bool) -> bool:
+    """Among output, only an old series that the job does not add to is taken for input. `written` has series, in
+    which the folders L2 and L3 are alike, so `is_written_in` says whether the job has written in this very one."""
     now = {series: _hash_of(names) for series, names in _names_by_series(path).items()}
     folder = series_of(os.path.dirname(path))
     outputs = {series for series in now.keys() | then.keys() if os.path.join(folder, series) in written}
+    if not is_written_in:
+        outputs -= {series for series, (_, is_old) in then.items() if is_old}
     if holds_output or outputs:
         return all(now.get(series) == names for series, (names, is_old) in then.items()
                    if is_old and series not in outputs)

@@ -6,9 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from . import _fields, _input, _outputs, _sources
+from . import _fields, _input, _maps, _outputs, _sources
 from ._datasets import Variable
-from ._dimensions import is_same_coordinate, labels_of
+from ._dimensions import is_reordered, is_same_coordinate, labels_of, names_of, stored_labels
 from ._errors import BadInput
 from ._packing import has_unmasked_land
 
@@ -54,6 +54,60 @@ def _checked(field: Any, name: str) -> Any:
     return field
 
 
+def _is_bare(given: Any, checked: Any, is_beside_file: bool) -> bool:
+    """Whether xarray has made up the names of its dimensions, as for an array of NumPy, Dask, netCDF4 or Zarr.
+
+    Those that it made up for a DataArray are kept, unless they would have to match the names in a file.
+    """
+    is_made_up = checked.dims == tuple(f"dim_{axis}" for axis in range(len(checked.dims)))
+    may_be_renamed = not isinstance(getattr(given, "dims", None), tuple) or (
+        is_beside_file and hasattr(checked, "rename"))
+    return bool(checked.dims) and is_made_up and may_be_renamed
+
+
+def _named(given: Mapping[str, Any]) -> dict[str, Any]:
+    """The fields, once checked. An array keeps the names that its file has. One without any is matched to the last
+    axes of the others, as in NumPy."""
+    fields = {name: _checked(field, name) for name, field in given.items()}
+    stored = {name: dims for name, field in given.items()
+              if _has_stored_names(field) and (dims := names_of(field)) and len(set(dims)) == len(dims)}
+    bare = [name for name in fields if _is_bare(given[name], fields[name], is_beside_file=bool(stored))]
+    unnamed = [name for name in bare if name not in stored]
+    if unnamed and any(not str(dim).startswith("dim_") for field in fields.values() for dim in field.dims):
+        raise BadInput(f"{unnamed[0]} is a NumPy array or the like, but fields are matched by the names of their "
+                       "dimensions: pass a DataArray, such as other.copy(data=array)")
+    widest = max(fields, key=lambda name: (len(fields[name].dims), name not in unnamed))
+    grid = stored.get(widest, fields[widest].dims)
+    if widest in unnamed and stored:
+        raise BadInput(f"{widest} has no names for its dimensions, but {next(iter(stored))} has: pass a DataArray")
+    for name in bare:
+        dims = stored.get(name) or grid[-fields[name].ndim:]
+        if widest in stored and len(dims) == len(grid) and all(a == b or (a not in grid and b not in dims)
+                                                               for a, b in zip(dims, grid)):
+            dims = grid  # as in `block.read`, "x" and "x_face" stand for one axis
+        fields[name] = fields[name].rename({old: new for old, new in zip(fields[name].dims, dims) if old != new})
+    return fields
+
+
+def _has_stored_names(given: Any) -> bool:
+    return type(given).__module__.startswith(("netCDF4", "zarr")) and names_of(given) is not None
+
+
+def _labels_as_given(given: Any, named: Any, dim: Hashable) -> Any:
+    if _has_stored_names(given):
+        return stored_labels(given, names_of(given)[named.dims.index(dim)])
+    return labels_of(named, dim)
+
+
+def _are_dates_against(labels: Any, numbers: np.ndarray) -> bool:
+    """The numbers that a file has for its dates rise with them."""
+    labels = np.asarray(labels)
+    if len(labels) < 2 or not (labels.dtype.kind in "Mm" or hasattr(labels[0], "calendar")):
+        return False
+    return any((dates[1:] > dates[:-1]).all() and (own[1:] < own[:-1]).all()
+               for dates, own in ((labels, numbers), (labels[::-1], numbers[::-1])))
+
+
 class Fields(Mapping[str, Any]):
     """Fields that are known to match, and the grid to which they broadcast.
 
@@ -62,11 +116,7 @@ class Fields(Mapping[str, Any]):
     """
 
     def __init__(self, fields: Mapping[str, Any]) -> None:
-        self._fields = {name: _checked(field, name) for name, field in fields.items()}
-        unnamed = [name for name, field in fields.items() if isinstance(field, np.ndarray) and field.ndim > 0]
-        if unnamed and any(not str(dim).startswith("dim_") for field in self.values() for dim in field.dims):
-            raise BadInput(f"{unnamed[0]} is a NumPy array, but fields are matched by the names of their dimensions: "
-                           "pass a DataArray, such as other.copy(data=array)")
+        self._fields = _named(fields)
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
         self.dims: tuple[Hashable, ...] = tuple(whole[0].dims if whole else sizes)
@@ -76,6 +126,8 @@ class Fields(Mapping[str, Any]):
             raise BadInput(f"a field has 1 to {MAX_DIMS} dimensions, and not {len(self.dims)}: {self.dims}")
         if 0 in self.shape:
             raise BadInput(f"{next(iter(self))} has no cells: its sizes are {self.sizes}")
+        _maps.refuse_other_cells(self)
+        self._check_order_in_files(fields)
         self.reader = _input.Input()
 
     def __getitem__(self, name: str) -> Any:
@@ -101,6 +153,19 @@ class Fields(Mapping[str, Any]):
                         raise BadInput(f"{name} and {other} have different coordinates along {dim}: in xarray, align "
                                        f"them, or call .drop_vars({dim!r}) on one to match their cells by position")
         return {dim: length for dim, (_, length) in sizes.items()}
+
+    def _check_order_in_files(self, given: Mapping[str, Any]) -> None:
+        """A variable of netCDF4 or Zarr cannot drop its coordinates, so it may have others, such as a later day's."""
+        bare = [name for name in self if _has_stored_names(given[name])]
+        for name in bare if len(self) > 1 else ():
+            for dim in self[name].dims:
+                if (own := _labels_as_given(given[name], self[name], dim)) is None:
+                    continue
+                for other in (other for other in self if other != name and dim in self[other].dims):
+                    theirs = _labels_as_given(given[other], self[other], dim)
+                    if theirs is not None and (is_reordered(theirs, own) or _are_dates_against(theirs, own)):
+                        raise BadInput(f"{name} and {other} have their {dim} in different orders: open them with "
+                                       "xarray, and call .reindex_like(other) on one")
 
     def axis(self, dim: Hashable, argument: str = "dim") -> int:
         """Raises BadInput, which names the argument, if there is no such dimension."""

@@ -4,9 +4,12 @@ They go through the hooks in python/open_log/, which append to a file in the wor
 """
 
 import _imp
+import contextlib
 import ctypes
+import functools
 import os
-from collections.abc import Iterator
+import subprocess
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,29 +18,48 @@ _FREE_PAGES = 3  # for fallocate: punch a hole, and keep the size
 
 
 class OpenLog:
-    """Make one in each worker. Raises OSError if the system does not allow it."""
+    """Make one in each worker, and in the script while it computes. Raises OSError if the system does not allow it."""
+
+    is_in_use = False  # the hooks of a process have one log
 
     def __init__(self) -> None:
+        self._library = ctypes.PyDLL(_HOOKS)  # it keeps the GIL, so no thread imports a module meanwhile
         self._file, self._bytes_taken, self._owner = os.memfd_create(f"blockwork-{os.urandom(8).hex()}"), 0, os.getpid()
         path = f"/proc/{self._owner}/fd/{self._file}"
-        os.environ["BLOCKWORK_OPEN_LOG"] = f"{path} {os.readlink(path)}"
-        self._library = ctypes.PyDLL(_HOOKS)  # it keeps the GIL, so no thread imports a module meanwhile
+        variables = {"BLOCKWORK_OPEN_LOG": (name := f"{path} {os.readlink(path)}")}
+        self._library.blockwork_use_log(name.encode())
         self.watch_new_libraries = self._library.blockwork_redirect_opens
         self._fallocate = self._library.fallocate
         self.watch_new_libraries()
-        if not {" ", ":"} & set(_HOOKS):  # which separate the entries
-            _add_to_variable("LD_PRELOAD", _HOOKS)
-            _add_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0")  # or such a program would refuse to start
 
         def create_dynamic(*arguments: Any, plain: Any = _imp.create_dynamic) -> Any:
             module = plain(*arguments)
             self.watch_new_libraries()
             return module
 
-        _imp.create_dynamic = create_dynamic
+        self._undo = contextlib.ExitStack()
+        self._replace(_imp, "create_dynamic", create_dynamic)
+        if not {" ", ":"} & set(_HOOKS):  # which separate the entries
+            variables |= _for_preloading(os.environ)
+            self._replace(subprocess.Popen, "__init__", _preloading_in_other_environments(name))
+        self._undo.callback(_set_variables, {variable: os.environ.get(variable) for variable in variables})
+        _set_variables(variables)
+        OpenLog.is_in_use = True
 
-    def take(self) -> Iterator[tuple[str, str]]:
-        """The new entries: "r" for reading, "w" for writing or "e" for either, and the path."""
+    def _replace(self, owner: Any, name: str, function: Callable[..., Any]) -> None:
+        self._undo.callback(setattr, owner, name, getattr(owner, name))
+        setattr(owner, name, function)
+
+    def close(self) -> None:
+        """The loaded libraries go on calling the hooks, which then only pass each call on."""
+        self._library.blockwork_use_log(None)
+        self._undo.close()
+        os.close(self._file)
+        OpenLog.is_in_use = False
+
+    def take(self) -> Iterator[tuple[str, str, str]]:
+        """The new entries: "r" for reading, "w" for writing or "e" for either; the path; and where that led, if it
+        was read by way of a link."""
         if os.getpid() != self._owner:
             return
         self.watch_new_libraries()
@@ -45,8 +67,35 @@ class OpenLog:
             self._bytes_taken += len(entries) + 1
             self._fallocate(self._file, _FREE_PAGES, ctypes.c_int64(0), ctypes.c_int64(self._bytes_taken))
             for entry in dict.fromkeys(entries.split(b"\0")):
-                yield chr(entry[0]), os.path.abspath(os.fsdecode(entry[1:]))
+                path, _, target = os.fsdecode(entry[1:]).partition("\x01")
+                yield chr(entry[0]), os.path.abspath(path), target
 
 
-def _add_to_variable(name: str, entry: str) -> None:
-    os.environ[name] = ":".join(filter(None, [os.environ.get(name), entry]))
+def _set_variables(values: Mapping[str, str | None]) -> None:
+    for name, value in values.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+
+
+def _for_preloading(environment: Mapping[str, str]) -> dict[str, str]:
+    """Without that option, a program that was built with AddressSanitizer would refuse to start."""
+    return {name: ":".join(filter(None, [environment.get(name), entry]))
+            for name, entry in (("LD_PRELOAD", _HOOKS), ("ASAN_OPTIONS", "verify_asan_link_order=0"))}
+
+
+def _preloading_in_other_environments(log: str) -> Callable[..., None]:
+    """As in `subprocess.run(..., env={"OMP_NUM_THREADS": "1"})`. A copy of the worker's own is left as it is, so
+    removing LD_PRELOAD from that keeps the hooks out of a program."""
+    plain = subprocess.Popen.__init__
+
+    @functools.wraps(plain)
+    def start(*arguments: Any, **keywords: Any) -> None:
+        if keywords.get("env") is not None:
+            given = {os.fsdecode(name): os.fsdecode(value) for name, value in keywords["env"].items()}
+            if given.get("BLOCKWORK_OPEN_LOG") != log:
+                keywords["env"] = given | _for_preloading(given) | {"BLOCKWORK_OPEN_LOG": log}
+        plain(*arguments, **keywords)
+
+    return start

@@ -8,6 +8,7 @@ from typing import Any
 
 from . import _engine
 from ._errors import BadInput
+from ._notebook import is_in_notebook
 
 _REPEATED = ("kill", "freeze", "copy_of")
 
@@ -29,8 +30,7 @@ def as_words(options: Mapping[str, Any]) -> list[str]:
 
 def _is_script() -> bool:
     """A notebook's or a test runner's command line is not meant for the job."""
-    hosted = "ipykernel" in sys.modules or getattr(
-        sys.modules["__main__"], "__package__", None) == "pytest"
+    hosted = is_in_notebook() or getattr(sys.modules["__main__"], "__package__", None) == "pytest"
     program = os.path.basename(sys.argv[0])
     return not hosted and program not in ("", "-", "pytest", "ipython", "ipython3")
 

@@ -1,6 +1,7 @@
 """Tables and fields that a job writes while it runs. The engine does the writing; this module turns
 what callbacks return, and xarray's coordinates, into plain arrays for it."""
 
+import functools
 import os
 import warnings
 from collections.abc import Callable, Mapping, Sequence
@@ -206,8 +207,10 @@ def write_from_memory(array: Any, file: Any, path: str | os.PathLike) -> None:
     array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
     array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
     dataset = array.to_dataset().assign_attrs(file.attributes())
+    # Whatever Zarr's own settings say. In a bucket, the key of a chunk that is left out may have a tombstone.
+    to_zarr = functools.partial(dataset.to_zarr, zarr_format=3, write_empty_chunks=True)
     with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
-        file.write(dataset.to_netcdf if os.fspath(path).endswith(".nc") else dataset.to_zarr)
+        file.write(dataset.to_netcdf if os.fspath(path).endswith(".nc") else to_zarr)
 
 
 def declare_loop(file: Any, dimension: str, iterations: int, period: int) -> None:

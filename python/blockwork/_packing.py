@@ -12,6 +12,9 @@ PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigne
 DESCRIBING = "units", "Unit", "standard_name", "coordinates"
 IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
+_DEFAULT_FILL = 9.969209968386869e36  # NetCDF's, for real numbers
+LEAST_FILL = np.float64(1e30)  # no velocity is so large
+
 
 def _as_xarray_decodes(stored: np.ndarray, packing: dict[str, Any]) -> np.ndarray:
     import xarray
@@ -40,6 +43,11 @@ def has_unmasked_land(variable: Any) -> bool:
     fills = [fill for key in ("_FillValue", "missing_value") for fill in np.ravel(undone.get(key, []))
              if isinstance(fill, np.number) and (abs(float(fill)) > 2.0 ** 64 or fill in _cast(fill, dtype))]
     return any(not np.isnan(_as_xarray_decodes(_cast(fill, dtype), undone)).all() for fill in fills)
+
+
+def holds_fill(name: str) -> BadInput:
+    return BadInput(f"xarray does not mask the land of {name}, which holds a fill value. Pass the paths instead, or "
+                    "mask it with .where() first")
 
 
 class NotAsStored(Exception):
@@ -85,6 +93,17 @@ class StoredForm:
             raise BadInput(f"xarray has not masked the land of {self._name}. Nor can it be found again, since the "
                            "values were changed or come from files that are packed differently. "
                            "Pass the paths instead, or mask it with .where()")
+
+    def refuse_unknown_land(self, values: np.ndarray) -> None:
+        """Of a field. Arithmetic moves a fill value that xarray has not masked, perhaps only deep down."""
+        if values.dtype.kind != "f":
+            return
+        marks = [*self._fill, *self._missing, *([] if self._fill.size else [_DEFAULT_FILL])]
+        # Even without arithmetic, a series has the fill value of its first file, and the others may have none.
+        is_suspect = values == _DEFAULT_FILL if "dtype" in self._variable.encoding else (
+            np.isfinite(values) & (abs(values) > LEAST_FILL))
+        if not np.isin(values[is_suspect], marks).all():
+            raise holds_fill(self._name)
 
     def create_in(self, file: Any) -> Any:
         for axis, size in self._variable.sizes.items():

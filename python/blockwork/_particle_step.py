@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine
+from . import _engine, _fields
 from ._block import Answer
+from ._dimensions import is_time
 from ._errors import BadInput, warn
 from ._matching import Fields
 
@@ -62,13 +63,9 @@ def _names_in_radians(axes: Any) -> list[Hashable]:
     return [axis.name for axis in labelled] if all(float(abs(axis).max()) < 7 for axis in labelled) else []
 
 
-def _is_time(field: Any, dim: Hashable) -> bool:
-    return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
-
-
 def _flow_dims(field: Any) -> tuple[Hashable, ...]:
     """(time, y, x), or (y, x), by their names and attributes; or in their order, if those say nothing."""
-    times = [dim for dim in field.dims if _is_time(field, dim)]
+    times = [dim for dim in field.dims if is_time(field, dim)]
     space = [dim for dim in field.dims if dim not in times and field.sizes[dim] > 1]
     if len(times) > 1 or len(space) != 2:
         raise BadInput(f"the flow has the dimensions {field.dims}, but particles move in two, and in time: select "
@@ -139,6 +136,17 @@ def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim:
              f"to {high:g}, so they are NaN. If {dim} wraps around, name it in `periodic`")
 
 
+def _date_like(other: Any, text: str) -> Any:
+    """In the calendar of another date of cftime. As in NumPy, one with a time zone is converted to UTC."""
+    offset = datetime.timedelta()
+    if zone := re.fullmatch(r"(.*[T: ][\d.]+)\s*([+-])(\d\d?):?(\d\d)?", text.strip()):
+        text, sign, hours, minutes = zone.groups("0")
+        offset = datetime.timedelta(hours=int(sign + hours), minutes=int(sign + minutes))
+    parts = [*map(int, re.findall(r"\d+", text)), 0, 0, 0]
+    fields = dict(zip(["year", "month", "day", "hour", "minute", "second"], parts))
+    return other.replace(**fields, microsecond=0) - offset
+
+
 @dataclasses.dataclass
 class _Clock:
     """Turns times into numbers: seconds since the first snapshot for dates, or else the axis's own."""
@@ -183,9 +191,7 @@ class _Clock:
             if self.coordinate.dtype.kind == "M":
                 time = np.datetime64(time)
             elif self.coordinate.dtype.kind == "O" and isinstance(time, str):
-                fields = dict(zip(["year", "month", "day", "hour", "minute", "second"],
-                                  [*map(int, re.findall(r"\d+", time)), 0, 0, 0]))
-                time = self.origin.replace(**fields, microsecond=0)
+                time = _date_like(self.origin, time)
             return self.length(time - self.origin, name)
         except (TypeError, ValueError):
             raise BadInput(f"`{name}` must be a time like those of the flow, and not {time!r}") from None
@@ -203,7 +209,7 @@ def _seeds(x: Any, y: Any) -> "tuple[xarray.DataArray, xarray.DataArray]":
 
     try:
         if not (hasattr(x, "coords") and hasattr(y, "coords")):
-            x, y = np.broadcast_arrays(np.asarray(x, float), np.asarray(y, float))
+            x, y = np.broadcast_arrays(*(np.asarray(_fields.unmasked(one), float) for one in (x, y)))
             dims = ["particle"] if x.ndim == 1 else [f"particle_{axis}" for axis in range(x.ndim)]
             return xarray.DataArray(x, dims=dims), xarray.DataArray(y, dims=dims)
         y, x = xarray.broadcast(*xarray.align(y, x, join="exact"))
@@ -276,7 +282,7 @@ def declare_in_own_job(job: Any, u: Any, v: Any, *others: Any) -> Answer:
         raise BadInput("particles need a job with the dimensions time, y and x, as Job.like(u) makes it")
     u, v = arranged(u, v, job.grid._dimensions.declared)
     Fields({"u": u, "v": v})
-    if _is_axis(u, u.dims[1], "x") or _is_axis(u, u.dims[2], "y") or any(_is_time(u, dim) for dim in u.dims[1:]):
+    if _is_axis(u, u.dims[1], "x") or _is_axis(u, u.dims[2], "y") or any(is_time(u, dim) for dim in u.dims[1:]):
         raise BadInput(f"particles need a job with the dimensions time, y and x in that order, and not {u.dims}: "
                        "transpose u before Job.like(u)")
     return declare(job, u, v, *others)

@@ -2,13 +2,14 @@
 
 import atexit
 import contextlib
+import hashlib
 import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from . import _engine
+from . import _engine, _identity
 from ._errors import JobFailed
 from ._output_version import replaced, version_of
 
@@ -47,7 +48,7 @@ def _open_file(path: str, **options: Any) -> "xarray.Dataset":
 
 
 def local_copy(path: str, folder: str) -> str:
-    """Downloads a single object into `folder`. A file stays where it is."""
+    """Downloads a single object into `folder`, with a time that stands for its version. A file stays where it is."""
     if "://" not in path:
         return path
     with open(os.path.join(folder, os.path.basename(path)), "wb") as file:
@@ -57,6 +58,8 @@ def local_copy(path: str, folder: str) -> str:
                 raise JobFailed(f"{path} has been replaced or removed")
             file.write(excerpt[0])
             size = excerpt[1]
+    stamp = hashlib.sha256(repr((path, version)).encode()).digest()
+    os.utime(file.name, ns=(int.from_bytes(stamp[:8], "big") >> 5,) * 2)  # the same everywhere, and before 1989
     return file.name
 
 
@@ -95,7 +98,8 @@ def open_dataset(path: str, **options: Any) -> "xarray.Dataset":
         dataset = _open_file(path, **options)
     else:
         atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix="blockwork-output-"), ignore_errors=True)
-        dataset = xarray.open_dataset(local_copy(path, folder), **options)
+        _identity.downloads.add(copy := _identity.absolute(local_copy(path, folder)))
+        dataset = xarray.open_dataset(copy, **options)
     for variable in dataset.variables.values() if "://" in path else ():
         variable.encoding["source"] = path
     return dataset

@@ -20,7 +20,7 @@ from typing import Any
 from . import _engine
 from ._node import HANDOVER_VARIABLE
 from ._retries import repeated
-from ._stamps import Chunks, Header, header_of, noting_chunks, stamp_of
+from ._stamps import Chunks, Coordinate, Header, coordinates_beside, header_now, noting_chunks, stamp_of
 
 # If a batch system's SIGTERM ended it, its worker would end too, and the job could not save first.
 _START = ("import signal, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN); sys.path[:] = sys.argv[2:]; "
@@ -92,13 +92,11 @@ _opened = functools.lru_cache(maxsize=128)(pickle.loads)
 
 
 def open_array(array: bytes) -> Header | None:
-    """Returns its header as it is now. The pickle of a Zarr array holds the one that the script saw."""
-    opened = _opened(array)
-    if hasattr(opened, "metadata"):
-        import zarr
+    return header_now(_opened(array))
 
-        opened = zarr.open_array(opened.store, path=opened.path, zarr_format=opened.metadata.zarr_format, mode="r")
-    return header_of(opened)
+
+def coordinates(array: bytes, names: list[str]) -> dict[str, Coordinate]:
+    return coordinates_beside(_opened(array), names)
 
 
 def stamps(places: list[bytes], with_chunks: bool) -> list[tuple[str, Chunks | None]]:

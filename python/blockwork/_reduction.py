@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _engine, _identity
+from . import _engine, _identity, _maps
 from ._datasets import Variable
 from ._dimensions import is_same_coordinate, labels_of
 from ._errors import BadInput
@@ -51,7 +51,7 @@ class _Groups:
     def __init__(self, by: Any, sizes: Mapping[Hashable, int], field: Any) -> None:
         import xarray
 
-        coords = getattr(field, "coords", {})
+        coords, given = getattr(field, "coords", {}), by
         for dim, labels in getattr(by, "indexes", {}).items():
             own = labels_of(field, dim) if isinstance(field, Variable) else None
             if (dim in coords and not labels.equals(coords[dim].to_index())) or (
@@ -70,8 +70,10 @@ class _Groups:
             raise BadInput(f"the field cannot be grouped by {what}: {reason}") from None
         if any(sizes.get(dim) != length for dim, length in codes.sizes.items()):
             raise BadInput(f"`by` has the sizes {dict(codes.sizes)}, but the field {dict(sizes)}")
+        _maps.refuse_other_cells({"the field": field, "`by`": given})
         self.dims = [dim for dim in sizes if dim in codes.dims]
         self.lazy = codes.variable if _is_left_to_workers(codes, sizes) else None
+        self.are_given = isinstance(given, Mapping) or len(grouped.groupers) > 1  # and not found in the cells
         self.of_cell = None if self.lazy is not None else np.ascontiguousarray(
             codes.variable.compute().set_dims(list(sizes)).values, np.int32)
         self.coords = {one.name: xarray.Variable(one.name, one.full_index, one.unique_coord.attrs)
@@ -91,7 +93,8 @@ class Reduction:
 
     def __init__(self, how: str, dim: Any, by: Any, sizes: Mapping[Hashable, int], field: Any) -> None:
         """Only the coordinates of `field` count, if it has any."""
-        statistics = _engine.Statistic.__members__
+        statistics = dict(_engine.Statistic.__members__)
+        count_or_nan = statistics.pop("count_or_nan")
         if not isinstance(how, str) or how not in statistics:
             raise BadInput(f"`how` must be one of {', '.join(statistics)}, and not {how!r}")
         self._how, self._sizes = how, dict(sizes)
@@ -107,7 +110,8 @@ class Reduction:
 
         dims = list(sizes)
         self._group_axis = dims.index(self._groups.dims[0]) if self._groups else None
-        self._arguments = statistics[how], list(sizes.values()), [dims.index(name) for name in self._reduced]
+        statistic = count_or_nan if how == "count" and self._may_have_empty_groups() else statistics[how]
+        self._arguments = statistic, list(sizes.values()), [dims.index(name) for name in self._reduced]
         of_cell = self._groups and self._groups.of_cell
         self.engine = _engine.Reduction(
             *self._arguments, *([] if of_cell is None else [of_cell, self._groups.count, self._group_axis]))
@@ -160,6 +164,8 @@ class Reduction:
         assert whole is not None
         if self._how in ("min", "max"):
             whole = self._in_type_of_field(whole, whole.dtype if dtype is None else dtype)
+        if self._how == "count" and not np.isnan(whole).any():
+            whole = whole.astype(np.int64, copy=False)
         sizes = self._sizes | (dict(zip(groups.coords, groups.shape)) if groups else {})
         array = xarray.DataArray(whole.reshape([sizes[dim] for dim in self._unordered_dims]), self.coords,
                                  self._unordered_dims, name, dict(attrs))
@@ -172,6 +178,10 @@ class Reduction:
         extremes = extremes.astype(float)
         np.moveaxis(extremes, self._group_axis or 0, 0)[self._empty_groups] = np.nan
         return extremes
+
+    def _may_have_empty_groups(self) -> bool:
+        """Without reading lazy groups."""
+        return self._groups.are_given if self._groups and self._groups.lazy is not None else self.has_empty_groups()
 
     def has_empty_groups(self) -> bool:
         return self._groups is not None and len(self._empty_groups) > 0

@@ -16,11 +16,11 @@ from typing import Any
 import numpy as np
 
 from ._errors import BadInput
-from ._identity import stacks_under
+from ._identity import paths_of_leaf, stacks_under
 from ._lazy import NOT_RECOGNISED, Expression, Indexed, Picked, View
-from ._openings import Axis, axes_as_opened
+from ._openings import Axis, axes_as_opened, has_changed_since_opened
 from ._packing import PACKING
-from ._stamps import has_other_shape, header_of, is_other_header
+from ._stamps import Coordinate, coordinates_beside, has_other_shape, header_of, is_other_header, unwrapped
 
 
 def _packing(attributes: Mapping[str, Any]) -> dict[str, Any]:
@@ -77,6 +77,8 @@ def _is_recent(path: str) -> bool:
         return True
     if not os.path.exists(path):  # xarray may hold a deleted file open
         return False
+    if has_changed_since_opened(path):
+        return True
     links = filter(os.path.islink, [path, *pathlib.Path(path).parents])
     return max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)]) >= _start_of_process()
 
@@ -124,27 +126,31 @@ def _has_other_cells(leaf: Any, stored: Any, boxes: Iterator[tuple[slice, ...]])
     return False
 
 
-def _decoded_like(ours: Any, stored: Any, time_unit: str | None = None) -> np.ndarray:
+def _coordinate_of(stored: Any) -> Coordinate:
+    """Of a variable of the engine."""
+    return Coordinate(View(stored, ((),)).read([0], stored.shape()), {
+        name: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
+        for name, (kind, value) in stored.attributes().items() if kind != "other"})
+
+
+def _decoded_like(ours: Any, stored: Coordinate, time_unit: str | None = None) -> np.ndarray:
     import xarray
 
-    cells = View(stored, ((),)).read([0], stored.shape())
-    attributes = {name: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
-                  for name, (kind, value) in stored.attributes().items() if kind != "other"}
     times = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
     if time_unit:
         times.time_unit = time_unit
-    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", cells, attributes), decode_times=times,
+    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", *stored), decode_times=times,
                                                  decode_timedelta=ours.dtype.kind == "m",
                                                  mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
 
 
-def _has_other_units(ours: Any, stored: Iterable[Any]) -> bool:
-    """Of dates that xarray has left as numbers."""
-    units = {one.attributes().get("units", (None, None))[1] for one in stored}
-    return " since " in str(ours.attrs.get("units")) and ours.attrs["units"] not in units
+def _has_other_units(ours: Any, stored: Iterable[Coordinate]) -> bool:
+    """Of dates that xarray has left as numbers. The libraries differ in which zeros of a text they keep."""
+    own, *others = (str(one.attrs.get("units")).replace("\0", "") for one in (ours, *stored))
+    return " since " in own and own not in others
 
 
-def _is_other_axis(opened: Axis, stored: Any) -> bool:
+def _is_other_axis(opened: Axis, stored: Coordinate) -> bool:
     # Fractions of a day are rounded by the unit that the script asked for, which need not be the one that it got.
     units = ("ns", "us", "ms", "s") if opened.dtype.kind == "M" else (None,)
     return _has_other_units(opened, [stored]) or all(
@@ -161,9 +167,49 @@ def changed_axis(leaf: Any, path: str, file: Callable[[], Any]) -> str | None:
     for name, opened in (axes_as_opened(leaf) or {}).items():
         with contextlib.suppress(*NOT_RECOGNISED):
             if is_recent or (os.path.isdir(path) and _has_recent_chunks(os.path.join(os.path.dirname(path), name))):
-                if _is_other_axis(opened, file().variable(name)):
+                if _is_other_axis(opened, _coordinate_of(file().variable(name))):
                     return name
     return None
+
+
+def refuse_other_axes(array: Any, name: str, read: Callable[[list[str]], Mapping[str, Coordinate]]) -> None:
+    """The same for an array that only its own library reads. `read` gives what `coordinates_beside` does."""
+    axes = axes_as_opened(array) or {}
+    for axis, stored in (read(list(axes)) if axes else {}).items():
+        is_other = False
+        with contextlib.suppress(*NOT_RECOGNISED):
+            is_other = _is_other_axis(axes[axis], stored)
+        if is_other:
+            raise moved(name, axis)
+
+
+def _is_repacked(stack: list[Any]) -> bool:
+    """As xarray's own backend sees the file now."""
+    leaf = stack[-1]
+    with contextlib.suppress(*NOT_RECOGNISED):
+        if type(leaf).__name__ == "ZarrArrayWrapper":
+            return _is_other_zarr_array(leaf._array)
+        attrs = leaf.datastore.open_store_variable(leaf.variable_name, leaf.get_array()).attrs
+        return "_Unsigned" not in attrs and _packing_as_opened(stack) not in (None, _packing(attrs))
+    return False
+
+
+def refuse_replaced_by_xarray(stack: list[Any]) -> None:
+    """For local input that the engine has not inspected, such as a group of NetCDF or a store inside a wrapper."""
+    array = stack[-1]
+    if type(array).__name__ == "ZarrArrayWrapper":
+        array = array._array
+        paths = [f"{store.root}/{array.path}"] if hasattr(store := unwrapped(array.store), "root") else []
+    else:
+        paths = list(paths_of_leaf(array)) if hasattr(array, "datastore") else []
+    for path in filter(_is_recent, paths):
+        refuse_other_axes(array, path, functools.partial(coordinates_beside, array))
+        if _is_repacked(stack):
+            raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
+
+
+def moved(name: str, axis: str) -> BadInput:
+    return BadInput(f"{name} was replaced after xarray had opened it, as its coordinate {axis!r} shows: open it again")
 
 
 def _places_in_files(array: Any, view: View | Picked, name: str) -> Iterator[tuple[str, Any, Any]]:
@@ -231,7 +277,7 @@ def _is_as_opened(array: Any, name: str, whole: np.ndarray) -> bool:
     return False
 
 
-def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Any]) -> bool:
+def _has_other_values(array: Any, view: Any, name: str, stored: Mapping[str, Coordinate]) -> bool:
     ours = array.coords[name]
     if _has_other_units(ours, stored.values()):
         return True
@@ -258,11 +304,13 @@ def _differs(array: Any, view: Any, name: str, theirs: Mapping[str, np.ndarray])
         for part in parts)
 
 
-def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Callable[[], Any]]) -> str | None:
+def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Callable[[], Any]],
+                                dimensions: set[str]) -> str | None:
     """One of the files beneath a DataArray, if they are recent and no longer have its coordinates.
 
     This judges by their values those of which `changed_axis` knows nothing. `files` gives the engine's file, or store,
-    for each path. A coordinate that the script has computed has no encoding.
+    for each path. A coordinate that the script has computed has no encoding. One that is stored along other than the
+    `dimensions` of the array's own variables is a namesake.
     """
     if not (recent := list(filter(_is_recent, files))):
         return None
@@ -273,7 +321,10 @@ def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Calla
         if ours.ndim > 1 or "dtype" not in ours.encoding or ours.encoding.get("source", recent[0]) not in files:
             continue
         with contextlib.suppress(*NOT_RECOGNISED):
-            if _has_other_values(array, view, name, {path: file().variable(name) for path, file in files.items()}):
+            stored = {path: file().variable(name) for path, file in files.items()}
+            if not all(dimensions.issuperset(filter(None, one.dimensions())) for one in stored.values()):
+                continue
+            if _has_other_values(array, view, name, {path: _coordinate_of(one) for path, one in stored.items()}):
                 return recent[0]
     return None
 

@@ -14,9 +14,10 @@ T = TypeVar("T")
 class Result:
     """A complete answer, and how the run went."""
 
-    def __init__(self, grid: Grid, result: Any, identity: str) -> None:
+    def __init__(self, grid: Grid, result: Any, identity: str, fingerprint: bytes = b"") -> None:
         self._grid = grid
         self._identity = identity  # for the fingerprint of a later job whose callbacks use this result
+        self._fingerprint = fingerprint  # which a resume keeps, of a job that has a loose identity
         self._result = result
         self.read_seconds: float = result.read_seconds
         self.schedules: list[list[int]] = result.schedules

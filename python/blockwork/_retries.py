@@ -41,6 +41,16 @@ def _next_pause(error: Exception, pauses: list[float]) -> float:
     return pauses.pop()
 
 
+def pause_after_failure(seconds: float) -> None:
+    """Call it once the error has been let go.
+
+    The attempt may have left objects of HDF5 as garbage. If fsspec's thread collected those, it would wait for h5py's
+    lock, which the next attempt holds while it waits for that thread.
+    """
+    time.sleep(seconds)  # first, since that thread may still hold the error
+    gc.collect()
+
+
 def repeated(ask: Callable[[], Any]) -> Any:
     pauses = _pauses_seconds()
     while True:
@@ -48,10 +58,7 @@ def repeated(ask: Callable[[], Any]) -> Any:
             return ask()
         except Exception as error:
             pause = _next_pause(error, pauses)
-        # The attempt may have left a file of HDF5 half open. If fsspec's thread collected that, it would wait for
-        # h5py's lock, which the next attempt holds while it waits for that thread.
-        gc.collect()
-        time.sleep(pause)
+        pause_after_failure(pause)
 
 
 async def repeated_async(ask: Callable[[], Awaitable]) -> Any:

@@ -5,14 +5,12 @@ one. But the analyst's source shows it: `physics.GAIN = 2`, `physics.TABLE.updat
 """
 
 import ast
-import contextlib
 import functools
 import inspect
 import os
 import re
 import sys
 import textwrap
-import warnings
 from collections.abc import Container, Iterator
 from types import FunctionType
 from typing import Any
@@ -23,7 +21,10 @@ from . import _code
 from ._digest import Lookup, digest_of
 
 _CHANGING_METHODS = {"append", "clear", "extend", "insert", "pop", "remove", "setdefault", "update"}
-_ABOUT_THE_MACHINE = re.compile(r"thread|cpu|cores|workers|verbos|cache|te?mp_?dir|scratch", re.I)
+# Whole words, so not Z_SCORES, or the TEMP_DIR of the temperatures.
+_ABOUT_THE_MACHINE = re.compile(r"(?<![a-z])((n|num|max)?(threads?|cpus?|cores|workers)|verbos[a-z]*|cache[ds]?(dir)?|"
+                                r"tmp_?dir|tempdir|scratch(dir)?)(?![a-z])", re.I)
+_MAX_DEPTH_OF_CALLS = 3  # through which an argument is followed
 _ABSENT = object()
 
 
@@ -48,18 +49,11 @@ def _changed_by(node: ast.AST) -> Iterator[str]:
             yield f"{_dotted(node.args[0])}.{name.value}"
 
 
-def _parse(source: str | bytes) -> list[ast.AST]:
-    with warnings.catch_warnings(), contextlib.suppress(SyntaxError, ValueError):
-        warnings.simplefilter("ignore")  # the import has given them
-        return list(ast.walk(ast.parse(source)))
-    return []
-
-
 @functools.cache
 def _changed_and_called_in(file: str) -> tuple[set[str], set[str]]:
     """The full names of what a module changes in those that it imports, and of what it calls for the effect alone."""
     with open(file, "rb") as source:
-        nodes = _parse(source.read())
+        nodes = _code.parse(source.read())
     imported: dict[str, str] = {}
     for node in nodes:
         if isinstance(node, ast.Import):
@@ -77,21 +71,49 @@ def _changed_and_called_in(file: str) -> tuple[set[str], set[str]]:
                     and isinstance(node.value, ast.Call) and (node.value.args or node.value.keywords)))
 
 
+def _uses(names: set[str], node: ast.AST) -> bool:
+    """Whether the value of an assignment or a loop, or an argument of a call, is made from one of them."""
+    given = [*node.args, *node.keywords] if isinstance(node, ast.Call) else [
+        getattr(node, part, None) for part in ("value", "iter", "context_expr")]
+    return any(isinstance(part, ast.Name) and part.id in names
+               for one in given if isinstance(one, ast.AST) for part in ast.walk(one))
+
+
+def _made_from_arguments(function: FunctionType, nodes: list[ast.AST]) -> set[str]:
+    """Its parameters, and the local variables that get their values from those, as opposed to a clock."""
+    code = function.__code__
+    own, (positional, *starred) = {*code.co_varnames, *code.co_cellvars}, inspect.getargs(code)
+    given: set[str] = set()
+    more = {*positional, *filter(None, starred)}
+    while not more <= given:
+        given |= more
+        users = [node for node in nodes if _uses(given, node)]
+        more = {name.partition(".")[0] for node in users for name in _changed_by(node)} | {
+            one.id for node in users for one in ast.walk(node)
+            if isinstance(one, ast.Name) and isinstance(one.ctx, ast.Store)}
+        more &= own
+    return given
+
+
 @functools.cache
-def _set_by(function: FunctionType) -> set[str]:
-    """The globals into which a function puts what it is given."""
-    try:
-        nodes = _parse(textwrap.dedent(inspect.getsource(function)))
-    except (OSError, TypeError):  # it has no source, or wraps compiled code
+def _set_by(function: FunctionType, depth: int = _MAX_DEPTH_OF_CALLS) -> set[str]:
+    """The globals into which a function puts what it is given, also by calling others for their effect alone."""
+    function = inspect.unwrap(function)  # whose source is what `inspect` finds
+    if type(function) is not FunctionType:
         return set()
-    own = {*function.__code__.co_varnames, *function.__code__.co_cellvars}
-    found = set()
+    try:
+        nodes = _code.parse(textwrap.dedent(inspect.getsource(function)))
+    except OSError:
+        return set()
+    own, given = {*function.__code__.co_varnames, *function.__code__.co_cellvars}, _made_from_arguments(function, nodes)
+    module, found = function.__globals__.get("__name__"), set()
     for node in nodes:
-        given = [*node.args, *node.keywords] if isinstance(node, ast.Call) else [getattr(node, "value", None)]
-        if (changed := list(_changed_by(node))) and not isinstance(node, ast.AugAssign) and any(
-                isinstance(part, ast.Name) and part.id in own for one in given if one for part in ast.walk(one)):
-            found |= {name for name in changed if name.partition(".")[0] not in own}
-    return {f"{function.__globals__.get('__name__')}.{name}" for name in found}
+        if not isinstance(node, ast.AugAssign) and _uses(given, node):
+            found |= {f"{module}.{name}" for name in _changed_by(node) if name.partition(".")[0] not in own}
+        if depth and isinstance(node, ast.Expr) and isinstance(node.value, ast.Call) and _uses(given, node.value):
+            if type(called := _value_of(f"{module}.{_dotted(node.value.func)}")) is FunctionType:
+                found |= _set_by(called, depth - 1)
+    return found
 
 
 def _value_of(name: str) -> Any:

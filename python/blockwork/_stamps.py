@@ -11,6 +11,7 @@ import hashlib
 import io
 import itertools
 import math
+import posixpath
 import re
 import urllib.error
 import urllib.request
@@ -38,6 +39,62 @@ def header_of(array: Any) -> Header | None:
         return None
     names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
     return tuple(array.shape), repr((sorted(layout.items()), [attrs.get(name) for name in names]))
+
+
+def header_now(array: Any) -> Header | None:
+    """A Zarr array holds the metadata with which it was opened."""
+    if hasattr(array, "metadata"):
+        import zarr
+
+        array = zarr.open_array(array.store, path=array.path, zarr_format=array.metadata.zarr_format, mode="r")
+    return header_of(array)
+
+
+class Coordinate(NamedTuple):
+    """As it is stored."""
+
+    cells: Any
+    attrs: dict[str, Any]
+
+
+def consolidated(array: Any, path: str) -> Any:
+    """What the consolidated metadata of an array's store now has at `path`; or None."""
+    import zarr
+
+    with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
+        return zarr.open_consolidated(array.store, mode="r", zarr_format=array.metadata.zarr_format)[path]
+    return None
+
+
+def _coordinate_in_store(array: Any, name: str) -> Coordinate:
+    import zarr
+    from xarray.backends.zarr import FillValueCoder
+
+    path = posixpath.join(posixpath.dirname(array.path), name)
+    try:
+        found = zarr.open_array(array.store, path=path, mode="r", zarr_format=array.metadata.zarr_format)
+    except FileNotFoundError:
+        found = consolidated(array, path)
+    attrs = dict(found.attrs)
+    if found.metadata.zarr_format == 2 and found.fill_value is not None:
+        attrs["_FillValue"] = found.fill_value
+    elif "_FillValue" in attrs:
+        attrs["_FillValue"] = FillValueCoder.decode(attrs["_FillValue"], found.dtype)
+    return Coordinate(found[...], attrs)
+
+
+def _coordinate_in_file(leaf: Any, name: str) -> Coordinate:
+    found = leaf.datastore.open_store_variable(name, leaf.datastore.ds.variables[name])
+    return Coordinate(found.values, found.attrs)
+
+
+def coordinates_beside(array: Any, names: Iterable[str]) -> dict[str, Coordinate]:
+    """Those of numbers, as the library of a Zarr array, or of one of xarray's in a file, reads them now."""
+    read, found = _coordinate_in_store if hasattr(array, "metadata") else _coordinate_in_file, {}
+    for name in names:
+        with contextlib.suppress(AttributeError, ImportError, LookupError, TypeError, ValueError):  # it has none
+            found[name] = read(array, name)
+    return {name: one for name, one in found.items() if one.cells.dtype.kind in "fiu"}
 
 
 def has_other_shape(then: tuple[int, ...], now: tuple[int, ...]) -> bool:

@@ -10,7 +10,6 @@ import functools
 import json
 import os
 import re
-import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -18,6 +17,7 @@ from . import _engine
 from ._errors import BadInput, JobFailed
 from ._identity import is_url
 from ._lazy import NOT_RECOGNISED, require
+from ._retries import pause_after_failure
 
 _ALIASES_VARIABLE = "BLOCKWORK_S3_ALIASES"
 _SIGNED_URLS_VARIABLE = "BLOCKWORK_SIGNED_URLS"
@@ -123,7 +123,8 @@ def patiently(url: str, ask: Callable[[], Any]) -> Any:
             raise
         except Exception as error:  # each library has its own
             errors[:] = [type(error).__name__]  # its text may hold a signature
-            time.sleep(seconds)
+        if not answers:
+            pause_after_failure(seconds)
         return bool(answers)
 
     if not _engine.wait_for_input(has_answered):

@@ -21,9 +21,10 @@ import numpy as np
 from . import _engine, _urls, _versions
 from ._dask import Translator
 from ._errors import BadInput
-from ._identity import is_url, stacks_under
+from ._identity import is_url, normalised, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
-from ._replaced import ReplacementCheck, changed_axis, path_with_other_coordinates
+from ._replaced import ReplacementCheck, changed_axis, moved, path_with_other_coordinates, refuse_replaced_by_xarray
+from ._task_files import TaskFiles, may_open_files
 from ._watching import Watch
 
 _TRANSPARENT = {"MemoryCachedArray", "CopyOnWriteArray", "ImplicitToExplicitIndexingAdapter"}
@@ -57,7 +58,7 @@ def _path_of_zarr(array: Any) -> str:
     _refuse_replaced_result(array.store)
     if type(array.store).__name__ not in ("LocalStore", "FolderStore"):
         return _urls.url_of_zarr(array)
-    return os.path.abspath(os.path.join(array.store.root, array.path))
+    return normalised(os.path.join(array.store.root, array.path))
 
 
 def path_of(array: Any) -> str | None:
@@ -108,6 +109,7 @@ class Files:
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
         self._watch, self._script = Watch(lists_remote=True), os.getpid()
+        self.of_tasks = TaskFiles()
 
     def add(self, sources: Sequence[Any]) -> None:
         """Also forgets all views, since a variable may have been loaded and changed."""
@@ -133,6 +135,8 @@ class Files:
                 if id(stack[-1]) not in self._checked and (path := self._path_if_replaced(variable, stack, check)):
                     raise BadInput(f"{path} was replaced after xarray had opened it: open it again. (If you have "
                                    "only changed its scale or fill value in the script, call .drop_encoding())")
+                if path_of(stack[-1]) not in self._files:
+                    refuse_replaced_by_xarray(stack)
                 self._checked[id(stack[-1])] = leaves[id(stack[-1])] = stack[-1]
         for leaf in leaves.values():  # each time, since a store can be rewritten in place with no change to its headers
             self._refuse_other_axes(leaf, file_of)
@@ -141,7 +145,8 @@ class Files:
                 if not getattr(array, "coords", None) or not (view := self.view_of(array)):
                     continue
                 files = {path: functools.partial(file_of, path, name) for path, name in self._arrays_under(array)}
-                if path := path_with_other_coordinates(array, view, files):
+                dimensions = {name for one in self.stored_under(array).values() for name in one.dimensions()}
+                if path := path_with_other_coordinates(array, view, files, dimensions):
                     raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinates show: open it "
                                    "again. (If you have only changed those in the script, call .drop_encoding())")
 
@@ -152,8 +157,7 @@ class Files:
             path, name = _array_in_file(leaf)
             axis = changed_axis(leaf, path, functools.partial(file_of, path, name))
         if axis:
-            raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinate {axis!r} shows: open it "
-                           "again")
+            raise moved(path, axis)
 
     def _file_with_coordinates(self, path: str, name: str | None) -> Any:
         """Those of a Zarr array are in the store around it."""
@@ -220,7 +224,9 @@ class Files:
             return None
         with contextlib.suppress(*NOT_RECOGNISED):
             if hasattr(data, "dask"):
-                return Translator(data, self._view_of_stack, self._computed, self._reading).lazy_array()
+                with self.of_tasks.noting() if os.getpid() == self._script and may_open_files(data) else (
+                        contextlib.nullcontext()):
+                    return Translator(data, self._view_of_stack, self._computed, self._reading).lazy_array()
             view = self._view_of_stack(data)
             return view if view.shape == data.shape else None
         return None

@@ -2,9 +2,11 @@
 
 #include <nanobind/ndarray.h>
 #include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include <blockwork/io/calendar.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
 
@@ -143,6 +145,7 @@ void bind_dataset(nb::module_& module) {
              return self.files_with(name).at(0).find(name)->shape;
            })
       .def("rereadable", &bw::Dataset::rereadable);
+  module.def("format_date", &bw::format_date);
   module.def("stamps_of", [](const Names& paths) {
     Numbers numbers;
     for (const bw::FileStamp& stamp : bw::FileStamp::of(paths))
@@ -157,6 +160,16 @@ void bind_dataset(nb::module_& module) {
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
            })
+      .def_static("checked_by_python",  // so the engine compares them only between launches
+                  [](const Names& paths) {
+                    bw::Rereadable input;
+                    const std::vector<bw::FileStamp> stamps = bw::FileStamp::of(paths);
+                    for (std::size_t i = 0; i < paths.size(); ++i) {
+                      input.inspected.emplace_back(paths[i], stamps[i]);
+                      input.checks.emplace(paths[i], [] {});
+                    }
+                    return input;
+                  })
       .def("paths",
            [](const bw::Rereadable& input) {
              Names paths = input.files;

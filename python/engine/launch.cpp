@@ -11,6 +11,7 @@
 #include <sys/prctl.h>
 
 #include <blockwork/detail/command_job.hpp>
+#include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/io/table.hpp>
 #include <csignal>
@@ -35,19 +36,31 @@ struct ReadyToFork {
   ~ReadyToFork() { PyOS_AfterFork_Parent(); }
 };
 
+nb::list as_pairs(const std::vector<bw::detail::Dependency>& notes) {
+  nb::list pairs;
+  for (const auto& [name, value] : notes) pairs.append(nb::make_tuple(name, value));
+  return pairs;
+}
+
+std::vector<bw::detail::Dependency> from_dict(const nb::object& values) {
+  std::vector<bw::detail::Dependency> notes;
+  for (const auto& [name, value] : nb::cast<std::map<std::string, std::string>>(values))
+    notes.push_back({name, value});
+  return notes;
+}
+
 // `given` is a Dependencies of _dependencies.py.
 bw::detail::Dependencies dependencies_from(nb::handle given) {
   bw::detail::Dependencies dependencies;
-  for (const auto& [name, value] :
-       nb::cast<std::map<std::string, std::string>>(given.attr("at_start"))) {
-    dependencies.at_start.push_back({name, value});
-  }
+  dependencies.at_start = from_dict(given.attr("at_start"));
   dependencies.uncompared = nb::cast<std::string>(given.attr("uncompared"));
   dependencies.find_change = [given](const std::vector<bw::detail::Dependency>& earlier) {
     const nb::gil_scoped_acquire gil;
-    nb::list pairs;
-    for (const auto& [name, value] : earlier) pairs.append(nb::make_tuple(name, value));
-    return nb::cast<std::string>(given.attr("find_change")(pairs));
+    return nb::cast<std::string>(given.attr("find_change")(as_pairs(earlier)));
+  };
+  dependencies.renew = [given](const auto& changed, const auto& kept) {
+    const nb::gil_scoped_acquire gil;
+    return from_dict(given.attr("renew")(as_pairs(changed), as_pairs(kept)));
   };
   return dependencies;
 }
@@ -57,7 +70,8 @@ bw::detail::Dependencies dependencies_from(nb::handle given) {
 bw::Result run(Job& job, const bw::RunOptions& options, const std::string& identity,
                const bw::Rereadable& input, nb::handle dependencies, nb::handle start_worker,
                nb::handle finish, nb::handle meanwhile,
-               const std::optional<nb::callable>& show_progress) {
+               const std::optional<nb::callable>& show_progress, bw::detail::LooseIdentity* loose) {
+  const bw::detail::LooseIdentityInForce in_force(loose);
   bw::detail::Plan plan = job.plan();
   plan.identity = identity;  // which describes all arguments, also where their bytes would differ
   plan.dependencies = dependencies_from(dependencies);
@@ -113,11 +127,12 @@ std::optional<nb::bytes> take_turn(const std::string& identity, const Words& pat
   return saved ? std::optional(nb::bytes(saved->data(), saved->size())) : std::nullopt;
 }
 
-// `run(handover, dir, held_dir)` takes bytes, since a path need not be UTF-8.
+// `run(handover, dir, held_dir, how_to_go_on)` takes bytes, since a path need not be UTF-8.
 void run_command_job(const bw::RunOptions& options, const std::string& identity, nb::handle run) {
   bw::detail::run_command_job(options, identity, [run](const auto& job) {
     run(nb::bytes(job.handover.c_str()), nb::bytes(job.dir.c_str()),
-        nb::cpp_function([&job] { return job.held_dir(); }));
+        nb::cpp_function([&job] { return job.held_dir(); }),
+        nb::cpp_function([&job] { return nb::bytes(job.how_to_go_on().c_str()); }));
   });
 }
 
@@ -147,13 +162,27 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
              }
              return parts;
            })
+      .def("has_values_of",
+           [](const bw::Result& result, const bw::Result& other) {
+             return result.chunks == other.chunks &&
+                    bw::to_bytes(result.values) == bw::to_bytes(other.values);
+           })
       .def_ro("read_seconds", &bw::Result::read_seconds)
       .def_ro("schedules", &bw::Result::schedules)
       .def_ro("commits", &bw::Result::commits)
       .def_ro("recoveries", &bw::Result::recoveries)
       .def_ro("blocks_moved", &bw::Result::blocks_moved);
+  using bw::detail::LooseIdentity;
+  nb::class_<LooseIdentity>(module, "LooseIdentity")
+      .def(nb::init<std::string, bw::Rereadable>())
+      .def_prop_ro("fingerprint", [](const LooseIdentity& self) {
+        return nb::bytes(self.fingerprint.data(), self.fingerprint.size());
+      });
+  module.def("note_written_by_job",
+             [](const nb::bytes& path) { bw::detail::note_written_by_job(path.c_str()); });
+  module.def("numbers_of_earlier_outputs", bw::detail::numbers_of_earlier_outputs);
   job.def("run", run, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
-          nb::arg().none(), nb::call_guard<Interruptible>());
+          nb::arg().none(), nb::arg().none(), nb::call_guard<Interruptible>());
   job.def("name_steps", &Job::name_steps);
   job.def("name_next_step", [](Job& self, const std::string& name) {
     self.plan().step_names.try_emplace(self.plan().steps.size(), name);

@@ -3,6 +3,8 @@
 
 #include "state.hpp"
 
+#include <nanobind/stl/string.h>
+
 #include <algorithm>
 #include <string_view>
 #include <unordered_map>
@@ -173,6 +175,16 @@ nb::handle State::object_to_search() {
 void State::set(nb::object object) {
   pickled_.object = std::move(object);
   unshare();
+}
+
+void State::take_task_files() {
+  static const nb::handle with_unsaved = function_in("blockwork._task_files", "with_unsaved");
+  task_files_ = nb::cast<std::string>(call_back(with_unsaved, task_files_));
+}
+
+void State::inherit_task_files() const {
+  static const nb::handle inherit = function_in("blockwork._task_files", "inherit");
+  if (!task_files_.empty()) call_back(inherit, task_files_);
 }
 
 void State::unshare() {

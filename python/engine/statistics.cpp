@@ -102,7 +102,8 @@ void bind_reductions(nb::module_& module) {
       .value("std", bw::Statistic::standard_deviation)
       .value("min", bw::Statistic::min)
       .value("max", bw::Statistic::max)
-      .value("count", bw::Statistic::count);
+      .value("count", bw::Statistic::count)
+      .value("count_or_nan", bw::Statistic::count_or_nan);
   nb::class_<bw::Reduction>(module, "Reduction")
       .def("__init__", make_reduction, "statistic"_a, "shape"_a, "axes"_a,
            "group_of_cell"_a = nb::none(), "group_count"_a = 0, "group_axis"_a = 0)

@@ -22,21 +22,13 @@
 namespace bw::open_log {
 namespace {
 
-// The first byte of an entry. An absolute path and a zero follow.
+// The first byte of an entry. An absolute path and a zero follow. If the file was read by way of a
+// link, a byte of 1 and its real path come before the zero.
 enum class Use : char { read = 'r', write = 'w', either = 'e' };
 
 // A call may come before this library's constructors have run, so there are no strings here.
 char log_path[64];
 char log_name[64];
-
-// BLOCKWORK_OPEN_LOG is the worker's descriptor in /proc, a space, and what that links to.
-void find_log() {
-  const char* text = std::getenv("BLOCKWORK_OPEN_LOG");
-  const char* space = text != nullptr ? std::strchr(text, ' ') : nullptr;
-  if (space == nullptr) return;
-  std::snprintf(log_name, sizeof log_name, "%s", space + 1);
-  std::snprintf(log_path, sizeof log_path, "%.*s", static_cast<int>(space - text), text);
-}
 
 // The name is checked since mpirun takes the environment to hosts where the path is another file.
 void append(const char* entry, std::size_t bytes) {
@@ -58,7 +50,20 @@ bool describes_machine(const char* path) {
   return false;
 }
 
-void note(Use use, int folder, const char* path) {
+// The link may be gone by the time that the worker reads the log. Returns the entry's new size.
+std::size_t add_real_path(std::span<char> entry, std::size_t bytes, int file) {
+  char link[32];
+  std::snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  const std::size_t room = entry.size() - bytes;
+  const ssize_t added = readlink(link, &entry[bytes], room);
+  if (added <= 0 || static_cast<std::size_t>(added) == room || entry[bytes] != '/') return bytes;
+  entry[bytes + added] = 0;
+  if (std::strcmp(&entry[1], &entry[bytes]) == 0) return bytes;
+  entry[bytes - 1] = 1;
+  return bytes + added + 1;
+}
+
+void note(Use use, int folder, const char* path, int file = -1) {
   if (log_path[0] == 0 || describes_machine(path)) return;
   const int error = errno;
   char entry[PATH_MAX] = {static_cast<char>(use)};
@@ -69,9 +74,11 @@ void note(Use use, int folder, const char* path) {
     used = readlink(link, entry + 1, sizeof entry - 3);
     if (used > 0) entry[++used] = '/';
   }
-  if (const std::size_t bytes = std::strlen(path) + 1; used >= 0 && used + bytes < sizeof entry) {
+  if (const std::size_t bytes = std::strlen(path) + 1;
+      used >= 0 && 1 + used + bytes < sizeof entry) {
     std::memcpy(entry + 1 + used, path, bytes);
-    append(entry, 1 + used + bytes);
+    const std::size_t size = 1 + used + bytes;
+    append(entry, use != Use::write && file >= 0 ? add_real_path(entry, size, file) : size);
   }
   errno = error;
 }
@@ -89,7 +96,7 @@ Function* real(const char* name) {
 int opened(int file, int folder, const char* path, int flags) {
   if (file < 0 || (flags & (O_DIRECTORY | O_PATH)) != 0) return file;
   const bool writes = (flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0;
-  note(writes ? Use::write : (flags & O_RDWR) != 0 ? Use::either : Use::read, folder, path);
+  note(writes ? Use::write : (flags & O_RDWR) != 0 ? Use::either : Use::read, folder, path, file);
   return file;
 }
 
@@ -97,7 +104,7 @@ std::FILE* open_stream(const char* name, const char* path, const char* mode) {
   std::FILE* stream = real<decltype(fopen)>(name)(path, mode);
   if (stream == nullptr) return stream;
   const Use use = std::strchr(mode, '+') != nullptr ? Use::either : Use::read;
-  note(mode[0] == 'r' ? use : Use::write, AT_FDCWD, path);
+  note(mode[0] == 'r' ? use : Use::write, AT_FDCWD, path, fileno(stream));
   return stream;
 }
 
@@ -110,21 +117,20 @@ mode_t mode_in(std::va_list rest, int flags) {
   return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
 }
 
-// The program and its libraries count too. The loader has opened those by itself.
+// The program and its libraries count too.
 __attribute__((constructor)) void start() {
   const int error = errno;
-  find_log();
+  use_log(std::getenv("BLOCKWORK_OPEN_LOG"));
   for (Hook& hook : hooks()) hook.real = dlsym(RTLD_NEXT, hook.name);
   char program[PATH_MAX] = {};
   if (programs_symbol("blockwork_redirect_opens") != nullptr &&  // it was preloaded
       readlink("/proc/self/exe", program, sizeof program - 1) > 0) {
     note(Use::read, AT_FDCWD, program);
-    const auto note_library = [](dl_phdr_info* library, std::size_t, void*) {
-      const char* path = library->dlpi_name;
-      if (std::strchr(path, '/') != nullptr) note(Use::read, AT_FDCWD, path);
+    const auto note_each = [](dl_phdr_info* library, std::size_t, void*) {
+      note_library(library->dlpi_name);
       return 0;
     };
-    dl_iterate_phdr(note_library, nullptr);
+    dl_iterate_phdr(note_each, nullptr);
   }
   dlerror();
   errno = error;
@@ -196,6 +202,18 @@ int unlinkat(int folder, const char* path, int flags) noexcept {
 }
 }
 #pragma GCC visibility pop
+
+void bw::open_log::use_log(const char* text) {
+  log_path[0] = 0;
+  const char* space = text != nullptr ? std::strchr(text, ' ') : nullptr;
+  if (space == nullptr) return;
+  std::snprintf(log_name, sizeof log_name, "%s", space + 1);
+  std::snprintf(log_path, sizeof log_path, "%.*s", static_cast<int>(space - text), text);
+}
+
+void bw::open_log::note_library(const char* path) {
+  if (std::strchr(path, '/') != nullptr) note(Use::read, AT_FDCWD, path);
+}
 
 void* bw::open_log::programs_symbol(const char* name) {
   return dlsym(dlopen(nullptr, RTLD_LAZY), name);

@@ -18,6 +18,13 @@ struct Hook {
 
 std::span<Hook> hooks();
 
+// `text` is the log's descriptor in /proc, a space, and what that links to. Without one, the hooks
+// only pass each call on.
+void use_log(const char* text);
+
+// The loader opens libraries by itself, which no hook sees.
+void note_library(const char* path);
+
 // What the program itself would get by this name. It finds this library only if that is preloaded.
 void* programs_symbol(const char* name);
 

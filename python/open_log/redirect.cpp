@@ -87,27 +87,43 @@ bool is_passed_over(const dl_phdr_info& object) {
   return object.dlpi_name[0] == 0;
 }
 
+unsigned long long loads_seen = 0;
+
 }  // namespace
 }  // namespace bw::open_log
+
+// A script has a log only while it computes, and its workers inherit the hooks from it.
+extern "C" __attribute__((visibility("default"))) void blockwork_use_log(const char* text) {
+  using namespace bw::open_log;
+  if (programs_symbol(__func__) != nullptr) return;  // it was preloaded, for another job's log
+  use_log(text);
+  loads_seen = 0;
+}
 
 // Call it again whenever a library may have been loaded. That is cheap if none has.
 extern "C" __attribute__((visibility("default"))) void blockwork_redirect_opens() {
   using namespace bw::open_log;
-  static unsigned long long loads_seen = 0;
+  static std::size_t inherited_objects = 0;  // the launcher compares those
   if (loads_seen == 0) {
     if (programs_symbol(__func__) != nullptr) return;  // it was preloaded after all
     for (Hook& hook : hooks()) hook.real = programs_symbol(hook.name);
   }
-  const auto redirect = [](dl_phdr_info* object, std::size_t, void* loads) {
-    *static_cast<unsigned long long*>(loads) = object->dlpi_adds;
-    if (object->dlpi_adds == loads_seen) return 1;
+  struct Progress {
+    unsigned long long loads = 0;
+    std::size_t objects = 0;
+  } progress;
+  const auto redirect = [](dl_phdr_info* object, std::size_t, void* given) {
+    auto& [loads, objects] = *static_cast<Progress*>(given);
+    loads = object->dlpi_adds;
+    if (loads == loads_seen) return 1;
+    if (++objects > inherited_objects && loads_seen > 0) note_library(object->dlpi_name);
     for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type != PT_DYNAMIC || is_passed_over(*object)) continue;
       redirect_object(*object, at_address<const ElfW(Dyn)>(object->dlpi_addr + segment.p_vaddr));
     }
     return 0;
   };
-  unsigned long long loads = 0;
-  dl_iterate_phdr(redirect, &loads);
-  loads_seen = loads;
+  dl_iterate_phdr(redirect, &progress);
+  if (loads_seen == 0) inherited_objects = progress.objects;
+  loads_seen = progress.loads;
 }

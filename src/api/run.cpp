@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/publisher_role.hpp>
+#include <filesystem>
+#include <map>
 
 #include "check/check.hpp"
 #include "launcher/failed_start.hpp"
@@ -11,7 +14,6 @@
 #include "launcher/printed_text.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/stop_signals.hpp"
-#include "runtime/fingerprint.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
@@ -24,8 +26,24 @@ struct SharedResult {
   std::string printed{};  // by `finish`, under Slurm
 };
 
+// Links, and steps such as "..", can make one file of two paths.
+void refuse_shared_files(const Outputs& outputs) {
+  std::map<std::filesystem::path, std::string> paths;
+  for (const std::shared_ptr<Output>& output : outputs) {
+    if (output->path().find("://") != std::string::npos) continue;
+    std::error_code unknown;
+    const std::filesystem::path file = std::filesystem::absolute(behind_links(output->path()));
+    const std::filesystem::path folder = canonical(file.parent_path(), unknown);
+    const auto [other, is_new] = paths.emplace(folder / file.filename(), output->path());
+    if (unknown || is_new) continue;
+    throw BadInput(fmt::format("{} and {} are one file: give each output its own path",
+                               other->second, output->path()));
+  }
+}
+
 // A job that is being resumed may have nothing left to write, so then the objections are returned.
 Protected check_outputs(const detail::Plan& plan, const RunOptions& options) {
+  refuse_shared_files(plan.outputs);
   const Provenance provenance = detail::provenance_of(plan, options);
   Protected found;
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
@@ -84,7 +102,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     };
     result = run_job(plan, options, finish_and_share, check_outputs(plan, options));
   };
-  const Bytes identity = to_bytes(fingerprint_of_job(plan, options, stamps_of_input(plan)));
+  const Bytes identity = to_bytes(JobSequence::of_this_process()->identify(plan, options));
   const std::optional<Bytes> saved = take_turn(identity.text(), plan.outputs, run, &plan);
   if (result) return std::move(*result);
 
@@ -115,6 +133,10 @@ Provenance detail::provenance_of(const Plan& plan, const RunOptions& options) {
   all.inputs.insert(all.inputs.end(), input.files.begin(), input.files.end());
   for (const auto& [path, stamp] : input.inspected) all.inputs.push_back(path);
   return all;
+}
+
+void detail::note_written_by_job(const std::string& path) {
+  if (JobSequence* const sequence = JobSequence::of_this_process()) sequence->note_written(path);
 }
 
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }

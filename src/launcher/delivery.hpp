@@ -20,6 +20,11 @@ std::optional<std::vector<Bytes>> published_summaries(const LedgerPlace& place,
                                                       const std::function<void()>& stop,
                                                       std::optional<RunId> expected = std::nullopt);
 
+// The summary of the file that one output has here, if a launcher in `dir` has published that from
+// the record's result. The ledger lacks it if that launcher died just afterwards.
+std::optional<Bytes> find_own_publication(const JobDir& dir, const Record& record,
+                                          const Outputs& outputs, std::size_t index);
+
 // Asks until the ledger answers. After a signal it calls `stop`, which throws.
 void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop);
 
@@ -37,16 +42,28 @@ struct Arrival {
   bool took_part = false;  // in this launch or an earlier one, it saw the run before that ended
 };
 
-// The holders have found a staged piece of this record's result lost, so the job must run again.
+// A staged piece of this record's result is lost, or its only holder is, so the job must run again.
 struct VoidResult : JobFailed {
-  explicit VoidResult(const Record& record)
-      : JobFailed("a staged piece of the output is missing or damaged"),
+  VoidResult(const Record& record, bool keeps_commit)
+      : JobFailed(keeps_commit ? "the only machine with the result is gone"
+                               : "a staged piece of the output is missing or damaged"),
+        keeps_commit(keeps_commit),
         run(record.run),
         epoch(record.view->epoch) {}
 
+  bool keeps_commit;
   RunId run;
   Epoch epoch;
 };
+
+// Returns the machine that has published the job, once one has. Throws as the next does.
+// A resume gives up on a result that has only one holder, if that is gone and a commit is left.
+std::string await_publication(const Outputs& outputs, const Record& record, Registers& registers,
+                              bool took_part, bool is_resume = false);
+
+// Whether a resume without the holder of this record's result may give that up, or has done so.
+bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,
+                           const std::string& group);
 
 // Reads the result from this host's stores, publishes the plan's outputs, and calls `write_output`;
 // or waits until another machine has done so. Throws JobFailed if this machine's replica is gone,

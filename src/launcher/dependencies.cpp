@@ -1,13 +1,20 @@
 #include "launcher/dependencies.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <array>
 #include <set>
+#include <utility>
 
+#include "base/require.hpp"
+#include "launcher/delivery.hpp"
 #include "launcher/objections.hpp"
+#include "launcher/stop_signals.hpp"
 #include "runtime/dependency_file.hpp"
 #include "runtime/fingerprint.hpp"
 #include "runtime/step_samples.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw {
 namespace {
@@ -15,6 +22,10 @@ namespace {
 using detail::Dependency;
 
 constexpr std::string_view library_prefix = "the library ";
+
+// These are in the form that python/blockwork/_dependencies.py reads.
+constexpr std::string_view own_prefix = R"(["own )";
+constexpr std::string_view first_epoch_name = R"(["own first epoch", ""])";
 
 std::vector<Dependency> dependencies_at_start(const detail::Plan& plan) {
   std::vector<Dependency> all;
@@ -27,30 +38,73 @@ std::vector<Dependency> dependencies_at_start(const detail::Plan& plan) {
 
 bool is_library(const Dependency& one) { return one.name.starts_with(library_prefix); }
 
+// Gives "libm" for "/lib/libm.so.6".
+std::string_view short_name_of(const Dependency& library) {
+  const std::string_view file = std::string_view(library.name).substr(library.name.rfind('/') + 1);
+  return file.substr(0, file.find(".so"));
+}
+
+// The same file; or else a new one of its name, as after a change to LD_LIBRARY_PATH.
+const Dependency* successor_of(const Dependency& library, const std::vector<Dependency>& earlier,
+                               const std::vector<Dependency>& present) {
+  const Dependency* found = nullptr;
+  for (const Dependency& now : present) {
+    if (now.name == library.name) return &now;
+    const bool is_candidate = is_library(now) && short_name_of(now) == short_name_of(library) &&
+                              std::ranges::count(earlier, now.name, &Dependency::name) == 0;
+    if (is_candidate && (found == nullptr || now.value == library.value)) found = &now;
+  }
+  return found;
+}
+
 // A library that is no longer loaded was only for work that this launch has skipped.
 std::string find_change(const detail::Plan& plan, std::vector<Dependency> earlier,
                         const std::vector<Dependency>& present) {
   for (const Dependency& then : earlier) {
     if (!is_library(then)) continue;
-    const auto now = std::ranges::find(present, then.name, &Dependency::name);
-    if (now != present.end() && now->value != then.value) return then.name;
+    const Dependency* now = successor_of(then, earlier, present);
+    if (now != nullptr && now->value != then.value) return then.name;
   }
   std::erase_if(earlier, is_library);
   return plan.dependencies ? plan.dependencies->find_change(earlier)
                            : find_changed_step(plan, earlier);
 }
 
-// The user's word covers what has changed so far, and not a later change to anything else.
-std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dependency> earlier,
-                                   const std::vector<Dependency>& present) {
+std::vector<Dependency> each_true(const detail::Plan& plan, std::span<const Dependency> earlier,
+                                  const std::vector<Dependency>& present) {
   std::vector<Dependency> tried = present;
   tried.insert(tried.end(), earlier.begin(), earlier.end());
   if (find_change(plan, tried, present).empty()) return {earlier.begin(), earlier.end()};
   if (earlier.size() <= 1) return {};
-  std::vector<Dependency> kept = still_true(plan, earlier.first(earlier.size() / 2), present);
-  std::ranges::move(still_true(plan, earlier.subspan(earlier.size() / 2), present),
+  std::vector<Dependency> kept = each_true(plan, earlier.first(earlier.size() / 2), present);
+  std::ranges::move(each_true(plan, earlier.subspan(earlier.size() / 2), present),
                     std::back_inserter(kept));
   return kept;
+}
+
+// The user's word covers what has changed so far, and not a later change to anything else.
+std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dependency> earlier,
+                                   std::vector<Dependency> present) {
+  // A file's note can be true by itself, and false beside that of an earlier directory.
+  std::vector<Dependency> directories;
+  std::ranges::copy_if(earlier, std::back_inserter(directories), [](const Dependency& one) {
+    return one.name.find(R"(["working directory", )") != std::string::npos;
+  });
+  std::ranges::move(each_true(plan, directories, present), std::back_inserter(present));
+  return each_true(plan, earlier, present);
+}
+
+// The user's word covers one change. No callback may look that thing up again, so it is noted here.
+std::vector<Dependency> vouched_for(const detail::Plan& plan, std::vector<Dependency> earlier,
+                                    const std::vector<Dependency>& present) {
+  std::vector<Dependency> notes = still_true(plan, earlier, present);
+  const std::set<Dependency> kept(notes.begin(), notes.end());
+  std::erase_if(earlier,
+                [&](const Dependency& one) { return is_library(one) || kept.contains(one); });
+  std::vector<Dependency> context = notes;
+  std::erase_if(context, is_library);
+  std::ranges::move(plan.dependencies->renew(earlier, context), std::back_inserter(notes));
+  return notes;
 }
 
 // What is there at the start, such as a library, each machine notes and compares for itself.
@@ -62,18 +116,54 @@ std::vector<Dependency> noted_by_workers(std::vector<Dependency> noted,
   return noted;
 }
 
+std::vector<Dependency> notes_for_others(std::vector<Dependency> noted,
+                                         const std::vector<Dependency>& present) {
+  std::erase_if(noted, [](const Dependency& one) { return one.name.starts_with(own_prefix); });
+  return noted_by_workers(std::move(noted), present);
+}
+
+std::vector<Dependency> notes_to_share(const PreparedJob& job,
+                                       std::chrono::system_clock::time_point launched_at) {
+  std::vector<Dependency> notes = DependencyFile(job.dir.dependencies()).read();
+  std::erase_if(notes, is_library);
+  notes = notes_for_others(std::move(notes), job.setup.plan.dependencies->at_start);
+  const std::chrono::nanoseconds since = launched_at.time_since_epoch();
+  for (Dependency& note : notes) {
+    note = {fmt::format(R"(["shared", {}])", note.name),
+            fmt::format("[{}, {}]", since.count(), note.value)};
+  }
+  return notes;
+}
+
+// A callback may be about to make such a file, and its machine may die before it can say so.
+bool is_about_presence(const Dependency& shared) {
+  return std::ranges::any_of(std::array{"absent file", "folder", "pattern"}, [&](const char* kind) {
+    return shared.name.starts_with(fmt::format(R"(["shared", ["{}")", kind));
+  });
+}
+
+// The first in which this host took part. A start from the start drops it with the other notes.
+std::optional<Epoch> first_epoch_in(const std::vector<Dependency>& noted) {
+  const auto found = std::ranges::find(noted, first_epoch_name, &Dependency::name);
+  if (found == noted.end()) return std::nullopt;
+  return Epoch(static_cast<decltype(Epoch::value)>(std::stoull(found->value)));
+}
+
 std::string find_change_in_notes(const detail::Plan& plan, std::vector<Dependency> notes,
                                  const std::vector<Dependency>& present) {
   notes.insert(notes.end(), present.begin(), present.end());
   return find_change(plan, std::move(notes), present);
 }
 
-// Samples are not passed on, since a launcher cannot try them once its job is running.
 Change change_that_others_may_miss(const detail::Plan& plan, const std::string& changed,
                                    const std::vector<Dependency>& earlier,
                                    const std::vector<Dependency>& present) {
-  if (!plan.dependencies) return {changed.starts_with(library_prefix) ? "" : changed};
-  const std::vector<Dependency> notes = noted_by_workers(earlier, present);
+  if (!plan.dependencies) {
+    return changed.starts_with(library_prefix)
+               ? Change()
+               : Change{changed, notes_on_changed_step(earlier, changed)};
+  }
+  const std::vector<Dependency> notes = notes_for_others(earlier, present);
   return {find_change_in_notes(plan, notes, present), notes};
 }
 
@@ -84,12 +174,18 @@ Change change_that_others_may_miss(const detail::Plan& plan, const std::string& 
                   reason, condition, launch.resume_command, launch.from_start_command));
 }
 
+[[noreturn]] void refuse_change(const EarlierLaunch& launch, const std::string& changed) {
+  refuse(launch, changed + std::string(words_for_a_change),
+         "Restore it; or if it does not bear on the answer");
+}
+
 // Returns false if the earlier dependencies no longer describe the job's work.
 bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
              const std::vector<Dependency>& earlier, const std::vector<Dependency>& present) {
   const std::string changed = find_change(plan, earlier, present);
   const std::string uncompared = plan.dependencies ? plan.dependencies->uncompared : "";
   if (changed.empty() && uncompared.empty()) return true;
+  if (!changed.empty() && launch.is_work_dropped && launch.is_work_dropped()) return false;
 
   // The others may be about to take over this machine's blocks, so they are told at once.
   const Change unseen = launch.tell_others && !changed.empty()
@@ -106,8 +202,7 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   }
   if (!changed.empty()) {
     tell_others();  // the ledger may not have answered before
-    refuse(launch, changed + " has changed since the job began, and a resume would mix old and new",
-           "Restore it; or if it does not bear on the answer");
+    refuse_change(launch, changed);
   }
   // The machines of a running job cannot compare it with each other either.
   if (work == EarlierWork::running) return true;
@@ -133,7 +228,7 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
   if (std::getenv(unchanged_variable) != nullptr) {
     // Samples are dropped untried, so that there is a way past callbacks that upset the trial.
     if (plan.dependencies) {
-      std::ranges::move(still_true(plan, earlier, present), std::back_inserter(present));
+      std::ranges::move(vouched_for(plan, earlier, present), std::back_inserter(present));
     }
     file.remove();
   } else if (compare(plan, launch, earlier, present)) {
@@ -151,30 +246,118 @@ void check_dependencies(const PreparedJob& job) {
     EarlierLaunch launch{job.dir.dependencies(), job.resume_command(),
                          job.resume_command(/*drops_commit=*/true),
                          [&] { return find_earlier_work(job); }};
-    if (job.file.node)
+    if (job.file.node) {
       launch.tell_others = [&](const Change& change) { report_change(job, change); };
+      launch.is_work_dropped = [&] { return is_own_work_dropped(job); };
+    }
     return check_dependencies(job.setup.plan, launch);
   }
   begin_dependencies(job);
 }
 
-void check_dependencies_after_from_start(const PreparedJob& job,
-                                         const std::optional<Record>& record) {
+void check_dependencies_after_from_start(PreparedJob& job, const std::optional<Record>& record) {
   if (!may_ignore_from_start(job)) return;
-  // Machines that are at work have either started again, or compared their own notes.
-  if (!record || !record->commit || record->start_over || record->is_done() ||
-      find_earlier_work(job) != EarlierWork::saved) {
-    return begin_dependencies(job);
-  }
+  // That others are at work proves nothing: they may never have read what this machine has.
+  const bool is_saved = record && (record->is_done() || (record->commit && !record->start_over));
+  if (!is_saved || was_started_over_since_it_left(job, *record)) return begin_dependencies(job);
+  job.from_start = false;  // so it heeds the others' reports, and withdraws only its own
   const std::string from_start = job.resume_command(/*drops_commit=*/true) +
                                  ", once a machine that took part last has been given that";
   check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(), from_start,
-                                      [] { return EarlierWork::saved; }});
+                                      [&] { return find_earlier_work(job); },
+                                      [&](const Change& change) { report_change(job, change); }});
 }
 
-bool is_change_here_too(const PreparedJob& job, const Change& change) {
+void share_dependencies(const PreparedJob& job, const Record& done,
+                        std::chrono::system_clock::time_point launched_at) {
   const detail::Plan& plan = job.setup.plan;
-  if (change.notes.empty() || !plan.dependencies) return true;
+  const std::optional<MachineId> self = done.view->find(job.file.node->name);
+  if (!plan.dependencies || !self) return;
+  BW_REQUIRE(done.is_done());
+  const std::vector<Dependency> notes = notes_to_share(job, launched_at);
+  if (notes.empty() && !job.was_here_before) return;
+  const std::unique_ptr<Registers> registers =
+      storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  SharedNotes shared(*registers, job.secret_of_notes, done);
+  // --unchanged may have dropped all the notes that an earlier launch had shared.
+  if (!notes.empty() || shared.has_interim(*self)) shared.share(*self, notes);
+}
+
+void InterimNotes::note_first_epoch(const Record& record) {
+  if (!job_.file.node || !job_.setup.plan.dependencies || record.start_over) return;
+  if (std::exchange(has_noted_epoch_, true)) return;
+  const Dependency note{std::string(first_epoch_name), std::to_string(record.view->epoch.value)};
+  DependencyFile(job_.dir.dependencies()).append({&note, 1});
+}
+
+void InterimNotes::share(const Record& record) {
+  if (!has_noted_epoch_ || !record.commit || record.start_over) return;
+  const std::optional<MachineId> self = record.view->find(job_.file.node->name);
+  if (!self || std::exchange(commits_, record.counters.commits) == record.counters.commits) return;
+  const std::uint64_t bytes = DependencyFile(job_.dir.dependencies()).bytes();
+  if (bytes == shared_bytes_) return;
+  std::vector<Dependency> notes = notes_to_share(job_, launched_at_);
+  std::erase_if(notes, [&](const Dependency& one) {
+    return shared_.contains(one) || is_about_presence(one);
+  });
+  if (!notes.empty()) {
+    const std::unique_ptr<Registers> registers =
+        storage::open_registers(job_.setup.ledger, job_.file.node->share_with);
+    SharedNotes shared(*registers, job_.secret_of_notes, record);
+    if (!shared.share_interim(*self, notes, known_parts_)) return;
+  }
+  shared_.insert(notes.begin(), notes.end());
+  shared_bytes_ = bytes;
+}
+
+void check_shared_dependencies(const detail::Plan& plan, const EarlierLaunch& launch,
+                               const NodeOptions& node, SharedNotes shared,
+                               const std::function<void()>& stop) {
+  const std::vector<Dependency> noted = DependencyFile(launch.dependencies).read();
+  std::optional<std::vector<Dependency>> notes;
+  wait_for_ledger([&] { return (notes = shared.read(first_epoch_in(noted))).has_value(); }, stop);
+  if (notes->empty()) return;
+  const std::vector<Dependency> present = dependencies_at_start(plan);
+  std::vector<Dependency> own = noted_by_workers(noted, present);
+  own.insert(own.end(), present.begin(), present.end());
+  // Slurm's nodes all see the job's directory, and so have no files of their own beside it.
+  if (struct stat dir{}; node.is_slurms && stat(node.jobs_dir.c_str(), &dir) == 0)
+    own.push_back({fmt::format(R"(["common device", "{}"])", dir.st_dev), "null"});
+  if (launch.is_wiped) own.push_back({R"(["wiped store", ""])", "null"});
+  const std::string changed = find_change_in_notes(plan, *notes, own);
+  if (changed.empty()) return;
+  if (std::getenv(unchanged_variable) != nullptr) {
+    const std::vector<Dependency> true_ones = still_true(plan, *notes, own);
+    const std::set<Dependency> kept(true_ones.begin(), true_ones.end());
+    std::erase_if(*notes, [&](const Dependency& one) { return kept.contains(one); });
+    return wait_for_ledger([&] { return shared.waive(*notes); }, stop);
+  }
+  // A program that is running has taken the result already, and may itself have changed the file.
+  if (launch.find_work() != EarlierWork::running) refuse_change(launch, changed);
+}
+
+void check_shared_dependencies(const PreparedJob& job, const Record& done) {
+  if (!job.setup.plan.dependencies) return;
+  const std::unique_ptr<Registers> registers =
+      storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  EarlierLaunch launch{job.dir.dependencies(), job.resume_command(),
+                       job.resume_command(/*drops_commit=*/true),
+                       [] { return EarlierWork::saved; }};
+  launch.is_wiped = done.view->find(job.file.node->name) && !took_part_in(job, done);
+  check_shared_dependencies(
+      job.setup.plan, launch, *job.file.node, {*registers, job.secret_of_notes, done},
+      [&] { throw JobFailed("stopped by a signal; continue with: " + job.resume_command()); });
+}
+
+std::optional<bool> is_change_here_too(const PreparedJob& job, const Change& change) {
+  const detail::Plan& plan = job.setup.plan;
+  if (change.notes.empty()) return true;
+  if (!plan.dependencies) {
+    BW_REQUIRE(job.trials != nullptr);
+    const std::optional<bool> is_same =
+        job.trials->reproduces(change.notes, [] { return StopSignals::count() > 0; });
+    return is_same ? std::optional(!*is_same) : std::nullopt;
+  }
   std::vector<Dependency> notes = DependencyFile(job.dir.dependencies()).read();
   notes.insert(notes.end(), change.notes.begin(), change.notes.end());
   const std::vector<Dependency> present = dependencies_at_start(plan);

@@ -13,23 +13,34 @@
 
 namespace bw {
 
+// Whether another version of that input means other contents.
+bool is_versioned_by_contents(const std::string& path);
+
 class InputNote {
  public:
   // `present` is stamps_of_input().
-  InputNote(const detail::Plan& plan, const std::vector<FileStamp>& present);
+  InputNote(Rereadable input, const std::vector<FileStamp>& present);
 
   // For a job on local machines. Call it before recall() and write().
   void note_earlier_outputs(const JobDir& dir);
 
   // Compares the input with that of the launch before, and takes over the stamps that the job began
-  // with if it is the same. Returns the path of an input of which that cannot be told, if any.
+  // with if it is the same. If that takes the user's word, it returns what to ask.
   // A file that an earlier job `may_have_rewritten` need not have its old time, if it has its hash.
   std::string recall(const JobDir& dir, bool may_have_rewritten);
 
   std::vector<FileStamp> first_stamps() const;  // for the fingerprint
 
+  // That of the job's LooseIdentity and first stamps, which the note keeps for the next launch.
+  void set_loose_fingerprint(Hash fingerprint) { loose_fingerprint_ = fingerprint; }
+  static std::optional<Hash> loose_fingerprint_in(const JobDir& dir) {
+    return read(dir).loose_fingerprint;
+  }
+
   // Call it before the machines start. Throws JobFailed.
   void write(const JobDir& dir, Durable durable) const;
+  // Likewise, but it never throws. An earlier output may be gone by the time of the next launch.
+  void hash_outputs_at_start(const JobDir& dir);
   // Call it once all of the job's machines have ended. It reads only small input, and never throws.
   // After a signal it gives up soon, since hung storage may be why the job is being stopped.
   void add_hashes(const JobDir& dir);
@@ -48,10 +59,17 @@ class InputNote {
     std::optional<EarlierOutput> output{};
   };
 
+  struct Saved {
+    std::vector<Entry> entries;
+    std::optional<Hash> loose_fingerprint;
+  };
+
   InputNote() = default;
-  static std::vector<Entry> read(const JobDir& dir);  // nothing if it is absent or damaged
-  std::optional<std::uint64_t> hash_of_output(const EarlierOutput& output);
-  bool is_same_output(const Entry& then, const Entry& now);
+  static Saved read(const JobDir& dir);  // nothing if it is absent or damaged
+  std::optional<OutputContents> hash_of_output(const EarlierOutput& output);
+  void confirm_outputs(Clock::time_point deadline);  // those that still have their stamps
+  // Nothing unless it is an output with the same cells. Otherwise what differs, or an empty text.
+  std::optional<std::string> compare_outputs(const Entry& then, const Entry& now);
 
   const std::string& path_of(std::size_t index) const;
   std::optional<std::uint64_t> hash_if_unchanged(
@@ -59,6 +77,7 @@ class InputNote {
 
   Rereadable input_;
   std::vector<Entry> entries_;
+  std::optional<Hash> loose_fingerprint_;
   std::map<std::string, EarlierOutput> hashed_;  // by path, so that none is read twice
 };
 

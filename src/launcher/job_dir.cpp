@@ -47,7 +47,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
 constexpr const char* from_start_mark = "from-start";
 
 bool is_utf8(const Json& text) {
@@ -90,7 +89,9 @@ T parse(const std::string& text, const std::string& source) {
   try {
     Json json = Json::parse(text);
     join_bytes(json);
-    const bool is_earlier = json.contains("ordinal");
+    // job.json has no version number, so each earlier layout is known by its fields.
+    const bool is_earlier =
+        json.contains("ordinal") || (json.contains("position") && !json.contains("node_instances"));
     if (is_earlier) add_newer_fields(json);
     auto parsed = json.get<T>();
     if constexpr (std::is_same_v<T, JobFile>) parsed.is_of_earlier_version = is_earlier;
@@ -116,7 +117,7 @@ bool is_reserved(const std::string& name) {
   static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
                                               "last-record",   "shown-record", "noted-dependencies",
                                               "last-delivery", "epoch-record", "noted-input",
-                                              from_start_mark};
+                                              "noted-drafts",  from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 
@@ -214,7 +215,11 @@ void JobDir::lock(const std::string& group) {
     if (lock_) storage::check_trusted(lock_, path_ / "lock");
   }
   if (!lock_) {
-    throw BadInput(fmt::format("cannot use {}: {}", path_.string(), std::strerror(errno)));
+    const int error = errno;
+    const std::string refusal =
+        fmt::format("cannot use {}: {}", path_.string(), std::strerror(error));
+    if (error == ENOSPC || error == EDQUOT) throw NoRoom(refusal);
+    throw BadInput(refusal);
   }
   struct flock lock = whole_file();
   if (fcntl(lock_.fd(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
@@ -303,6 +308,14 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
   auto job = parse<JobFile>(*text, file);
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
+  // Only this version marks its launches. An earlier one takes its job.json for damaged, and
+  // replaces it.
+  if (is_a_store && job.is_of_earlier_version && !marked_instances().empty()) {
+    throw BadInput(
+        fmt::format("an earlier version of Blockwork has replaced {}; give that machine's "
+                    "`blockwork node` command again",
+                    file.string()));
+  }
   if (!is_a_store && job.ledger.endpoints.empty())
     job.ledger.dir = ledger(job.start);  // it may have moved
   if (is_a_store && job.node->is_slurms) follow_slurms_dir(job, path_);

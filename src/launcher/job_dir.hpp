@@ -7,6 +7,7 @@
 //   lock          held by its launcher
 //   program-lock  held by the program, if this is its first job, while that runs on after a job
 //   running       likewise, if the directory is shared: the group may not open the lock
+//   program-goes-on   empty; from the end of the program's first job until it exits with 0
 //   ledger/       a directory ledger; or etcd/, the members that `--ledger etcd` starts
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
@@ -14,6 +15,7 @@
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
+//   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
 //   job-is-starting   until job.json is written: the ledger and secret are ours, and hold nothing
 //   logs/         m0.jsonl and so on, and a profile for each launch
@@ -96,6 +98,8 @@ struct JobPlace {
   std::vector<std::string> others_from_start;  // the program's other jobs, which are to do so too
 };
 
+inline constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
+
 // What `blockwork resume` and `blockwork node` pass, in the environment, to the job's program when
 // they exec it; and what a program passes to a command that runs one of its jobs.
 struct Handover {
@@ -125,6 +129,11 @@ std::string command_on(std::string_view subcommand, const fs::path& dir);
 
 std::string local_machine_name(std::size_t number);  // m0, m1, ...
 
+// The disk, or the user's quota on it, has no room for a job's directory or its lock.
+struct NoRoom : BadInput {
+  using BadInput::BadInput;
+};
+
 class JobDir {
  public:
   explicit JobDir(const fs::path& path);  // touches nothing
@@ -143,7 +152,9 @@ class JobDir {
   fs::path last_delivery() const { return path_ / "last-delivery"; }
   fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path input_note() const { return path_ / "noted-input"; }
+  fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }
+  fs::path program_goes_on() const { return path_ / "program-goes-on"; }
   fs::path is_starting() const { return path_ / "job-is-starting"; }
   fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }

@@ -7,6 +7,7 @@
 #include "launcher/dependencies.hpp"
 #include "launcher/lease_keeper.hpp"
 #include "launcher/ledger_client.hpp"
+#include "launcher/objections.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/status.hpp"
@@ -14,6 +15,7 @@
 #include "objects/client.hpp"
 #include "protocol/publishing/publisher.hpp"
 #include "protocol/timeouts.hpp"
+#include "runtime/fingerprint.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
@@ -54,6 +56,9 @@ bool is_in_sight(const std::shared_ptr<Output>& output) {
   return fs::exists(output->path(), ignored);
 }
 
+// A writer that has stalled and been replaced may still have its file, in a folder of its own.
+bool has_own_publication(const Output& output) { return output.is_published(output.summary()); }
+
 // The program shows no progress, and may take any time. A leader that has been replaced watches its
 // successor as any machine does, and must claim the role again before it goes on: that successor
 // may only have stalled too.
@@ -61,17 +66,18 @@ std::jthread keep_leading(const SequenceDir& dir, int job, const RoleLease& held
                           LeaderGuard& guard) {
   const std::shared_ptr<Registers> registers = dir.registers_of(job);
   const RoleLease::Entry& own = held.entries().back();
-  return at_each_renewal([dir, job, &guard, registers, renewal = held.renewal().while_alive(),
-                          lease = RoleLease(*registers, SequenceDir::leader_role(), own.machine,
-                                            own.process)]() mutable {
-    if (guard.put_off()) return renewal.tick(*registers, lease_clock(), 0);
-    if (dir.has(job, Fate::continued) || dir.has(job, Fate::ended)) return;
-    lease.refresh(lease_clock());
-    if (!lease.has_lapsed(lease_clock()) || lease.try_take(lease_clock()) != RoleLease::Answer::yes)
-      return;
-    renewal = lease.renewal().while_alive();
-    guard.on_taken_back(lease.entries().size());
-  });
+  return at_each_renewal(
+      [dir, job, &guard, registers, renewal = held.renewal().while_alive(), clock = WatchedClock(),
+       lease =
+           RoleLease(*registers, SequenceDir::leader_role(), own.machine, own.process)]() mutable {
+        if (guard.put_off()) return renewal.tick(*registers, lease_clock(), 0);
+        if (dir.has(job, Fate::continued) || dir.has(job, Fate::ended)) return;
+        lease.refresh(clock.now());
+        if (!lease.has_lapsed(clock.now()) || lease.try_take(clock.now()) != RoleLease::Answer::yes)
+          return;
+        renewal = lease.renewal().while_alive();
+        guard.on_taken_back(lease.entries().size());
+      });
 }
 
 }  // namespace
@@ -146,6 +152,7 @@ void JobSequence::choose_start() {
   const bool is_void = starts.contains(store.path()) && starts[store.path()] < dir_.start();
   first_.from_start = is_void || !dir_.has_begun();
   jobs_begun_before_ = dir_.latest_job();
+  is_new_machine_ = first_.from_start || (starts.empty() && !first_.resumed);
   // A program that has failed may have more jobs to come. So all who are asked to go on wait for a
   // leader, as after a stop between two jobs.
   if (dir_.has(jobs_begun_before_, Fate::failed) && !first_.node->is_slurms &&
@@ -176,15 +183,21 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
   stop_if_asked();
+  if (plan == nullptr) identified_ = {};
   if (job_ == 0) refuse_a_second_program();
-  if (is_leader_) continue_to_next_job();
-  dir_.make_folder(++job_);
-  if (job_ == 2) remove_void_stores(JobDir(first_.node->dir), first_.node->ledger, dir_.start());
-  registers_ = dir_.registers_of(job_);
-  lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
+  if (job_ == 0 && dir_.has(1, Fate::continued)) check_run_of(1);  // the program may skip that job
+  const std::uint32_t serial = plan != nullptr ? plan->serial : detail::next_serial();
+  find_job(identity, static_cast<int>(serial) + jobs_not_made_);
 
   const bool must_run = !is_settled();
   if (must_run) {
+    if (plan != nullptr && !dir_.has_result(job_) && !may_go_on(dir_, job_, identified_)) {
+      throw BadInput(fmt::format(
+          "job {} is unfinished, and an output that it reads has been written again. If the old "
+          "one was not changed while that job ran: {} --unchanged",
+          job_, resume_command()));
+    }
+    has_begun_first_job_ |= job_ == 1 && is_new_machine_;
     run_job(identity, run);
     if (!outputs.empty()) {
       dir_.note_saw_outputs(job_, first_.node->name, std::ranges::all_of(outputs, is_in_sight));
@@ -192,8 +205,10 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   } else if (dir_.has_result(job_)) {
     // A machine that is refused must write nothing, and take no role.
     const SavedResult earlier = read_result(identity);
+    check_run_of(job_);
     if (!dir_.has(job_, Fate::ended)) {
       if (plan != nullptr) check_dependencies(*plan);
+      if (plan != nullptr && plan->dependencies) check_shared_dependencies(*plan);
       see_to_outputs(outputs, earlier, run);
     }
   }
@@ -213,13 +228,121 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     } else {
       SavedResult read = read_result(identity);
       // The leader may be several jobs ahead, and one of those may have used a path again.
-      if (job_ < jobs_begun_before_ || dir_.has_result(job_ + 1)) check_published(outputs, read);
+      if (job_ < jobs_begun_before_ || dir_.has_result(job_ + 1)) {
+        check_published(outputs, read);
+      } else if (must_run) {  // the saved ones may be those of a holder that has been replaced
+        const std::vector<Bytes> summaries =
+            summaries_in_ledger(outputs, read).value_or(std::vector<Bytes>());
+        // A census's map comes last, and is not among `outputs`.
+        for (std::size_t i = 0; i < std::min(outputs.size(), summaries.size()); ++i) {
+          if (!has_own_publication(*outputs[i])) outputs[i]->set_summary(summaries[i]);
+        }
+      }
       machines_ = read.machines;
       saved = std::move(read.result);
     }
   }
+  if (must_run && is_leader_) dir_.note_inodes(job_, inodes_of(outputs));
+  const std::vector<int> numbers = remember_outputs(outputs, dir_.inodes(job_));
+  for (std::size_t i = 0; i < numbers.size(); ++i) published_[numbers[i]] = {job_, outputs, i};
   has_failed_ = false;
   return saved;
+}
+
+Hash JobSequence::identify(const detail::Plan& plan, const RunOptions& options) {
+  identified_ = fingerprints_of(dir_, job_, plan, options, stamps_of_input(plan),
+                                std::bind_front(&JobSequence::seal_of, this));
+  return identified_.first;
+}
+
+Hash JobSequence::as_first(Hash fingerprint) const {
+  return fingerprint == identified_.present ? identified_.first : fingerprint;
+}
+
+// What `finish` adds to an output is not sealed.
+std::string JobSequence::seal_of(int number) {
+  if (!published_.contains(number)) return "";
+  const auto& [job, outputs, index] = published_.at(number);
+  const Output& output = *outputs[index];
+  const auto* const sealed = dynamic_cast<const detail::Sealed*>(&output);
+  const std::optional<std::vector<Bytes>> summaries =
+      published_summaries(dir_.ledger_of(job, first_.node->ledger), first_.node->share_with,
+                          outputs, [this] { stop_if_asked(); });
+  if (sealed == nullptr || !summaries || index >= summaries->size()) return "";
+  std::string seal = sealed->recorded_seal();
+  const Bytes& summary = (*summaries)[index];
+  return output.is_published(summary) && !output.was_amended(summary) ? std::move(seal) : "";
+}
+
+void JobSequence::enter(int job) {
+  dir_.make_folder(job);
+  if (std::exchange(job_, job) < 2 && job >= 2)
+    remove_void_stores(JobDir(first_.node->dir), first_.node->ledger, dir_.start());
+  registers_ = dir_.registers_of(job_);
+  lease_.emplace(*registers_, SequenceDir::leader_role(), first_.node->name, random_number());
+}
+
+// A job that none before matches is new, or takes the place of another and is then refused.
+void JobSequence::find_job(Hash identity, int serial) {
+  if (is_leader_) continue_to_next_job(identity, serial);
+  while (!enter_if_known(identity, serial)) {
+    enter(job_ + 1);
+    const bool has_result = dir_.has_result(job_);
+    const std::optional<int> theirs =
+        dir_.serial_of(job_, has_result ? result_of(job_).identity : identity);
+    if (theirs && *theirs < serial) {
+      go_past_skipped_job(identity, serial);
+      continue;
+    }
+    try {
+      if (!has_result) dir_.note_serial(job_, identity, serial);
+    } catch (const JobFailed& error) {  // a program of one job can do without this directory
+      say(error.what());
+    }
+    return;
+  }
+}
+
+// One with a lower serial has been made again, and not launched. A launch that was refused may have
+// noted its serial in the place of another job.
+bool JobSequence::enter_if_known(Hash identity, int serial) {
+  std::map<int, int> jobs_by_serial;
+  for (int job = job_ + 1; !jobs_by_serial.contains(serial); ++job) {
+    const std::optional<int> theirs = dir_.serial_of(job, identity);
+    if (theirs >= serial && (!dir_.has_result(job) || result_of(job).identity == identity))
+      jobs_by_serial.emplace(*theirs, job);
+    if (!dir_.has(job, Fate::continued)) break;
+  }
+  if (jobs_by_serial.empty()) return false;
+  const auto [theirs, job] = *jobs_by_serial.begin();
+  if (job > job_ + 1 && dir_.has_result(job - 1)) machines_ = result_of(job - 1).machines;
+  jobs_not_made_ += theirs - serial;
+  enter(job);
+  return true;
+}
+
+// The program has made the present job without launching it. If nobody has gone on from there, one
+// machine must, as if it had been given the result.
+void JobSequence::go_past_skipped_job(Hash identity, int serial) {
+  if (!dir_.has_result(job_) && !dir_.has(job_, Fate::continued)) {
+    throw BadInput(
+        fmt::format("the program has skipped job {} in {}, which is not finished; remove what "
+                    "makes it skip that job, and continue with: {}",
+                    job_, dir_.path().string(), resume_command()));
+  }
+  if (dir_.has_result(job_)) {
+    const SavedResult skipped = result_of(job_);
+    machines_ = skipped.machines;
+    wait_for_leader(skipped.identity, /*has_run=*/false);
+  }
+  if (has_ended_ && dir_.has(job_, Fate::failed)) exit_as_the_leader_did();
+  if (has_ended_) {
+    throw BadInput(
+        fmt::format("the program in {} has ended after job {}, but now has another; start it in a "
+                    "new directory",
+                    dir_.path().string(), job_));
+  }
+  if (is_leader_) continue_to_next_job(identity, serial);
 }
 
 void JobSequence::exit_as_the_leader_did() const {
@@ -229,13 +352,70 @@ void JobSequence::exit_as_the_leader_did() const {
   std::exit(1);
 }
 
+// The directory may be left from an earlier run of the program, whose stores and ledger are gone.
+// Nothing could then say what its jobs have read. Only a resume asks to go on without a ledger.
+void JobSequence::check_run_of(int job) {
+  if (!dir_.has_result(job)) return;
+  const std::optional<RunId> run = result_of(job).run;
+  LedgerClient ledger(dir_.ledger_of(job, first_.node->ledger));
+  wait_for_ledger([&] { return ledger.refresh(); }, [this] { stop_if_asked(); });
+  const std::optional<Record>& record = ledger.latest().record;
+  if (record ? record->run == run.value_or(record->run) : first_.resumed) return;
+  if (first_.resumed) {
+    throw JobFailed(fmt::format(
+        "the ledger has gone back: it holds another run of job {}; put the right ledger in its "
+        "place, or compute all jobs again with: {}",
+        job, resume_command(/*from_start=*/true)));
+  }
+  throw BadInput(fmt::format(
+      "{} has the result of job {} from a run that the ledger does not hold; give a new run a new "
+      "--jobs-dir, or put the right ledger in its place",
+      dir_.path().string(), job));
+}
+
 void JobSequence::check_dependencies(const detail::Plan& plan) {
   const JobDir store(first_.node->dir);
   const fs::path file = JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies();
   if (!storage::status_of(file)) return;  // this machine took no part in it
-  bw::check_dependencies(plan, {file, resume_command(), resume_command(/*from_start=*/true), [&] {
-                                  return is_running() ? EarlierWork::running : EarlierWork::saved;
-                                }});
+  EarlierLaunch launch{file, resume_command(), resume_command(/*from_start=*/true),
+                       [&] { return is_running() ? EarlierWork::running : EarlierWork::saved; }};
+  // The samples of a C++ job mean nothing to another job's plan.
+  if (plan.dependencies) launch.tell_others = [&](const Change& change) { tell_later_job(change); };
+  bw::check_dependencies(plan, launch);
+}
+
+// The others have passed this job, and would go on from its result. They follow the reports of the
+// job that was stopped, where this machine withdraws its own once it gets that far.
+void JobSequence::tell_later_job(const Change& change) const {
+  int job = job_ + 1;
+  while (dir_.has_result(job)) ++job;
+  const LedgerPlace ledger = dir_.ledger_of(job, first_.node->ledger);
+  if (!dir_.has(job - 1, Fate::continued) || !record_in(ledger)) return;
+  report_change(*storage::open_registers(ledger, first_.node->share_with),
+                secret_of_notes(first_.node->secret), first_.node->name, change, job_);
+}
+
+bool JobSequence::is_of_this_launch(int job) const {
+  return job > jobs_begun_before_ || (job == 1 && has_begun_first_job_);
+}
+
+void JobSequence::check_shared_dependencies(const detail::Plan& plan) {
+  const LedgerPlace place = dir_.ledger_of(job_, first_.node->ledger);
+  const auto stop = [this] { stop_if_asked(); };
+  LedgerClient ledger(place);
+  wait_for_ledger([&] { return ledger.refresh(); }, stop);
+  const std::optional<Record>& record = ledger.latest().record;
+  if (!record || !record->is_done()) return;
+  const JobDir store(first_.node->dir);
+  EarlierLaunch launch{JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies(),
+                       resume_command(), resume_command(/*from_start=*/true),
+                       [&] { return is_running() ? EarlierWork::running : EarlierWork::saved; }};
+  launch.is_wiped =
+      record->view->find(first_.node->name) && !storage::status_of(launch.dependencies);
+  bw::check_shared_dependencies(plan, launch, *first_.node,
+                                {*storage::open_registers(place, first_.node->share_with),
+                                 secret_of_notes(first_.node->secret), *record},
+                                stop);
 }
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
@@ -244,6 +424,7 @@ void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
   handover.may_be_followed = dir_.has(job_, Fate::continued);
   const HandoverInForce in_force(handover, first_);
   is_told_ = false;
+  epoch_ = Epoch();
   bool has_shared = false;
   run([&](Bytes result) {
     has_shared = true;
@@ -254,11 +435,14 @@ void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
     try {
       save(*unsaved_);
       unsaved_.reset();
-    } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): it may never be needed
+      note_finished(dir_, identified_);
+    } catch (const JobFailed&) {  // it may never be needed
+      dir_.note_unsaved(job_);
     }
   });
-  // A job that ran in a process of its own could not say so itself.
-  if (has_shared && !is_told_) on_published(/*is_here=*/true);
+  // A job that ran in a process of its own could not say so itself. It shares its result only once
+  // that is published, whereas one that was shared in this process may be void.
+  if (has_shared && epoch_ == Epoch()) on_published(/*is_here=*/true);
 }
 
 Handover JobSequence::handover_for(int job) const {
@@ -320,7 +504,12 @@ bool JobSequence::is_settled() const {
 
 // The draft is looked for first, since it may become the result meanwhile.
 bool JobSequence::may_have_gone_on() const {
-  return !is_writing_again_ && (dir_.has_draft(job_) || is_settled());
+  return !is_writing_again_ && (dir_.has_draft(job_, epoch_) || is_settled());
+}
+
+bool JobSequence::knows_end(Epoch epoch) const {
+  return dir_.has_draft(job_, epoch) || dir_.has_result(job_) || !dir_.leader(job_).empty() ||
+         dir_.has(job_, Fate::ended) || dir_.was_unsaved(job_);
 }
 
 // The machine that has the files goes on with the program, unless it has stalled for so long that
@@ -332,15 +521,17 @@ void JobSequence::on_published(bool is_here) {
     if (is_asked_again()) dir_.forget_leaders(job_);
     is_leader_ = try_to_lead() != RoleLease::Answer::no;
   }
-  dir_.confirm_draft(job_);
+  dir_.confirm_draft(job_, epoch_);
 }
 
 RoleLease::Answer JobSequence::try_to_lead() {
-  const RoleLease::Answer answer = lease_->try_take(lease_clock());
+  const RoleLease::Answer answer = lease_->try_take(clock_.now());
   if (answer != RoleLease::Answer::yes) return answer;
   keeper_ = {};
   guard_.reset();
-  guard_ = dir_.guard_leader(job_, *lease_);
+  // Slurm's command ends all steps once the program has failed on one.
+  guard_ = dir_.guard_leader(job_, *lease_,
+                             first_.node->is_slurms ? nullptr : Relaunch::if_possible(first_));
   keeper_ = keep_leading(dir_, job_, *lease_, *guard_);
   return answer;
 }
@@ -351,12 +542,14 @@ void JobSequence::cease_to_lead() {
   guard_.reset();
 }
 
-void JobSequence::continue_to_next_job() {
+void JobSequence::continue_to_next_job(Hash identity, int serial) {
   if (const std::optional<SavedResult> saved = std::exchange(unsaved_, std::nullopt)) {
     save(*saved);
-    dir_.confirm_draft(job_);
+    dir_.confirm_draft(job_, epoch_);
   }
   storage::claim_directory(dir_.of_job(job_ + 1), first_.node->share_with);
+  // A leader that has stalled may find the program several jobs further on.
+  if (!dir_.has(job_, Fate::continued)) dir_.note_serial(job_ + 1, identity, serial);
   dir_.set(job_, Fate::continued);
   cease_to_lead();
 }
@@ -373,10 +566,26 @@ bool JobSequence::is_result_overdue() {
     if (Clock::now() < deadline) continue;
     LedgerClient ledger(dir_.ledger_of(job_, first_.node->ledger));
     if (!ledger.refresh()) continue;
-    return ledger.latest().ended() &&
-           std::ranges::count(result_holders(*ledger.latest().record), first_.node->name) > 0;
+    if (!ledger.latest().ended()) return false;
+    const Record& record = *ledger.latest().record;
+    // Its launch has seen the job published, but the only holder may have died before saying so.
+    dir_.confirm_draft(job_, record.view->epoch);
+    return std::ranges::count(result_holders(record), first_.node->name) > 0;
   }
   return false;
+}
+
+// Only a holder can give the result again, and one may return at any time. So this machine goes on
+// waiting, as it does for a result that is not published. False if the ledger names none.
+bool JobSequence::name_holders() const {
+  const std::optional<Record> record = record_in(dir_.ledger_of(job_, first_.node->ledger));
+  if (!record || !record->is_done()) return false;
+  say(fmt::format(
+      "job {} has finished, and the program cannot go on until {} saves its result; if it has "
+      "ended there, resume it there. If none of them can return, stop this, and compute all jobs "
+      "again with: {}",
+      job_, fmt::join(result_holders(*record), " or "), resume_command(/*from_start=*/true)));
+  return true;
 }
 
 // Until the program has gone on or has ended, or this machine has become the leader.
@@ -385,6 +594,9 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
   std::optional<std::size_t> earlier_leaders;
   if (has_run) earlier_leaders = 0;
   const StopSignals signals;  // Python's own handler would not run until the wait was over
+  // A leader whose directory was full has the result, although it has not saved it yet.
+  RoleLease unsaved(*registers_, SequenceDir::leader_role(), "", 0);
+  bool has_named_holders = false;
   for (; !dir_.has(job_, Fate::continued);
        std::this_thread::sleep_for(Timeouts::role_poll(machines_))) {
     has_ended_ = dir_.has(job_, Fate::ended);
@@ -394,11 +606,16 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
     }
     if (has_ended_) return;
     stop_if_asked();
-    if (!dir_.has_result(job_)) continue;
-    lease_->refresh(lease_clock());
+    if (!dir_.has_result(job_)) {
+      if (has_named_holders) continue;
+      unsaved.refresh(clock_.now());
+      has_named_holders = unsaved.has_lapsed(clock_.now()) && name_holders();
+      continue;
+    }
+    lease_->refresh(clock_.now());
     if (!earlier_leaders) earlier_leaders = lease_->entries().size();
     const bool is_vacant = lease_->entries().empty() && !has_run;  // as after a resume
-    if (!is_vacant && !lease_->has_lapsed(lease_clock())) continue;
+    if (!is_vacant && !lease_->has_lapsed(clock_.now())) continue;
     read_result(identity);  // a leader that is refused would end the program for all
     is_leader_ = try_to_lead() == RoleLease::Answer::yes;
     if (!is_leader_) continue;
@@ -414,7 +631,7 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
 // But what a machine has never seen may lie on another's disk, so it cannot call that gone.
 void JobSequence::see_to_outputs(const Outputs& outputs, const SavedResult& saved,
                                  const detail::RunTurn& run) {
-  if (outputs.empty()) return;
+  if (outputs.empty() && dir_.files_written(job_).empty()) return;
   constexpr Duration wait_for_a_holder = 3 * Timeouts::role_stall_timeout;
   RoleLease lease(*registers_, {"writer", Timeouts::role_stall_timeout}, first_.node->name,
                   random_number());
@@ -425,44 +642,45 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const SavedResult& save
     while (lease.refresh(lease_clock()) == RoleLease::Answer::yes && lease.is_done()) {
     }
     if (!known) known = lease.entries().size();
-    const Output* gone = nullptr;
+    std::string gone;
     if (!lease.entries().empty() && !lease.is_done() && !lease.has_lapsed(lease_clock())) {
       busy_at = lease_clock();
     } else {
       try {
-        gone = check_published(outputs, saved);
+        gone = find_gone(outputs, saved);
       } catch (const JobFailed&) {  // it may be a file that a holder has not recorded yet
         if (lease.refresh(lease_clock()) == RoleLease::Answer::no) throw;
         continue;
       }
       // This machine need not see the writer's disk.
-      if (gone == nullptr || (lease.is_done() && lease.entries().size() > *known)) return;
+      if (gone.empty() || (lease.is_done() && lease.entries().size() > *known)) return;
       if (!is_holder && is_running()) return;
       if (!is_holder) is_holder = holds_result();
       if (*is_holder && lease.try_take(lease_clock()) == RoleLease::Answer::yes) {
-        return write_again(lease, run);
+        return write_again(lease, outputs, run);
       }
       if (!*is_holder && saw == false && dir_.has(job_, Fate::continued)) return;
     }
     const StopSignals signals;  // Python's own handler would not run until the wait was over
     std::this_thread::sleep_for(Timeouts::role_poll(machines_));
     stop_if_asked();
-    if (gone == nullptr || lease_clock() - busy_at < wait_for_a_holder || is_holder == true)
-      continue;
+    if (dir_.has(job_, Fate::ended)) return;  // on a machine that has seen to them
+    if (gone.empty() || lease_clock() - busy_at < wait_for_a_holder || is_holder == true) continue;
     if (is_running()) return;
     if (!saw && dir_.has(job_, Fate::continued)) {
       return say(fmt::format(
-          "warning: {} is not on this machine; it is taken to be on another's disk", gone->path()));
+          "warning: {} is not on this machine; it is taken to be on another's disk", gone));
     }
     throw JobFailed(fmt::format(
         "{} is gone, and no machine that holds the result of job {} has written it again; resume "
         "on those too, or compute all jobs again with: {}",
-        gone->path(), job_, resume_command(/*from_start=*/true)));
+        gone, job_, resume_command(/*from_start=*/true)));
   }
 }
 
 // The saved result stays as it is, since later jobs may have been given it.
-void JobSequence::write_again(RoleLease& lease, const detail::RunTurn& run) {
+void JobSequence::write_again(RoleLease& lease, const Outputs& outputs,
+                              const detail::RunTurn& run) {
   {
     const std::jthread keeper = keep_lease(
         lease.renewal().while_alive(), [this] { return dir_.registers_of(job_); },
@@ -474,8 +692,30 @@ void JobSequence::write_again(RoleLease& lease, const detail::RunTurn& run) {
     is_writing_again_ = true;
     run([](const Bytes& /*result*/) {});
     is_writing_again_ = false;
+    dir_.note_inodes(job_, inodes_of(outputs));
   }
   lease.try_finish(lease_clock(), {});
+}
+
+void JobSequence::note_written(const std::string& path) const {
+  if (!objects::is_url(path)) dir_.note_written(job_, fs::absolute(path));
+}
+
+// As check_published(), but with the files that are not in the plan. Returns a path, or an empty
+// text.
+std::string JobSequence::find_gone(const Outputs& outputs, const SavedResult& saved) {
+  const Output* const output = check_published(outputs, saved);
+  std::string gone = output != nullptr ? output->path() : "";
+  for (const std::string& path : dir_.files_written(job_)) {
+    const std::optional<bool> is_same = dir_.is_as_written(job_, path);
+    if (!is_same) gone = path;
+    if (is_same != false) continue;
+    throw JobFailed(
+        fmt::format("{} is no longer what job {} wrote; move it away and resume, or compute all "
+                    "jobs again with: {}. Give each job a path of its own",
+                    path, job_, resume_command(/*from_start=*/true)));
+  }
+  return gone;
 }
 
 bool JobSequence::holds_result() {
@@ -485,12 +725,34 @@ bool JobSequence::holds_result() {
          std::ranges::count(result_holders(*ledger.latest().record), first_.node->name) > 0;
 }
 
+std::optional<std::vector<Bytes>> JobSequence::summaries_in_ledger(const Outputs& outputs,
+                                                                   const SavedResult& saved) {
+  return published_summaries(
+      dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with, outputs,
+      [this] { stop_if_asked(); }, saved.run);
+}
+
+// As has_own_publication(), for a writer that has died and been started again. But its file lacks
+// whatever `finish` has added to the one that the ledger knows.
+bool JobSequence::adopt_own_file(const Outputs& outputs, std::size_t index, const Bytes& recorded) {
+  Output& output = *outputs[index];
+  if (output.was_amended(recorded) || output.is_published(recorded) || !output.is_occupied())
+    return false;
+  LedgerClient ledger(dir_.ledger_of(job_, first_.node->ledger));
+  wait_for_ledger([&] { return ledger.refresh(); }, [this] { stop_if_asked(); });
+  if (!ledger.latest().ended()) return false;
+  const JobDir store(first_.node->dir);
+  const std::optional<Bytes> own =
+      find_own_publication(JobDir(job_ == 1 ? store.path() : store.later_job(job_)),
+                           *ledger.latest().record, outputs, index);
+  if (own) output.set_summary(*own);
+  return own.has_value();
+}
+
 // Refuses an output that has been replaced, and returns one that is gone, if any. The summaries are
 // the ledger's, since a holder that has been replaced may still save a result.
 const Output* JobSequence::check_published(const Outputs& outputs, const SavedResult& saved) {
-  const std::optional<std::vector<Bytes>> found = published_summaries(
-      dir_.ledger_of(job_, first_.node->ledger), first_.node->share_with, outputs,
-      [this] { stop_if_asked(); }, saved.run);
+  const std::optional<std::vector<Bytes>> found = summaries_in_ledger(outputs, saved);
   // A result is saved for good only once the ledger says that its job is published.
   if (!found || (found->empty() && !outputs.empty())) {
     throw JobFailed(fmt::format(
@@ -501,6 +763,7 @@ const Output* JobSequence::check_published(const Outputs& outputs, const SavedRe
   const std::vector<Bytes>& summaries = *found;
   const Output* gone = nullptr;
   for (std::size_t i = 0; i < std::min(outputs.size(), summaries.size()); ++i) {
+    if (has_own_publication(*outputs[i]) || adopt_own_file(outputs, i, summaries[i])) continue;
     refuse_if_superseded(*outputs[i], summaries[i]);
     if (outputs[i]->is_published(summaries[i])) {
       outputs[i]->set_summary(summaries[i]);
@@ -513,11 +776,11 @@ const Output* JobSequence::check_published(const Outputs& outputs, const SavedRe
 
 void JobSequence::save(const SavedResult& saved) const {
   const Bytes bytes = to_bytes(saved);
-  replace_file(dir_.draft_of(job_), to_bytes(hash_of(bytes), bytes).text(), Durable::yes);
+  replace_file(dir_.draft_of(job_, epoch_), to_bytes(hash_of(bytes), bytes).text(), Durable::yes);
 }
 
-JobSequence::SavedResult JobSequence::read_result(Hash identity) const {
-  const fs::path path = dir_.result_of(job_);
+JobSequence::SavedResult JobSequence::result_of(int job) const {
+  const fs::path path = dir_.result_of(job);
   std::pair<Hash, Bytes> checked;
   try {
     checked = from_bytes<decltype(checked)>(Bytes::copy_of(read_file(path).value_or("")));
@@ -527,7 +790,11 @@ JobSequence::SavedResult JobSequence::read_result(Hash identity) const {
     throw JobFailed(fmt::format("{} is damaged; to compute it again: {}", path.string(),
                                 resume_command(/*from_start=*/true)));
   }
-  auto saved = from_bytes<SavedResult>(checked.second);
+  return from_bytes<SavedResult>(checked.second);
+}
+
+JobSequence::SavedResult JobSequence::read_result(Hash identity) const {
+  SavedResult saved = result_of(job_);
   if (saved.identity != identity) {
     throw BadInput(fmt::format(
         "job {} in {} had another program, plan, arguments or input; restore them, or start again "

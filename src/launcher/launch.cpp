@@ -9,6 +9,7 @@
 #include "launcher/objections.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
+#include "launcher/standby.hpp"
 #include "launcher/stop_signals.hpp"
 #include "launcher/watch.hpp"
 #include "runtime/descendants.hpp"
@@ -26,28 +27,66 @@ void point_elsewhere(const Record& record, const std::string& machine, const Run
   if (options.json) print_delivery_elsewhere(machine);
 }
 
+// Python reads the census's catalog back, and goes by the last line. The first is out of date if
+// this launcher has lost its role since, whether or not it has published again.
+void say_last_word(const Record& record, const Delivery& delivery, bool has_printed,
+                   const RunOptions& options) {
+  const bool is_read_back = options.json && std::getenv("BLOCKWORK_NOTE_SUMMARY") != nullptr;
+  if (!has_printed || (is_read_back && !delivery.result)) {
+    point_elsewhere(record, delivery.machine, options);
+  } else if (is_read_back) {
+    print_outcome(*delivery.result);
+  }
+}
+
+// A machine that was evicted while it was stalled may have staged pieces after the holders had
+// cleaned up. Unlike a folder, a bucket takes them although the staging area is gone.
+void remove_late_pieces(const PreparedJob& job, const Record& record, Machines& machines) {
+  const std::optional<MachineId> self = record.view->find(job.file.node->name);
+  if (!self || record.view->member(*self).alive) return;
+  for (const std::shared_ptr<Output>& output : job.setup.plan.outputs) {
+    if (!objects::is_url(output->path())) continue;
+    machines.kill_all();  // or they could stage more
+    try {
+      output->remove_pieces_if(
+          [&](const StagedPiece& piece) { return piece.epoch <= record.view->epoch; });
+    } catch (const JobFailed&) {  // NOLINT(bugprone-empty-catch): they only take up space
+    }
+  }
+}
+
+// The node must not start from an older record than the one that was read, since that may have the
+// outcome that a resume has just removed.
+void keep_newer_record(std::optional<Record>& first, const std::optional<Record>& read) {
+  if (first && read && first->version < read->version) first = read;
+}
+
+// A new store learns only from its node that the job is done. In a sequence, a machine that was no
+// member is only late, and the program may have gone on and changed what the job had read.
+bool may_be_old_run(const NodeOptions& node, const Record& done) {
+  return node.jobs_dir.empty() || done.view->find(node.name).has_value();
+}
+
 // Runs the job's machines on this host: local machines for all of them, or the one real one.
 // Returns nothing if another machine writes the output.
 std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, const Finish& finish) {
   EventLog log(job.dir.log("launcher"), "launcher");
   const bool goes_on = job.resumed || job.runs_again;
   log.write(goes_on ? Event::resumed : Event::launched, "");
+  const auto launched_at = std::chrono::system_clock::now();
   if (!job.runs_again) check_dependencies(job);
   const LedgerReading before = read_earlier_launches(job);
   check_dependencies_after_from_start(job, before.record);
+  const bool is_known_done = job.was_here_before && before.record && before.record->is_done();
+  if (job.file.node && is_known_done) check_shared_dependencies(job, *before.record);
+  job.trials.reset();
+  if (!job.setup.plan.dependencies && (job.file.node || !before.ended()))
+    job.trials = std::make_unique<SampleTrials>(job.setup.plan, job.dir.dependencies());
   if (job.file.node && before.record) {
     report_change(job, {});
     ChangeReports(job).check_before_start(*before.record);
   }
-  // The node must not start from an older record than this, which may have the outcome that a
-  // resume has just removed.
-  if (std::optional<Record>& first = job.setup.joining.record;
-      first && before.record && first->version < before.record->version) {
-    first = before.record;
-  }
-  std::optional<SampleTrials> trials;
-  if (!job.setup.plan.dependencies && !before.ended())
-    trials.emplace(job.setup.plan, job.dir.dependencies());
+  keep_newer_record(job.setup.joining.record, before.record);
   OutputFiles outputs = prepare_outputs(job);
   Machines machines(job.dir, job.file, job.setup.plan);
   std::optional<ThreadLimits> thread_limits(std::in_place, job.setup.threads());
@@ -56,14 +95,16 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
   }
   LedgerClient ledger(job.setup.ledger, before);
   // The watch has handlers of its own, so this is for the writing of the outputs, and for `finish`.
-  const LastWords last_words("stopped by a signal; continue with: " + job.resume_command());
+  const LastWords last_words(job.resume_command(), machines.processes());
 
   try {
-    watch_until_ended(job, machines, ledger, outputs, log);
+    watch_until_ended(job, machines, ledger, outputs, InterimNotes(job, launched_at), log);
   } catch (const BadInput&) {  // This machine was refused.
     if (job.file.node) object_to_input(job);
     throw;
   }
+  if (job.file.node && ledger.latest().record->is_done())
+    share_dependencies(job, *ledger.latest().record, launched_at);
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered
   if (!job.file.node) machines.kill_all();      // a real node may still be telling the others
   const Record record = *ledger.latest().record;
@@ -97,9 +138,13 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
     has_printed = true;
     log.write(Event::delivered, "");
   });
+  if (!arrival.took_part && !is_known_done && may_be_old_run(*job.file.node, record))
+    check_shared_dependencies(job, record);
   note_delivery(job, record);
-  if (!has_printed) point_elsewhere(record, delivery.machine, options);
-  if (trials) trials->finish();
+  if (job.file.node && !before.ended()) remove_late_pieces(job, record, machines);
+  say_last_word(record, delivery, has_printed, options);
+  if (job.trials) job.trials->finish();
+  job.trials.reset();
   return std::move(delivery.result);
 }
 
@@ -110,8 +155,9 @@ std::optional<Result> run(PreparedJob& job, const RunOptions& options, const Fin
     try {
       return run_once(job, options, finish);
     } catch (const VoidResult& lost) {
-      say(fmt::format("{}; running the job again from its input", lost.what()));
-      prepare_to_run_again(job, lost.run, lost.epoch);
+      say(fmt::format("{}; running the job again from its {}", lost.what(),
+                      lost.keeps_commit ? "last commit" : "input"));
+      prepare_to_run_again(job, lost.run, lost.epoch, lost.keeps_commit);
     }
   }
 }
@@ -151,7 +197,7 @@ void write_output(Result& result, const Finish& finish, const RunOptions& option
 }
 
 std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& options,
-                              const Finish& finish, const Protected& protected_outputs) {
+                              const Finish& finish, const Protected& protected_outputs) try {
   if (is_in_worker()) {
     throw BadInput(
         "a callback cannot run a job, nor a call of the library that is one; use NumPy on its "
@@ -171,6 +217,7 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   refuse_unless_published(job, protected_outputs);
   // One of several hosts cannot know that the others have ended.
   const bool may_hash_input = !job.file.node && !options.command.empty();
+  if (may_hash_input) job.input_note.hash_outputs_at_start(job.dir);
   std::optional<Result> result;
   try {
     result = run(job, options, finish);
@@ -181,9 +228,12 @@ std::optional<Result> run_job(const detail::Plan& plan, const RunOptions& option
   }
   // A later job may be stopped. Most programs have none, and their input is spared the requests.
   if (may_hash_input && job.file.position.ordinal > 0) job.input_note.add_hashes(job.dir);
-  if (may_hash_input) remember_outputs(plan);
+  if (may_hash_input) remember_outputs(plan.outputs);
   turn.finish();
   return result;
+} catch (const DoneElsewhere& done) {
+  point_elsewhere(done.record, done.machine, options);
+  return std::nullopt;
 }
 
 }  // namespace bw

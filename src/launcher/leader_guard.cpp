@@ -30,13 +30,15 @@ int guard_signal() { return SIGRTMAX - 2; }
 
 }  // namespace
 
-LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim)
+LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
+                         std::unique_ptr<Relaunch> relaunch)
     : folder_(open(through_held(folder).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
       leases_(claims.parent_path()),
       claims_(claims),
       claim_(claim),
       process_(getpid()),
-      own_lock_("WRITE " + std::to_string(process_) + " ") {
+      own_lock_("WRITE " + std::to_string(process_) + " "),
+      relaunch_(std::move(relaunch)) {
   struct sigaction action {};
   action.sa_handler = on_signal;  // it stays, since a signal may still be on its way at the end
   action.sa_flags = SA_RESTART;
@@ -125,6 +127,22 @@ bool LeaderGuard::holds_a_lock() const {
   return false;
 }
 
+void LeaderGuard::follow_ending() const {
+  const bool has_failed = has("failed");
+  static std::atomic<bool> is_taken = false;  // by one of the two threads that are guarded
+  while (is_taken.exchange(true)) pause();
+  if (has_failed && relaunch_ && holds_a_lock()) {
+    constexpr std::string_view line =
+        "blockwork: this machine stalled with a file locked, and the program has failed on "
+        "another; resuming it here\n";
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    std::signal(guard_signal(), SIG_IGN);  // which drops one that is pending
+    relaunch_->now();
+  }
+  end(has_failed ? 1 : 0,
+      "blockwork: this machine stalled, and the program has ended on another\n");
+}
+
 // If a successor falls silent, some machine takes the role after one timeout. This gives up after
 // two, since the thread that would do so here may need a mutex that the interrupted code holds.
 void LeaderGuard::wait_for_successors() const {
@@ -134,9 +152,7 @@ void LeaderGuard::wait_for_successors() const {
   std::int64_t sign = last_sign_of_life();
   for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
     if (present_guard != this) return;
-    if (has("ended"))
-      end(has("failed") ? 1 : 0,
-          "blockwork: this machine stalled, and the program has ended on another\n");
+    if (has("ended")) follow_ending();
     if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) {
       if (!has_successor()) return;  // this machine has taken the role back
       if (++signs == signs_of_a_live_one && holds_a_lock()) {

@@ -7,9 +7,11 @@
 // thread's next instruction. If there is a successor, the handler waits as any other machine does:
 // it returns if the program reaches another job or this machine leads again, and it ends the
 // process if the program has ended. It also does so rather than wait with a file locked, since the
-// successor runs the same code and may need that lock.
+// successor runs the same code and may need that lock. If the successor has failed meanwhile, the
+// lock may be why. The program cannot go on from where it was, so it is then started again.
 
 #include "base/fd.hpp"
+#include "launcher/relaunch.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
@@ -19,8 +21,9 @@ namespace bw {
 class LeaderGuard {
  public:
   // `folder` is the job's in the SequenceDir, and `claims` how the names of the claims there begin.
-  // They end with a number, and this leader's is `claim`.
-  LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim);
+  // They end with a number, and this leader's is `claim`. `relaunch` may be null.
+  LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
+              std::unique_ptr<Relaunch> relaunch);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
@@ -37,6 +40,7 @@ class LeaderGuard {
   std::int64_t last_sign_of_life() const;
   bool holds_a_lock() const;
   void wait_for_successors() const;
+  [[noreturn]] void follow_ending() const;
 
   Fd folder_;
   std::string leases_;  // these two are within it
@@ -44,6 +48,7 @@ class LeaderGuard {
   std::atomic<std::size_t> claim_;
   pid_t process_;
   std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
+  std::unique_ptr<Relaunch> relaunch_;
   std::vector<int> timers_;
   mutable std::atomic<bool> has_waited_ = false;
 };

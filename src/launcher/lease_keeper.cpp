@@ -29,4 +29,9 @@ std::jthread keep_lease(LeaseRenewal renewal, std::function<std::unique_ptr<Regi
 
 Time lease_clock() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
+Time WatchedClock::now() {
+  const Time time = lease_clock();
+  return watched_ += std::min(time - std::exchange(read_at_, time), Timeouts::role_timeout);
+}
+
 }  // namespace bw

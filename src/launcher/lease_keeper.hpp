@@ -18,4 +18,15 @@ std::jthread keep_lease(LeaseRenewal renewal, std::function<std::unique_ptr<Regi
 
 Time lease_clock();
 
+// For a machine that polls another's lease. It leaves out most of a long gap between two readings:
+// this process was stopped then, and the holder may have been too, as when Slurm suspends them all.
+class WatchedClock {
+ public:
+  Time now();
+
+ private:
+  Time read_at_ = lease_clock();
+  Time watched_{};
+};
+
 }  // namespace bw

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "runtime/system.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw {
 namespace {
@@ -38,21 +39,29 @@ LedgerClient::LedgerClient(const LedgerPlace& place, LedgerReading known)
       latest_(std::move(known)) {}
 
 template <class Answer>
-std::optional<Answer> LedgerClient::await(Clock::duration timeout, const auto& call) {
+std::optional<Answer> LedgerClient::await(Clock::duration timeout, const auto& call,
+                                          const GivesUp& gives_up) {
   const auto answer = std::make_shared<std::optional<Answer>>();
   call([answer](Answer given) { answer->emplace(std::move(given)); });
   const auto busy = asio::make_work_guard(io_);
   const Clock::time_point deadline = Clock::now() + timeout;
   io_.restart();
-  while (!*answer && Clock::now() < deadline) io_.run_one_until(deadline);
+  while (!*answer && Clock::now() < deadline) {
+    if (io_.run_one_until(std::min(deadline, Clock::now() + 100ms)) == 0 && gives_up && gives_up())
+      break;
+  }
   return std::move(*answer);
 }
 
-bool LedgerClient::refresh(Clock::duration timeout) {
+bool LedgerClient::refresh(const GivesUp& gives_up) {
+  return refresh(storage::scaled_for_ledger(Timeouts::launcher_read), gives_up);
+}
+
+bool LedgerClient::refresh(Clock::duration timeout, const GivesUp& gives_up) {
   const std::uint64_t known = latest_.record ? latest_.record->version : 0;
-  const auto entry = await<std::optional<Ledger::Entry>>(timeout, [&](auto done) {
-                       ledger_->read(known, std::move(done));
-                     }).value_or(std::nullopt);
+  const auto read = [&](auto done) { ledger_->read(known, std::move(done)); };
+  const auto entry =
+      await<std::optional<Ledger::Entry>>(timeout, read, gives_up).value_or(std::nullopt);
   if (!entry || entry->version < known) return false;
   if (entry->version > known) {
     try {
@@ -74,8 +83,8 @@ void LedgerClient::learn(Record record) {
 }
 
 void LedgerClient::amend(const std::function<bool(Record&)>& change) {
-  const Clock::time_point deadline = Clock::now() + Timeouts::launcher_amend;
-  while (Clock::now() < deadline) {
+  const Clock::time_point began_at = Clock::now();
+  while (Clock::now() - began_at < storage::scaled_for_ledger(Timeouts::launcher_amend)) {
     if (!refresh()) {
       std::this_thread::sleep_for(100ms);
       continue;
@@ -83,7 +92,8 @@ void LedgerClient::amend(const std::function<bool(Record&)>& change) {
     std::optional<Record> record = latest_.record;
     if (!record || !change(*record)) return;
     const std::uint64_t expected = record->version++;
-    const auto swap = await<Ledger::CasResult>(Timeouts::launcher_write, [&](auto done) {
+    const Clock::duration timeout = storage::scaled_for_ledger(Timeouts::launcher_write);
+    const auto swap = await<Ledger::CasResult>(timeout, [&](auto done) {
       ledger_->compare_and_swap(expected, to_bytes(*record), std::move(done));
     });
     if (swap == Ledger::CasResult::won) {

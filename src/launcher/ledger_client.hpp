@@ -23,8 +23,10 @@ class LedgerClient {
   explicit LedgerClient(const LedgerPlace& place, LedgerReading known = {});
 
   // Reads the ledger. Returns false if there was no answer in time, in which case latest() stays as
-  // it was.
-  bool refresh(Clock::duration timeout = Timeouts::launcher_read);
+  // it was. While it waits it keeps calling `gives_up`, if there is one.
+  using GivesUp = std::function<bool()>;
+  bool refresh(Clock::duration timeout, const GivesUp& gives_up = {});
+  bool refresh(const GivesUp& gives_up = {});  // waits as long as a read may take
   // Takes in a record that is known to be in the ledger, if it is newer.
   void learn(Record record);
   const LedgerReading& latest() const { return latest_; }
@@ -36,7 +38,8 @@ class LedgerClient {
 
  private:
   template <class Answer>
-  std::optional<Answer> await(Clock::duration timeout, const auto& call);
+  std::optional<Answer> await(Clock::duration timeout, const auto& call,
+                              const GivesUp& gives_up = {});
 
   asio::io_context io_{1};
   std::unique_ptr<Ledger> ledger_;

@@ -119,6 +119,7 @@ Machines::~Machines() {
     reap(i);
   }
   for (const pid_t pid : orphans_) wait_for(pid);
+  end_marked(launch_tag_);  // a worker closes the lifeline a little before it is dead
   const Clock::time_point deadline = Clock::now() + Timeouts::role_timeout;
   while (end_strays([](pid_t) { return false; }) && Clock::now() < deadline)
     std::this_thread::sleep_for(Timeouts::lock_poll);
@@ -304,6 +305,12 @@ void Machines::reap(std::size_t index) {
   }
   std::error_code ignored;
   if (destroyed_[index]) fs::remove_all(through_held(machine.setup.store), ignored);
+}
+
+LaunchProcesses Machines::processes() const {
+  LaunchProcesses launch{{}, sweeper_};
+  for (const Machine& machine : machines_) launch.nodes.push_back(machine.node);
+  return launch;
 }
 
 void Machines::ask_to_save() {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "launcher/profile.hpp"
+#include "runtime/descendants.hpp"
 #include "runtime/machine/node_process.hpp"
 
 namespace bw {
@@ -35,6 +36,7 @@ class Machines {
   Completion completion() const { return profiles_.completion(); }
   std::uint64_t spilled_bytes() const;
 
+  LaunchProcesses processes() const;
   bool any_running();
   void ask_to_save();
   void kill_all();  // does not wait for them

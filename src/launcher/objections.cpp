@@ -6,13 +6,17 @@
 #include <thread>
 #include <utility>
 
+#include "core/hash.hpp"
+#include "launcher/job_sequence.hpp"
 #include "runtime/fingerprint.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw {
 namespace {
 
 constexpr Clock::duration max_wait_for_withdrawal = 10s;
+constexpr std::size_t max_parts_of_notes = 48;  // more than the samples that a host keeps
 
 struct Objection {
   std::string machine;
@@ -40,10 +44,11 @@ Objection own_view(const PreparedJob& job) {
 std::string name_of(std::size_t number) { return fmt::format("objection-{}", number); }
 
 Bytes answer_to(const std::function<std::optional<Bytes>()>& ask) {
-  const Clock::time_point deadline = Clock::now() + Timeouts::launcher_amend;
+  const Clock::time_point began_at = Clock::now();
   while (true) {
     if (std::optional<Bytes> answer = ask()) return std::move(*answer);
-    if (Clock::now() > deadline) throw JobFailed("the ledger does not answer; resume when it does");
+    if (Clock::now() - began_at > storage::scaled_for_ledger(Timeouts::launcher_amend))
+      throw JobFailed("the ledger does not answer; resume when it does");
     std::this_thread::sleep_for(Timeouts::ledger_retry);
   }
 }
@@ -52,26 +57,60 @@ std::unique_ptr<Registers> registers_of(const PreparedJob& job) {
   return storage::open_registers(job.setup.ledger, job.file.node->share_with);
 }
 
-// One with no change withdraws the machine's earlier one, or if it has no machine, all of them.
-struct ChangeReport {
-  std::string machine;
-  Change change;
-};
-
 std::string name_of_report(std::size_t number) { return fmt::format("change-{}", number); }
+
+std::string name_of_notes(const ChangeReport& report, std::size_t part) {
+  return fmt::format("notes-{:016x}-{}", report.digest_of_notes, part);
+}
 
 // Applies the reports from number `count` on. Returns false if the ledger does not answer.
 bool read_reports(Registers& registers, std::size_t& count,
-                  std::map<std::string, std::string>& changes,
-                  const std::function<bool(const Change&)>& counts) {
+                  const std::function<void(const ChangeReport&)>& apply) {
   for (;; ++count) {
     const std::optional<Bytes> bytes = registers.read(name_of_report(count));
     if (!bytes || bytes->empty()) return bytes.has_value();
-    const auto [machine, change] = from_bytes<ChangeReport>(*bytes);
-    if (machine.empty()) changes.clear();
-    changes.erase(machine);
-    if (!change.what.empty() && counts(change)) changes[machine] = change.what;
+    apply(from_bytes<ChangeReport>(*bytes));
   }
+}
+
+void withdraw(auto& by_machine, const std::string& machine) {
+  if (machine.empty()) by_machine.clear();
+  by_machine.erase(machine);
+}
+
+// Without them, the others must take the report's word.
+void attach_notes(Registers& registers, const Secret& secret, ChangeReport& report,
+                  const std::vector<detail::Dependency>& notes) {
+  const Bytes bytes = secret.encrypt(to_bytes(notes));
+  if (notes.empty() || bytes.size() > max_parts_of_notes * Registers::max_value_bytes) return;
+  report.digest_of_notes = digest_of(bytes);
+  std::uint32_t parts = 0;
+  for (std::size_t at = 0; at < bytes.size(); at += Registers::max_value_bytes, ++parts) {
+    const Bytes part = Bytes::copy_of(bytes.text().substr(at, Registers::max_value_bytes));
+    if (!registers.propose(name_of_notes(report, parts), part, Durable::yes)) return;
+  }
+  report.parts_of_notes = parts;
+}
+
+// Nothing if the ledger does not answer.
+std::optional<Change> read_change(Registers& registers, const Secret& secret,
+                                  const ChangeReport& report) {
+  std::string text;
+  for (std::size_t part = 0;
+       part < std::min<std::size_t>(report.parts_of_notes, max_parts_of_notes); ++part) {
+    const std::optional<Bytes> bytes = registers.read(name_of_notes(report, part));
+    if (!bytes) return std::nullopt;
+    text += bytes->text();
+  }
+  const std::optional<Bytes> notes = secret.decrypt(Bytes::copy_of(text));
+  if (!notes) return Change{report.what};
+  return Change{report.what, from_bytes<std::vector<detail::Dependency>>(*notes)};
+}
+
+// A program that has run since before that job began has its result from the file as it was then.
+bool is_about_later_change(const ChangeReport& report) {
+  const JobSequence* sequence = report.finished_job > 0 ? JobSequence::of_this_process() : nullptr;
+  return sequence != nullptr && sequence->is_of_this_launch(report.finished_job);
 }
 
 bool is_said_to_be_unchanged() { return std::getenv(unchanged_variable) != nullptr; }
@@ -80,16 +119,25 @@ bool is_said_to_be_unchanged() { return std::getenv(unchanged_variable) != nullp
 
 void report_change(const PreparedJob& job, const Change& change) {
   const bool withdraws_all = job.from_start || is_said_to_be_unchanged();
-  ChangeReport report{withdraws_all ? "" : job.file.node->name, change};
-  if (to_bytes(report).size() > Registers::max_value_bytes) report.change.notes.clear();
-  const auto any = [](const Change&) { return true; };
-  const std::unique_ptr<Registers> registers = registers_of(job);
+  report_change(*registers_of(job), job.secret_of_notes, withdraws_all ? "" : job.file.node->name,
+                change);
+}
+
+void report_change(Registers& registers, const Secret& secret, const std::string& machine,
+                   const Change& change, int finished_job) {
+  const bool withdraws_all = machine.empty();
+  ChangeReport report{machine, change.what, finished_job};
   std::map<std::string, std::string> changes;
-  for (std::size_t count = 0; read_reports(*registers, count, changes, any);) {
+  const auto apply = [&](const ChangeReport& one) {
+    withdraw(changes, one.machine);
+    if (!one.what.empty()) changes[one.machine] = one.what;
+  };
+  for (std::size_t count = 0; read_reports(registers, count, apply);) {
     const auto own = changes.find(report.machine);
     if (withdraws_all ? changes.empty() : (own == changes.end() ? "" : own->second) == change.what)
       return;
-    if (!registers->propose(name_of_report(count), to_bytes(report), Durable::yes)) return;
+    if (report.parts_of_notes == 0) attach_notes(registers, secret, report, change.notes);
+    if (!registers.propose(name_of_report(count), to_bytes(report), Durable::yes)) return;
   }
 }
 
@@ -97,8 +145,21 @@ bool ChangeReports::read() {
   // After a start from the start, a machine that was away has notes of the work that was dropped.
   if (!job_.file.node || job_.from_start || is_said_to_be_unchanged()) return true;
   if (!registers_) registers_ = registers_of(job_);
-  return read_reports(*registers_, count_, changes_,
-                      [&](const Change& change) { return is_change_here_too(job_, change); });
+  const auto apply = [&](const ChangeReport& report) {
+    withdraw(changes_, report.machine);
+    withdraw(unexamined_, report.machine);
+    if (!report.what.empty() && !is_about_later_change(report))
+      unexamined_[report.machine] = report;
+  };
+  if (!read_reports(*registers_, count_, apply)) return false;
+  for (; !unexamined_.empty(); unexamined_.erase(unexamined_.begin())) {
+    const ChangeReport& report = unexamined_.begin()->second;
+    const std::optional<Change> change = read_change(*registers_, job_.secret_of_notes, report);
+    const std::optional<bool> holds = change ? is_change_here_too(job_, *change) : std::nullopt;
+    if (!holds) return false;
+    if (*holds) changes_[report.machine] = report.what;
+  }
+  return true;
 }
 
 void ChangeReports::refuse(const std::string& machine) const {
@@ -133,7 +194,7 @@ bool ChangeReports::check_result(const Record& record) {
 }
 
 void ChangeReports::check_before_start(const Record& record) {
-  if (!record.commit || record.start_over || record.is_done()) return;
+  if (!record.is_done() && (!record.commit || record.start_over)) return;
   const Clock::time_point deadline = Clock::now() + max_wait_for_withdrawal;
   while (read() && !changes_.empty()) {
     if (Clock::now() > deadline) refuse(changes_.begin()->first);

@@ -21,6 +21,18 @@ void check_objections(const PreparedJob& job, const Record& record);
 // has changed. The others must not then take over its blocks. It says so beside the ledger, and
 // withdraws that with an empty `change`. Neither call waits for a ledger that does not answer.
 void report_change(const PreparedJob& job, const Change& change);
+void report_change(Registers& registers, const Secret& secret, const std::string& machine,
+                   const Change& change, int finished_job = 0);
+
+// One with no `what` withdraws the machine's earlier one, or if it has no machine, all of them.
+struct ChangeReport {
+  std::string machine;
+  std::string what;
+  std::int32_t finished_job = 0;  // if it is about an earlier job of the program
+  // The notes have registers of their own, since they may not fit in one.
+  std::uint64_t digest_of_notes = 0;
+  std::uint32_t parts_of_notes = 0;
+};
 
 // Follows those reports for one launch, but for those that do not hold on this machine.
 class ChangeReports {
@@ -41,7 +53,8 @@ class ChangeReports {
   const PreparedJob& job_;
   std::unique_ptr<Registers> registers_;
   std::map<std::string, std::string> changes_;  // by machine
-  std::size_t count_ = 0;                       // of the reports that have been read
+  std::map<std::string, ChangeReport> unexamined_;
+  std::size_t count_ = 0;  // of the reports that have been read
   const Clock::time_point made_at_ = Clock::now();
 };
 

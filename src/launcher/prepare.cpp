@@ -9,8 +9,11 @@
 #include <set>
 
 #include "launcher/failed_start.hpp"
+#include "launcher/job_sequence.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/resources.hpp"
+#include "launcher/shared_notes.hpp"
+#include "launcher/standby.hpp"
 #include "objects/access.hpp"
 #include "objects/signed_urls.hpp"
 #include "protocol/plan_checks.hpp"
@@ -152,11 +155,13 @@ void check_memory(const detail::Plan& plan, const RunOptions& options, const Job
       blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
 }
 
+using FingerprintWith = std::function<Hash(const std::vector<FileStamp>&)>;
+
 // Gives the job the fingerprint that it had, if only the versions of its input's files are new and
-// their contents are not. Returns an input of which that cannot be told, if any.
-std::string recall_input(
-    InputNote& note, const JobDir& dir, JobFile& file,
-    const std::function<Hash(const std::vector<FileStamp>&)>& fingerprint_with) {
+// their contents are not. If that takes the user's word, it returns what to ask.
+std::string recall_input(InputNote& note, const JobDir& dir, JobFile& file,
+                         const FingerprintWith& fingerprint_with,
+                         const FingerprintWith& loose_with) {
   Hash earlier;
   try {
     earlier = dir.read().fingerprint;
@@ -166,7 +171,10 @@ std::string recall_input(
   if (earlier == file.fingerprint) return "";
   InputNote recalled = note;
   std::string in_doubt = recalled.recall(dir, /*may_have_rewritten=*/file.position.ordinal > 0);
-  if (fingerprint_with(recalled.first_stamps()) != earlier) return in_doubt;
+  const std::vector<FileStamp> stamps = recalled.first_stamps();
+  const bool is_same = fingerprint_with(stamps) == earlier ||
+                       (loose_with && loose_with(stamps) == InputNote::loose_fingerprint_in(dir));
+  if (!is_same) return in_doubt;
   note = std::move(recalled);
   file.fingerprint = earlier;
   return "";
@@ -175,12 +183,8 @@ std::string recall_input(
 void check_same_job(const JobDir& dir, const JobFile& file, const std::string& in_doubt) {
   if (dir.read().fingerprint == file.fingerprint) return;
   const std::string remedy =
-      in_doubt.empty()
-          ? ""
-          : fmt::format(
-                ". {} has its old size and time, but has been copied or touched. If it has "
-                "had the same contents ever since the job began: {} --unchanged",
-                in_doubt, resume_command(dir, file));
+      in_doubt.empty() ? ""
+                       : fmt::format(". {}: {} --unchanged", in_doubt, resume_command(dir, file));
   throw BadInput(fmt::format(
       "{} holds a job with another program, plan, arguments, input or secret; restore them, or "
       "start a new job in another directory{}",
@@ -207,6 +211,13 @@ void check_store(const JobDir& dir, const JobFile& file, const std::string& in_d
   check_same_job(dir, file, in_doubt);
 }
 
+bool is_readable(const JobDir& dir) try {
+  dir.read();
+  return true;
+} catch (const BadInput&) {
+  return false;
+}
+
 // As job.json has it, and whether or not a resume has added --json.
 std::vector<std::string> comparable(std::vector<std::string> command) {
   std::erase(command, "--json");
@@ -214,13 +225,16 @@ std::vector<std::string> comparable(std::vector<std::string> command) {
   return command;
 }
 
-// Whether `folder` is a folder, and no link to one, that holds only such names.
+// Whether `folder` is a folder, and no link to one, that holds only such paths, at any depth.
 bool holds_only(const fs::path& folder, const std::string& names) {
   std::error_code error;
   if (!fs::is_directory(fs::symlink_status(through_held(folder), error))) return false;
   const std::regex pattern(names);
-  for (const auto& entry : fs::directory_iterator(through_held(folder), error)) {
-    if (!std::regex_match(entry.path().filename().string(), pattern)) return false;
+  const HeldPath held = through_held(folder);
+  for (fs::recursive_directory_iterator entry(held, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (!std::regex_match(entry->path().lexically_relative(held.path()).string(), pattern))
+      return false;
   }
   return !error;
 }
@@ -249,8 +263,13 @@ void remove_unborn_job(const JobDir& dir) {
   };
   if (dir.holds_job() || !is_there(dir.is_starting())) return;
   const std::string scratch = R"(\.[0-9a-f]{16}\.tmp)";
+  // What a member of etcd makes before its first snapshot. It tries each folder with a `.touch`.
+  const std::string in_member =
+      R"(member(/snap(/db)?|/wal(\.tmp)?(/[0-9a-f]{16}-[0-9a-f]{16}\.wal|/[01]\.tmp)?)?|)"
+      R"((member/((snap|wal|wal\.tmp)/)?)?\.touch)";
   const std::string etcd_names =
-      R"(lock|e[0-2](\.log)?|members(\.spare)?\.json|(ca|member|client)\.(crt|key))";
+      R"(lock|members(\.spare)?\.json|(ca|member|client)\.(crt|key)|e[0-2](\.log|/()" + in_member +
+      "))?";
   const std::string mark = dir.is_starting().filename();
   const std::string in_etcd = is_there(mark_in_etcd(dir)) ? mark + "|" + etcd_names : mark;
   const std::string secret = read_anyones_file(dir.is_starting()).value_or("");
@@ -333,6 +352,35 @@ Hash with_secret(Hash fingerprint, const JobFile& file) {
   return hash_of(to_bytes(fingerprint, Secret::load(file.node->secret, "the fingerprint").job()));
 }
 
+// Also returns what recall_input() does.
+std::pair<InputNote, std::string> note_input(const detail::Plan& plan, const RunOptions& options,
+                                             const std::vector<FileStamp>& stamps,
+                                             const JobDir& dir, JobFile& file,
+                                             const FingerprintWith& fingerprint_with) {
+  detail::LooseIdentity* const loose = detail::LooseIdentityInForce::get();
+  InputNote note(plan.rereadable.value_or(Rereadable()), stamps);
+  FingerprintWith loose_with;
+  if (loose != nullptr) {
+    detail::Plan loose_plan = plan;
+    loose_plan.identity = loose->identity;
+    loose_with = [loose_plan, &options, &file](const std::vector<FileStamp>& input) {
+      return with_secret(fingerprint_of_job(loose_plan, options, input), file);
+    };
+    if (!plan.rereadable) {
+      loose_plan.rereadable = loose->input;
+      note = InputNote(loose->input, stamps_of_input(loose_plan));
+    }
+  }
+  if (!file.node) note.note_earlier_outputs(dir);
+  std::string in_doubt = recall_input(note, dir, file, fingerprint_with, loose_with);
+  if (loose != nullptr) {
+    note.set_loose_fingerprint(loose_with(note.first_stamps()));
+    // Separate machines have agreed on theirs already; see first_fingerprints.hpp.
+    if (!file.node) loose->fingerprint = to_bytes(file.fingerprint).text();
+  }
+  return {std::move(note), std::move(in_doubt)};
+}
+
 // Where the ledger is. In an object store, or an etcd cluster of the user's own, the job's key is
 // filled in later, since it follows from the secret.
 LedgerPlace ledger_for(const RunOptions& options, const JobDir& dir, const JobFile& file) {
@@ -380,7 +428,9 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   const std::vector<FileStamp> stamps = stamps_of_input(plan);
   note_job_identified();
   const auto fingerprint_with = [&](const std::vector<FileStamp>& input) {
-    return with_secret(fingerprint_of_job(plan, without_own_dir(options, handover), input), file);
+    const Hash present = fingerprint_of_job(plan, without_own_dir(options, handover), input);
+    const JobSequence* const sequence = JobSequence::of_this_process();
+    return with_secret(sequence != nullptr ? sequence->as_first(present) : present, file);
   };
   file.fingerprint = fingerprint_with(stamps);
 
@@ -388,10 +438,9 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   file.position = place.position;
   JobDir dir(place.dir);
   const std::string& group = file.node ? file.node->share_with : options.share_with;
-  dir.lock(group);
-  InputNote input_note(plan, stamps);
-  if (!file.node) input_note.note_earlier_outputs(dir);
-  const std::string in_doubt = recall_input(input_note, dir, file, fingerprint_with);
+  file.node ? lock_or_stand_by(dir, file, place, plan.outputs) : dir.lock(group);
+  auto [input_note, in_doubt] =
+      note_input(plan, without_own_dir(options, handover), stamps, dir, file, fingerprint_with);
   settings.fingerprint = file.fingerprint;
   const bool was_here_before = check_dir(dir, place, file, in_doubt);
 
@@ -403,8 +452,9 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
   file.ledger = etcd ? etcd->place() : ledger_for(options, dir, file);
   if (file.ledger.endpoints.empty()) storage::claim_directory(file.ledger.dir, group);
   // A resume may have other keys to a store, or even another server.
-  if (!was_here_before || file.ledger.is_in_object_store()) check_ledger(file.ledger);
-  if (!was_here_before && file.node) check_ledger_version(*file.node);
+  const bool is_ledger_new = !was_here_before || (file.node && !is_readable(dir));
+  if (is_ledger_new || file.ledger.is_in_object_store()) check_ledger(file.ledger);
+  if (is_ledger_new && file.node) check_ledger_version(*file.node);
   warn_if_unencrypted(file.ledger);
   if (is_new_local_job) replace_file(dir.secret(), new_secret, Durable::yes);
   const Secret secret = secret_for(dir, file);
@@ -435,6 +485,7 @@ PreparedJob prepare(const detail::Plan& plan, const RunOptions& options,
                     instance},
           .etcd = std::move(etcd),
           .input_note = std::move(input_note),
+          .secret_of_notes = file.node ? secret_of_notes(file.node->secret) : Secret(),
           .dir_is_new = place.is_new,
           .resumed = place.resumed,
           .from_start = place.from_start,

@@ -78,6 +78,7 @@ class ProgramDir {
     const JobDir dir(place.dir);
     has_unfinished_job_ |= !is_done && dir.holds_job();
     if (is_done && !has_unfinished_job_ && dir_) lock_program(place);
+    if (is_done && dir_) note_going_on();
     if (has_unfinished_job_) program_lock_ = {};  // the user may be told to resume at once
     if (!is_done || !place.is_new) return;
     if (getpid() != process_) return dir.remove_stores();  // a forked child may skip its exit
@@ -146,6 +147,7 @@ class ProgramDir {
     const bool is_name_reused =
         dir_ && dir_->path() == place.position.named_dir && !held_.has_its_name();
     if (dir_ && running_ == 0 && (!dir_->holds_job() || is_name_reused)) {
+      forget_going_on();
       dir_.reset();
       held_ = {};
       program_lock_ = {};
@@ -212,6 +214,21 @@ class ProgramDir {
         pthread_atfork(nullptr, nullptr, [] { of_this_process().program_lock_ = {}; });
     program_lock_ = storage::File(dir_->path(), O_RDONLY | O_DIRECTORY);
     fcntl(program_lock_.fd(), F_OFD_SETLK, &lock);
+  }
+
+  // For status, to which a program that was killed between two jobs would look like one that is
+  // done.
+  void note_going_on() {
+    if (getpid() != process_ || !dir_->holds_job()) return;
+    const storage::File mark(dir_->program_goes_on(), O_WRONLY | O_CREAT);
+    const auto at_exit = [](int status, void* self) {
+      if (status == 0) static_cast<ProgramDir*>(self)->forget_going_on();
+    };
+    [[maybe_unused]] static const int is_registered = on_exit(at_exit, this);
+  }
+
+  void forget_going_on() const {
+    if (dir_ && getpid() == process_) unlink(through_held(dir_->program_goes_on()).c_str());
   }
 
   void hold(const fs::path& dir) {

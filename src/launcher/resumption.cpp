@@ -11,6 +11,7 @@
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
+#include "storage/ledger/registers.hpp"
 #include "storage/store/run_mark.hpp"
 
 namespace bw {
@@ -119,7 +120,7 @@ bool was_resumed_since(const PreparedJob& job, const std::optional<Record>& seen
 void clear_outcome(Record& record, bool drops_commit) {
   record.outcome.reset();
   record.health = {};
-  record.start_over = record.start_over || drops_commit || !record.commit;
+  if (drops_commit || !record.commit) record.start_over = StartOver::as_new_job;
 }
 
 void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
@@ -132,18 +133,76 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
   });
 }
 
-// Every machine of a cluster may be given --from-start, some of them late. So this acts only if
-// nobody has resumed the job since this machine left it, and otherwise returns false.
+std::string name_of_from_start(const Record& record, int number) {
+  return fmt::format("from-start-{:016x}-{}", record.run.value, number);
+}
+
+// Notes beside the ledger that --from-start acts on this version of the record. If it has already
+// acted on `since` or a later version, this notes nothing and returns false.
+bool note_from_start(const PreparedJob& job, const Record& record, std::uint64_t since) {
+  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  const Bytes own = to_bytes(record.version);
+  const Clock::time_point deadline = Clock::now() + registers->scaled(Timeouts::launcher_amend);
+  for (int number = 1;;) {
+    const std::string name = name_of_from_start(record, number);
+    std::optional<Bytes> noted = registers->read(name);
+    if (noted && noted->empty()) {
+      noted = registers->propose(name, own, Durable::yes);
+      if (noted == own) return true;
+    }
+    if (noted) {
+      if (from_bytes<std::uint64_t>(*noted) >= since) return false;
+      ++number;
+    } else {
+      if (Clock::now() > deadline) throw JobFailed("the ledger does not answer");
+      std::this_thread::sleep_for(Timeouts::ledger_retry);
+    }
+  }
+}
+
+// Others that have gone on since this machine stopped may have been given a plain resume. The note
+// comes before the record changes, so a record that was started over is never read without it.
+bool claim_start_over(const PreparedJob& job, const std::optional<Record>& seen,
+                      const Record& record) {
+  if (!was_resumed_since(job, seen, record)) {
+    note_from_start(job, record, record.version);
+    return true;
+  }
+  return seen && seen->run == record.run && !record.is_done() &&
+         note_from_start(job, record, seen->version);
+}
+
+std::string name_of_start_over(RunId run, int number) {
+  return fmt::format("started-over-{:016x}-{}", run.value, number);
+}
+
+// Unlike that note, this follows the change of the record, and so proves that the work of `version`
+// is dropped. Without it a machine that was away only refuses too much, so it is not waited for.
+void confirm_start_over(const PreparedJob& job, RunId run, std::uint64_t version) {
+  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  const Bytes own = to_bytes(version);
+  for (int number = 1;; ++number) {
+    const auto agreed = registers->propose(name_of_start_over(run, number), own, Durable::yes);
+    if (!agreed || agreed == own) return;
+  }
+}
+
+// Every machine of a cluster may be given --from-start, some of them late. So this returns false if
+// the job is running, or if others may have started it again since this machine left it.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
   std::optional<Record> seen = read_record_copy(job.dir.last_record());
   if (!seen) seen = read_record_copy(job.dir.epoch_record());
   const bool is_running = is_job_running(job, ledger);
   bool has_moved = false;
+  std::optional<std::pair<RunId, std::uint64_t>> dropped;  // by the last try
   ledger.amend([&](Record& record) {
+    dropped.reset();
     if (record.fingerprint != job.file.fingerprint) return false;
-    has_moved = is_running || (job.file.node && was_resumed_since(job, seen, record));
+    has_moved = is_running || (job.file.node && !claim_start_over(job, seen, record));
+    if (!has_moved) dropped = {record.run, record.version};
     return !has_moved && ask_to_start_over(record);
   });
+  if (job.file.node && dropped) confirm_start_over(job, dropped->first, dropped->second);
   return !has_moved;
 }
 
@@ -174,12 +233,32 @@ bool ask_to_start_over(Record& record) {
   return true;
 }
 
-void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch) {
+bool was_started_over_since_it_left(const PreparedJob& job, const Record& record) {
+  std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+  if (!seen) return false;
+  if (seen->run != record.run) return true;
+  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  for (int number = 1;; ++number) {
+    std::optional<Bytes> noted;
+    const std::string name = name_of_start_over(record.run, number);
+    wait_for_ledger([&] { return (noted = registers->read(name)).has_value(); },
+                    [&] {
+                      throw JobFailed("stopped by a signal; continue with: " +
+                                      job.resume_command(/*drops_commit=*/true));
+                    });
+    if (noted->empty()) return false;
+    if (from_bytes<std::uint64_t>(*noted) >= seen->version) return true;
+  }
+}
+
+void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit) {
   LedgerClient ledger(job.setup.ledger);
   if (job.file.node) wait_for_an_answer(job, ledger);
   ledger.amend([&](Record& record) {
-    return record.run == run && record.view->epoch == epoch && record.is_done() &&
-           ask_to_start_over(record);
+    if (record.run != run || record.view->epoch != epoch || !record.is_done()) return false;
+    clear_outcome(record, /*drops_commit=*/!keeps_commit);
+    return true;
   });
   job.runs_again = job.was_here_before = true;
   job.from_start = false;
@@ -206,6 +285,27 @@ EarlierWork find_earlier_work(const PreparedJob& job) {
   }
   const bool is_saved = record && (record->is_done() || (record->commit && !record->start_over));
   return is_saved ? EarlierWork::saved : EarlierWork::none;
+}
+
+bool is_own_work_dropped(const PreparedJob& job) {
+  std::optional<Record> seen = read_record_copy(job.dir.last_record());
+  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+  LedgerClient ledger(job.setup.ledger);
+  wait_for_an_answer(job, ledger);
+  const std::optional<Record>& record = ledger.latest().record;
+  if (!seen || !record || record->run != seen->run) return false;
+  // A launch that has worked since may have died before it had copied a record.
+  const std::optional<MachineId> then = seen->view->find(job.file.node->name);
+  const std::optional<MachineId> now = record->view->find(job.file.node->name);
+  if (now && (!then ||
+              record->view->member(*now).node.instance != seen->view->member(*then).node.instance))
+    return false;
+  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  for (int number = 1;; ++number) {
+    const std::optional<Bytes> version = registers->read(name_of_start_over(seen->run, number));
+    if (!version || version->empty()) return false;
+    if (from_bytes<std::uint64_t>(*version) >= seen->version) return true;
+  }
 }
 
 // A name in the record is not enough, since a new machine may have the name of an old one.

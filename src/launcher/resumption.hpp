@@ -15,9 +15,17 @@ LedgerReading read_earlier_launches(const PreparedJob& job);
 // there is nothing to change. It is for LedgerClient::amend.
 bool ask_to_start_over(Record& record);
 
+// Whether --from-start has acted on the record that this machine saw last, or on a later one. False
+// if the machine cannot tell. It waits for the ledger.
+bool was_started_over_since_it_left(const PreparedJob& job, const Record& record);
+
+// Whether it is certain that --from-start on another machine has dropped all the work that this one
+// has done. It waits for the ledger.
+bool is_own_work_dropped(const PreparedJob& job);
+
 // Takes the void result of that run and epoch out of the record, unless another machine has, and
 // readies the job for one more launch by this process.
-void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch);
+void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit);
 
 enum class EarlierWork : std::uint8_t {
   none,     // a launch begins with the input

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/file_stamps.hpp>
+
+#include "core/hash.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
@@ -13,6 +16,20 @@ bool is_there(const fs::path& file) {
   std::error_code ignored;
   const fs::directory_iterator opened(through_held(file.parent_path()), ignored);
   return fs::exists(through_held(file), ignored);
+}
+
+std::string name_of_serial(Hash identity) {
+  return fmt::format("serial-{:016x}", digest_of(to_bytes(identity)));
+}
+
+constexpr std::string_view written_prefix = "wrote-";
+
+// Nothing if the file is absent.
+std::optional<std::string> name_of_written(const std::string& path) {
+  const std::optional<FileStamp> stamp = detail::find_stamps({&path, 1}).front();
+  if (!stamp) return std::nullopt;
+  return fmt::format("{}{:016x}", written_prefix,
+                     digest_of(to_bytes(path, stamp->bytes, stamp->modified_ns)));
 }
 
 }  // namespace
@@ -55,29 +72,52 @@ std::string SequenceDir::note_of_request() const {
   return read_file(folder_of_start(start_) / "request").value_or("");
 }
 
-// The key keeps a late machine of one job from being heard in the next.
+// The key keeps a late machine of one job from being heard in the next. No --job may end like it.
 LedgerPlace SequenceDir::ledger_of(int job, LedgerPlace first) const {
   if (job == 1) return first;
   if (first.endpoints.empty()) first.dir = JobDir(of_job(job)).ledger(start_);
-  first.key += start_ == 0 ? fmt::format("-{}", job) : fmt::format("-{}.{}", job, start_);
+  first.key += start_ == 0 ? fmt::format(".job-{}", job) : fmt::format(".job-{}.{}", job, start_);
   return first;
 }
 
 bool SequenceDir::has_result(int job) const { return is_there(result_of(job)); }
 
-bool SequenceDir::has_draft(int job) const { return is_there(draft_of(job)); }
+fs::path SequenceDir::draft_of(int job, Epoch epoch) const {
+  return folder_of(job) / fmt::format("result.draft-{}", epoch.value);
+}
+
+bool SequenceDir::has_draft(int job, Epoch epoch) const { return is_there(draft_of(job, epoch)); }
 
 // Both holders of the result do this, so the draft may be gone.
-void SequenceDir::confirm_draft(int job) const {
+void SequenceDir::confirm_draft(int job, Epoch epoch) const {
   std::error_code ignored;
-  if (has_draft(job))
-    fs::rename(through_held(draft_of(job)), through_held(result_of(job)), ignored);
+  if (has_draft(job, epoch))
+    fs::rename(through_held(draft_of(job, epoch)), through_held(result_of(job)), ignored);
 }
+
+// A disk that is full usually still takes an empty file.
+void SequenceDir::note_unsaved(int job) const {
+  storage::try_replace_file(folder_of(job) / "unsaved", "", Durable::no);
+}
+
+bool SequenceDir::was_unsaved(int job) const { return is_there(folder_of(job) / "unsaved"); }
 
 int SequenceDir::latest_job() const {
   int job = 1;
   while (has(job, Fate::continued)) ++job;
   return job;
+}
+
+std::optional<int> SequenceDir::serial_of(int job, Hash identity) const {
+  const fs::path file = folder_of(job) / name_of_serial(identity);
+  const int serial = is_there(file) ? std::atoi(read_file(file).value_or("").c_str()) : 0;
+  return serial > 0 ? std::optional(serial) : std::nullopt;
+}
+
+void SequenceDir::note_serial(int job, Hash identity, int serial) const {
+  make_folder(job);
+  if (serial_of(job, identity)) return;
+  replace_file(folder_of(job) / name_of_serial(identity), std::to_string(serial), Durable::yes);
 }
 
 fs::path SequenceDir::file_of(int job, Fate fate) const {
@@ -106,6 +146,28 @@ void SequenceDir::note_ending_seen(int job, const std::string& machine) const tr
   say(error.what());
 }
 
+void SequenceDir::note_written(int job, const std::string& path) const {
+  if (const std::optional<std::string> name = name_of_written(path))
+    storage::try_replace_file(folder_of(job) / *name, path, Durable::yes);
+}
+
+std::set<std::string> SequenceDir::files_written(int job) const {
+  std::set<std::string> paths;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(folder_of(job)), ignored)) {
+    const fs::path name = entry.path().filename();
+    if (!name.native().starts_with(written_prefix) || name.has_extension()) continue;
+    if (const std::optional<std::string> path = read_file(folder_of(job) / name))
+      paths.insert(*path);
+  }
+  return paths;
+}
+
+std::optional<bool> SequenceDir::is_as_written(int job, const std::string& path) const {
+  const std::optional<std::string> name = name_of_written(path);
+  return name ? std::optional(is_there(folder_of(job) / *name)) : std::nullopt;
+}
+
 std::optional<bool> SequenceDir::saw_outputs(int job, const std::string& machine) const {
   const std::string note = read_file(folder_of(job) / ("outputs-on-" + machine)).value_or("");
   return note.empty() ? std::nullopt : std::optional(note == "seen");
@@ -114,6 +176,23 @@ std::optional<bool> SequenceDir::saw_outputs(int job, const std::string& machine
 void SequenceDir::note_saw_outputs(int job, const std::string& machine, bool saw) const {
   storage::try_replace_file(folder_of(job) / ("outputs-on-" + machine), saw ? "seen" : "unseen",
                             Durable::no);
+}
+
+void SequenceDir::note_inodes(int job, OutputInodes seen) const {
+  if (std::ranges::none_of(seen, [](const auto& inode) { return inode.has_value(); })) return;
+  const OutputInodes earlier = inodes(job);  // a leader before this one may have renamed some
+  for (std::size_t i = 0; i < std::min(seen.size(), earlier.size()); ++i) {
+    if (!seen[i]) seen[i] = earlier[i];
+  }
+  storage::try_replace_file(folder_of(job) / "inodes", to_bytes(seen).text(), Durable::no);
+}
+
+OutputInodes SequenceDir::inodes(int job) const try {
+  const fs::path file = folder_of(job) / "inodes";
+  if (!is_there(file)) return {};
+  return from_bytes<OutputInodes>(Bytes::copy_of(read_file(file).value_or("")));
+} catch (const Malformed&) {  // as after a loss of power
+  return {};
 }
 
 void SequenceDir::clear(int job, Fate fate) const {
@@ -132,9 +211,18 @@ std::string SequenceDir::leader(int job) const {
   return lease.entries().empty() ? "" : lease.entries().back().machine;
 }
 
-std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease& held) const {
+std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease& held,
+                                                       std::unique_ptr<Relaunch> relaunch) const {
   return std::make_unique<LeaderGuard>(folder_of(job), "leader/" + leader_role().name + "-",
-                                       held.entries().size());
+                                       held.entries().size(), std::move(relaunch));
+}
+
+bool SequenceDir::has_fingerprints() const {
+  return is_there(folder_of_start(start_) / "fingerprints");
+}
+
+std::unique_ptr<Registers> SequenceDir::fingerprints() const {
+  return storage::directory_registers(folder_of_start(start_) / "fingerprints");
 }
 
 void SequenceDir::forget_leaders(int job) const {

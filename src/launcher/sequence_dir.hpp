@@ -6,15 +6,22 @@
 // the program's first start, and each --from-start makes the next. That counts once it has the file
 // `begun`. In it, each job has a folder that is named by its number, and comes to hold:
 //
-//   result.draft saved by the machine that was given the result
-//   result       the same, once the ledger says that the job is published
+//   serial-HASH  how many jobs the program had made, with this one, which has that identity
+//   result.draft-EPOCH   saved by the machine that was given the result of that epoch
+//   result       the same, once the ledger says that the result of that epoch is published
+//   unsaved      empty; a machine was given the result, but had no room here to save it
 //   leader/      the lease of the machine that runs the program on, and of one that writes again
 //   continued    the program has gone on to the next job
 //   ended        or it has ended instead; it holds a random number
 //   failed       made before `ended`, if the exit status was not 0
 //   seen-by-NAME the number of the last ending that this machine has seen
+//   wrote-HASH   the path of a file that is not in the job's plan, which had that hash of its stamp
 //   outputs-on-NAME   whether this machine could see the job's outputs once they were published
+//   inodes       of those outputs, as the last writer found them before its program went on
 
+#include <set>
+
+#include "launcher/earlier_output.hpp"
 #include "launcher/job_dir.hpp"
 #include "launcher/leader_guard.hpp"
 #include "protocol/role_lease.hpp"
@@ -47,11 +54,18 @@ class SequenceDir {
 
   void make_folder(int job) const;  // for what follows. Throws BadInput if it is not our own
   fs::path result_of(int job) const { return folder_of(job) / "result"; }
-  fs::path draft_of(int job) const { return folder_of(job) / "result.draft"; }
+  fs::path draft_of(int job, Epoch epoch) const;
   bool has_result(int job) const;
-  bool has_draft(int job) const;
-  void confirm_draft(int job) const;  // if there is one
-  int latest_job() const;             // that has begun
+  bool has_draft(int job, Epoch epoch) const;
+  void confirm_draft(int job, Epoch epoch) const;  // if there is one
+  int latest_job() const;                          // that has begun
+  void note_unsaved(int job) const;                // as far as it can
+  bool was_unsaved(int job) const;
+
+  // There is a file for each identity, so that a machine with a wrong program misleads no other.
+  std::optional<int> serial_of(int job, Hash identity) const;
+  void note_serial(int job, Hash identity,
+                   int serial) const;  // unless it has one. Throws JobFailed
 
   bool has(int job, Fate fate) const;
   void set(int job, Fate fate) const;  // throws JobFailed
@@ -61,16 +75,31 @@ class SequenceDir {
   bool has_seen_ending(int job, const std::string& machine) const;
   void note_ending_seen(int job, const std::string& machine) const;  // as far as it can
 
+  // For files that are none of the plan's outputs. What any machine has written will do.
+  void note_written(int job, const std::string& path) const;  // as far as it can
+  std::set<std::string> files_written(int job) const;
+  std::optional<bool> is_as_written(int job,
+                                    const std::string& path) const;  // nothing if it is gone
+
   // Outputs may lie on the writer's own disk. Nothing if the machine has not said.
   std::optional<bool> saw_outputs(int job, const std::string& machine) const;
   void note_saw_outputs(int job, const std::string& machine, bool saw) const;  // as far as it can
+
+  // The program may rename an output before another machine has seen it.
+  void note_inodes(int job, OutputInodes seen) const;  // as far as it can
+  OutputInodes inodes(int job) const;
 
   // The timeout is long, because a shared file system may stall, and the program would then go on
   // twice.
   static RoleLease::Role leader_role() { return {"leader", Timeouts::role_stall_timeout}; }
   std::unique_ptr<Registers> registers_of(int job) const;
   std::string leader(int job) const;  // empty if there is none yet
-  std::unique_ptr<LeaderGuard> guard_leader(int job, const RoleLease& held) const;
+  std::unique_ptr<LeaderGuard> guard_leader(int job, const RoleLease& held,
+                                            std::unique_ptr<Relaunch> relaunch) const;
+
+  // The folder fingerprints/ of this start; see first_fingerprints.hpp.
+  bool has_fingerprints() const;
+  std::unique_ptr<Registers> fingerprints() const;
 
   void forget_leaders(int job) const;  // for a resume, while no machine runs
 

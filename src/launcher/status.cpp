@@ -326,6 +326,7 @@ std::string as_json(const Status& status) {
       {"recoveries", status.counters.recoveries},
       {"blocks_moved", status.counters.blocks_moved}};
   if (!status.waiting_for.empty()) all["waiting_for"] = status.waiting_for;
+  if (status.is_program_unfinished) all["program_unfinished"] = true;
   if (!status.no_room.empty()) all["reason"] = status.no_room;
   if (status.state == JobState::failed) all["reason"] = status.reason;
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -343,6 +344,10 @@ std::string as_text(const Status& status) {
     line("note", "nothing is running; continue with blockwork resume");
   } else if (status.state < JobState::done && !status.ledger_answers) {
     line("note", "the ledger does not answer; this is the last that was known");
+  } else if (status.is_program_unfinished) {
+    line("note",
+         "this job is done, but its program is not; unless that is still running, continue with "
+         "blockwork resume");
   } else if (!status.saving) {
     line("note", "nothing more is being saved");
   }

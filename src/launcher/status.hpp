@@ -24,6 +24,7 @@ struct Status {
   JobState state = JobState::starting;
   bool running = true;  // false once none of its processes is left
   bool ledger_answers = true;
+  bool is_program_unfinished = false;  // although this job of it is done
   Round round;
   std::optional<Round> committed_round;
   float progress = 0;

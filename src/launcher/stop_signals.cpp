@@ -10,6 +10,8 @@
 #include <mutex>
 #include <tuple>
 
+#include "runtime/descendants.hpp"
+
 namespace bw {
 namespace {
 
@@ -61,8 +63,14 @@ Handler on_terminate{SIGTERM, count_signal};
 // Unlike SIG_IGN, a handler is not passed on to the programs that other threads start.
 Handler on_broken_pipe{SIGPIPE, [](int, siginfo_t*, void*) {}};
 
+// The kernel and Go's runtime send it too, but not by kill().
+Handler on_quiet_stop{SIGURG, [](int, siginfo_t* about, void*) {
+                        if (about->si_code == SI_USER) count_in(count_from_others, SIGTERM);
+                      }};
+
 std::array<char, 8192> last_line;
 std::size_t last_line_size = 0;
+LaunchProcesses last_launch;
 std::atomic<pid_t> speaker = 0;  // a forked child is not, and neither is anybody afterwards
 
 void say_last_words(int signal) {
@@ -72,6 +80,7 @@ void say_last_words(int signal) {
     return;
   }
   std::ignore = write(STDERR_FILENO, last_line.data(), last_line_size);
+  end_launch_from_handler(last_launch);
   _exit(1);
 }
 
@@ -85,11 +94,14 @@ void replace_handler(void (*old_one)(int), void (*new_one)(int)) {
 
 }  // namespace
 
-LastWords::LastWords(const std::string& line) {
+LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& launch) {
   const std::lock_guard lock(handlers_mutex);
   is_first_ = speaker != getpid();
   if (!is_first_) return;
-  last_line_size = ("blockwork: " + line + "\n").copy(last_line.data(), last_line.size());
+  const std::string line =
+      "blockwork: stopped by a signal; continue with: " + resume_command + "\n";
+  last_line_size = line.copy(last_line.data(), last_line.size());
+  last_launch = launch;
   speaker = getpid();
   replace_handler(SIG_DFL, say_last_words);
 }
@@ -113,6 +125,16 @@ StopSignals::~StopSignals() {
   if (sigint_ == Sigint::count) on_interrupt.release();
   on_terminate.release();
   if (count() == 0) on_broken_pipe.release();
+}
+
+QuietStopSignal::QuietStopSignal() {
+  const std::lock_guard lock(handlers_mutex);
+  on_quiet_stop.use();
+}
+
+QuietStopSignal::~QuietStopSignal() {
+  const std::lock_guard lock(handlers_mutex);
+  on_quiet_stop.release();
 }
 
 int StopSignals::count() { return std::max<int>(count_from_parent, count_from_others); }

@@ -5,6 +5,8 @@
 
 namespace bw {
 
+struct LaunchProcesses;
+
 // Counts SIGINT and SIGTERM for as long as any of these lives, on whichever thread, and then puts
 // the caller's handlers back. Only a person's impatience counts twice: a scheduler may send SIGTERM
 // by several routes at once.
@@ -31,12 +33,24 @@ class StopSignals {
   Sigint sigint_;
 };
 
+// SIGTERM ends the programs that callbacks have started, and their workers' blocks with them. So
+// Slurm's command, which can signal only all of a step's processes, first sends SIGURG, which they
+// ignore. While this lives, that counts as a request to stop.
+class QuietStopSignal {
+ public:
+  static constexpr const char* name = "URG";
+
+  QuietStopSignal();
+  QuietStopSignal(const QuietStopSignal&) = delete;
+  ~QuietStopSignal();
+};
+
 // For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a
-// SIGINT or SIGTERM that would have killed the process ends it with this line and status 1 instead.
-// Of several at once, the first counts.
+// SIGINT or SIGTERM that would have killed the process names that command, ends the launch's
+// processes and exits with 1 instead. Of several at once, the first counts.
 class LastWords {
  public:
-  explicit LastWords(const std::string& line);
+  LastWords(const std::string& resume_command, const LaunchProcesses& launch);
   LastWords(const LastWords&) = delete;
   ~LastWords();
 

@@ -32,16 +32,19 @@ std::string describe_loss(const Status& status) {
 class Watch {
  public:
   Watch(const PreparedJob& job, Machines& machines, LedgerClient& ledger, OutputFiles& outputs,
-        EventLog& log)
+        InterimNotes& notes, EventLog& log)
       : job_(job),
         machines_(machines),
         ledger_(ledger),
         outputs_(outputs),
+        notes_(notes),
         log_(log),
         signals_(job.setup.plan.on_progress ? StopSignals::Sigint::leave
                                             : StopSignals::Sigint::count),
         display_(job.setup.plan, job.dir),
-        dependencies_(job.dir.dependencies()) {}
+        dependencies_(job.dir.dependencies()) {
+    if (job.file.node && job.file.node->is_slurms) quiet_signal_.emplace();
+  }
 
   void until_ended() {
     // The node reports the end of the job at once, so polling serves only the display.
@@ -60,6 +63,7 @@ class Watch {
         machines_.note_evictions(*record->view);
       if (ledger_.latest().ended()) return;
       check_reports(status);
+      if (seen_ && status.ledger_answers && StopSignals::count() == 0) notes_.share(*seen_);
       if (Clock::now() >= next_profile) {
         machines_.write_profile();
         next_profile = Clock::now() + profile_interval;
@@ -152,6 +156,7 @@ class Watch {
       seen_ = record;
       outputs_.on_record(*record);
       note_part_taken(job_, *record);
+      notes_.note_first_epoch(*record);
       try {
         write_record_copy(job_.dir.last_record(), *record);
         // What is shown as committed must be known after a loss of power too, or an older state of
@@ -167,8 +172,22 @@ class Watch {
     }
   }
 
+  Clock::time_point signalled_at() {
+    if (!signalled_at_) signalled_at_ = Clock::now();
+    return *signalled_at_;
+  }
+
+  // The limit on a read grows with the ledger's round trip, but the time after a signal does not.
+  bool is_late_for_signal() {
+    if (StopSignals::count() == 0) return false;
+    return StopSignals::count() > 1 ||
+           Clock::now() >
+               (stopping_ ? stopping_->deadline : signalled_at() + Timeouts::launcher_read);
+  }
+
   Status look(bool reads_ledger) {
-    const bool answers = ledger_.latest().ended() || !reads_ledger || ledger_.refresh();
+    const bool answers = ledger_.latest().ended() || !reads_ledger ||
+                         ledger_.refresh([&] { return is_late_for_signal(); });
     take_in_record();
     Status status = status_of(ledger_.latest());
     status.ledger_answers = answers;
@@ -181,7 +200,7 @@ class Watch {
   // launch.
   void wind_down(const Status& status) {
     if (!stopping_) {
-      stopping_ = {Clock::now() + Timeouts::grace_to_save - 2s, status.counters.commits};
+      stopping_ = {signalled_at() + Timeouts::grace_to_save - 2s, status.counters.commits};
       display_.announce("saving before it stops; Ctrl-C to quit at once");
       machines_.ask_to_save();
     }
@@ -228,8 +247,10 @@ class Watch {
   Machines& machines_;
   LedgerClient& ledger_;
   OutputFiles& outputs_;
+  InterimNotes& notes_;
   EventLog& log_;
   const StopSignals signals_;
+  std::optional<QuietStopSignal> quiet_signal_;
   ProgressDisplay display_;
   DependencyFile dependencies_;
   ChangeReports reports_{job_};
@@ -238,14 +259,15 @@ class Watch {
   const std::optional<Record> at_launch_ = ledger_.latest().record;
   std::optional<Record> seen_;
   Reached before_signal_;
+  std::optional<Clock::time_point> signalled_at_;  // when it first noticed a signal to stop
   std::optional<Stopping> stopping_;
 };
 
 }  // namespace
 
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
-                       OutputFiles& outputs, EventLog& log) {
-  Watch(job, machines, ledger, outputs, log).until_ended();
+                       OutputFiles& outputs, InterimNotes notes, EventLog& log) {
+  Watch(job, machines, ledger, outputs, notes, log).until_ended();
 }
 
 void throw_failure(OutcomeKind kind, const std::string& reason) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "launcher/dependencies.hpp"
 #include "launcher/ledger_client.hpp"
 #include "launcher/machines.hpp"
 #include "launcher/output_files.hpp"
@@ -11,7 +12,7 @@ namespace bw {
 // Shows the job's progress, and looks after its etcd and its profile, until `ledger` holds an
 // outcome. Throws if a node refuses the job, if every node here dies, or after a signal to stop.
 void watch_until_ended(const PreparedJob& job, Machines& machines, LedgerClient& ledger,
-                       OutputFiles& outputs, EventLog& log);
+                       OutputFiles& outputs, InterimNotes notes, EventLog& log);
 
 // Throws BadInput or JobFailed, as the outcome says.
 [[noreturn]] void throw_failure(OutcomeKind kind, const std::string& reason);

@@ -38,7 +38,7 @@ void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
   };
-  check(record.view != nullptr);
+  check(record.view != nullptr && record.start_over <= as_new_job);
   const View& view = *record.view;
   BlockId covered;
   for (const Placement::Range& run : view.placement.ranges) {

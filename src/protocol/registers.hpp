@@ -7,12 +7,15 @@
 #include <optional>
 #include <string>
 
+#include "protocol/timeouts.hpp"
+
 namespace bw {
 
 enum class Durable : bool { no, yes };
 
-// The calls block, start no thread, and return nothing if the ledger does not answer. A write may
-// then still take effect, at any later time. Names may hold letters, digits and "-_.".
+// The calls block, and return nothing if the ledger does not answer. A write may then still take
+// effect, at any later time. Names may hold letters, digits and "-_.". A slow call may start a
+// thread, which ends with the object, so that must be gone before a fork.
 class Registers {
  public:
   // Values must not be empty, and etcd refuses requests of more than 1.5 MiB.
@@ -34,6 +37,9 @@ class Registers {
 
   // The ledger's record, where reading it here saves a new connection. Otherwise it is empty.
   virtual Bytes read_record() { return {}; }
+
+  // A time limit that covers calls of these registers, made longer if they are known to be slow.
+  virtual Duration scaled(Duration limit) const { return limit; }
 };
 
 }  // namespace bw

@@ -10,7 +10,8 @@ namespace bw {
 
 void LeaseRenewal::tick(Registers& registers, Time now, std::uint64_t progress) {
   if (std::exchange(progress_, progress) != progress) progressed_at_ = now;
-  if (now - progressed_at_ < stall_timeout_) registers.overwrite(claim_, to_bytes(now.count()));
+  if (now - progressed_at_ < registers.scaled(stall_timeout_))
+    registers.overwrite(claim_, to_bytes(now.count()));
 }
 
 RoleLease::Answer RoleLease::refresh(Time now) {
@@ -38,8 +39,17 @@ bool RoleLease::is_held() const {
 }
 
 bool RoleLease::has_lapsed(Time now) const {
-  if (!entries_.empty() && !is_done() && entries_.back().machine == self_.machine) return true;
-  return heard_at_ && now - *heard_at_ >= std::max(role_.timeout, doubled(Timeouts::role_timeout));
+  const auto is_own_claim = [&](std::size_t age) {
+    if (age >= entries_.size()) return false;
+    const Entry& entry = entries_.rbegin()[static_cast<std::ptrdiff_t>(age)];
+    return !entry.is_done && entry.machine == self_.machine;
+  };
+  // A machine whose launchers keep failing waits like any other, or no other would get its turn.
+  const bool has_failed_twice =
+      !is_held() && is_own_claim(1) && entries_.back().process != entries_.rbegin()[1].process;
+  if (is_own_claim(0) && !has_failed_twice) return true;
+  return heard_at_ && now - *heard_at_ >= registers_.scaled(std::max(
+                                              role_.timeout, doubled(Timeouts::role_timeout)));
 }
 
 std::size_t RoleLease::takeovers() const {

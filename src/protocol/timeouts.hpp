@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <cstdint>
 
 namespace bw {
@@ -74,6 +75,15 @@ struct Timeouts {
   static constexpr Duration ledger_read_interval = 500ms;
   // The other nodes leave the writing of the first record to the bootstrap node for this long.
   static constexpr Duration bootstrap_head_start = 2s;
+  // Before the start, a node that has not heard the coordinator for this long says so in the
+  // record. Whatever the failure timeout, that must be well before the job would begin without it.
+  static constexpr Duration report_absence = 4s;
+  // The nodes take turns at the ledger, and this is the wait of the one with that rank.
+  static Duration turn_of(std::size_t rank) {
+    return std::chrono::round<Duration>(2 * status_interval * std::sqrt(rank));
+  }
+  // By then the other side of a partition has taken the coordinator's role, if it is the larger.
+  Duration wait_for_other_side() const { return first_contact() + turn_of(machines) + healing(); }
   // A node that the relay tree has not given a new record in this time gets it directly.
   static constexpr Duration resend_record = 500ms;
   // The view of a large job is large, so the coordinator waits this long for each of its members
@@ -193,7 +203,9 @@ struct Timeouts {
 
   // ---- The ledger
 
-  // A call that the ledger has not answered in this time has failed.
+  // A call that the ledger has not answered in this time has failed. This, the launcher's limits
+  // and the leases of roles grow if the ledger is measured to be slow: see
+  // storage/ledger/round_trip.hpp.
   static constexpr Duration ledger_call = 2s;
   // A request that meets the death of etcd's leader hangs for seconds, though a new one would
   // succeed much sooner. So tries start short, and grow only as far as a slow network demands.
@@ -247,6 +259,8 @@ struct Timeouts {
            failure <= control_unacknowledged() &&
            // After a partition, a node that was in the middle of connecting has time to try again.
            control_unacknowledged() < healing() &&
+           // A coordinator learns of machines that are cut off before it begins without them.
+           2 * report_absence < wait_for_members() &&
            // The last try for a replica ends before its failed transfers cause another eviction.
            last_try_for_result_replica < bulk_unacknowledged() &&
            // A worker is left alone that is idle, or stopped within the timeout.

@@ -1,5 +1,6 @@
 #include "runtime/descendants.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/prctl.h>
@@ -7,7 +8,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
+#include <charconv>
 #include <csignal>
 #include <sstream>
 #include <thread>
@@ -57,6 +61,11 @@ void on_child_ended(int /*signal*/) { raise(SIGKILL); }
 // signal ends its children, and what a callback then makes of their unfinished work must not be
 // saved. A child may have had the signal first, and may even have been reaped.
 void on_sigterm(int /*signal*/) {
+  if (getpid() != this_worker) {  // a child that has not reached after_fork_in_child yet
+    std::signal(SIGTERM, SIG_DFL);
+    kill(getpid(), SIGTERM);
+    return;
+  }
   const int saved_errno = errno;
   std::signal(SIGCHLD, on_child_ended);
   siginfo_t ended{};
@@ -93,6 +102,31 @@ bool signal_launch(std::uint64_t tag, int signal) {
   return is_any_alive;
 }
 
+// Returns whether it was still a child of ours.
+bool kill_or_reap(pid_t child) {
+  const pid_t reaped = child > 0 ? waitpid(child, nullptr, WNOHANG) : -1;
+  return reaped > 0 || (reaped == 0 && kill(child, SIGKILL) == 0);
+}
+
+// The program's own children have our mark, or none. This allocates nothing.
+bool kill_or_reap_marked_children() {
+  std::array<char, 64> path{"/proc/self/task/"};
+  char* const name = std::to_chars(std::ranges::find(path, '\0'), &path.back(), getpid()).ptr;
+  std::ranges::copy(std::string_view("/children"), name);
+  const Fd file(open(path.data(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 4096> text{};
+  bool has_found_any = false;
+  pid_t child = 0;
+  for (ssize_t bytes = 0; (bytes = read(file.get(), text.data(), text.size())) > 0;) {
+    for (const char next : std::string_view(text.data(), bytes)) {
+      if (next == ' ' && mark_of(child) && mark_of(child) != mark_of(0))
+        has_found_any |= kill_or_reap(child);
+      child = next == ' ' ? 0 : 10 * child + (next - '0');
+    }
+  }
+  return has_found_any;
+}
+
 }  // namespace
 
 pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed) {
@@ -110,20 +144,38 @@ pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed
       sigtimedwait(&all, nullptr, &patience);
       if (are_nodes_killed && !signal_launch(tag, 0)) _exit(0);
     }
-    // Those that it kills may have forked meanwhile.
-    const Clock::time_point deadline = Clock::now() + Timeouts::role_stall_timeout;
-    while (signal_launch(tag, SIGKILL) && Clock::now() < deadline)
-      std::this_thread::sleep_for(Timeouts::lock_poll);
+    end_marked(tag);
     _exit(0);
   });
 }
 
-void take_charge_of_descendants(std::uint64_t tag) {
-  this_worker = getpid();
+void end_launch_from_handler(const LaunchProcesses& launch) {
+  const Clock::time_point deadline = Clock::now() + Timeouts::role_timeout;
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(Timeouts::lock_poll)) {
+    bool is_any_left = false;
+    for (const pid_t node : launch.nodes) is_any_left |= kill_or_reap(node);
+    is_any_left |= kill_or_reap_marked_children();
+    if (!is_any_left && !kill_or_reap(launch.sweeper)) return;
+  }
+}
+
+void mark_with_descendants(std::uint64_t tag) {
   rlimit limit{};
   getrlimit(RLIMIT_LOCKS, &limit);
-  limit.rlim_cur = first_mark + tag % tags * process_ids + this_worker;
+  limit.rlim_cur = first_mark + tag % tags * process_ids + getpid();
   setrlimit(RLIMIT_LOCKS, &limit);
+}
+
+void end_marked(std::uint64_t tag) {
+  // Those that it kills may have forked meanwhile.
+  const Clock::time_point deadline = Clock::now() + Timeouts::role_stall_timeout;
+  while (signal_launch(tag, SIGKILL) && Clock::now() < deadline)
+    std::this_thread::sleep_for(Timeouts::lock_poll);
+}
+
+void take_charge_of_descendants(std::uint64_t tag) {
+  this_worker = getpid();
+  mark_with_descendants(tag);
   // Unlike an ignored signal, a handler does not pass to another program.
   std::signal(SIGTERM, on_sigterm);
   pthread_atfork([] { forking_thread = thread_id(); }, nullptr, after_fork_in_child);

@@ -7,8 +7,16 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 namespace bw {
+
+// Marks this process, and all that it starts from now on, with a random `tag`.
+void mark_with_descendants(std::uint64_t tag);
+
+// Kills the processes with that mark, whoever's children they are by now, and waits until they are
+// dead. It gives up on one that waits for storage which does not answer.
+void end_marked(std::uint64_t tag);
 
 // Every worker calls this first. `tag` is a random number that the workers of one launch share.
 void take_charge_of_descendants(std::uint64_t tag);
@@ -28,5 +36,15 @@ bool end_strays(const std::function<bool(pid_t worker)>& is_live);
 // kill and reap it. Once the flag in shared memory is set, it ends when there is nothing left to
 // kill, since `finish` may wait for all of the launcher's children.
 pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed);
+
+// The children of a launcher that have no mark.
+struct LaunchProcesses {
+  std::vector<pid_t> nodes;
+  pid_t sweeper = 0;
+};
+
+// Kills and reaps those, and all that has a mark, as this process adopts it. It is safe in a signal
+// handler. What does not die within `role_timeout` is left to the sweeper.
+void end_launch_from_handler(const LaunchProcesses& launch);
 
 }  // namespace bw

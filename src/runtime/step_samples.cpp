@@ -17,6 +17,7 @@
 #include "objects/url.hpp"
 #include "protocol/plan/round_sequence.hpp"
 #include "runtime/dependency_file.hpp"
+#include "runtime/descendants.hpp"
 #include "runtime/file_guard.hpp"
 #include "runtime/thread_pools.hpp"
 #include "transport/secret.hpp"
@@ -34,9 +35,13 @@ constexpr std::size_t max_trials_of_sample = 8;
 constexpr Clock::duration max_time_for_further_trials = 30s;
 constexpr int max_wait_for_last_trials_ms = 10'000;
 
+// Where a round's local steps begin and end. A loop's way back and its way out begin alike.
+using Stretch = std::pair<std::uint32_t, std::uint32_t>;
+
 struct Sample {
   BlockId block;
   Round round;
+  Stretch stretch;
   PlanState start;
   std::optional<Bytes> state;  // none if the block was just loaded from re-readable input
   std::uint64_t outcome = 0;
@@ -74,7 +79,8 @@ class Sampler final : public StepSampler {
 
   bool begin(BlockId block, Round round, const RoundSpec& spec, const void* state) override try {
     if (seen_.size() >= max_samples_by_worker) return false;
-    if (!seen_.emplace(spec.start.cursor.step, spec.cursor.step).second) return false;
+    const Stretch stretch{spec.start.cursor.step, spec.cursor.step};
+    if (!seen_.insert(stretch).second) return false;
     if (bytes_of_noted_dependencies() > max_bytes_on_host) return false;
     const bool can_load = plan_.rereadable && round == Round(1);
     Writer measure;
@@ -84,7 +90,7 @@ class Sampler final : public StepSampler {
     const std::size_t state_bytes = measure.size() - start_bytes;
     // Hashing the outcome takes copies of the state, which the job's memory may not allow for.
     if (measure.size() > (can_load ? 16 : 1) * max_sample_bytes) return false;
-    sample_ = {block, round, spec.start, std::nullopt};
+    sample_ = {block, round, stretch, spec.start, std::nullopt};
     if (!can_load) {
       Writer out(sample_.state.emplace(state_bytes).data());
       plan_.save(state, out);
@@ -112,7 +118,7 @@ class Sampler final : public StepSampler {
  private:
   const detail::Plan& plan_;
   int threads_;
-  std::set<std::pair<std::uint32_t, std::uint32_t>> seen_;  // where the local steps begin and end
+  std::set<Stretch> seen_;
   Sample sample_;
   const detail::Merge* merge_ = nullptr;
   Clock::time_point began_;
@@ -252,14 +258,100 @@ std::vector<detail::Dependency> findings_for(const detail::Plan& plan,
 
 // Those that a resume runs again.
 std::vector<detail::Dependency> samples_to_try(const std::vector<detail::Dependency>& noted) {
-  std::map<std::uint32_t, std::size_t> count_by_step;
+  std::map<Stretch, std::size_t> counts;
   std::vector<detail::Dependency> chosen;
   for (const detail::Dependency& one : noted) {
     if (one.name != name_of_sample) continue;
     const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
-    if (++count_by_step[sample.start.cursor.step] <= max_replays_of_step) chosen.push_back(one);
+    if (++counts[sample.stretch] <= max_replays_of_step) chosen.push_back(one);
   }
   return chosen;
+}
+
+using KnownOutcomes = std::map<std::pair<Hash, Reach>, std::set<std::uint64_t>>;
+
+KnownOutcomes outcomes_in(const std::vector<detail::Dependency>& noted) {
+  KnownOutcomes known;
+  for (const auto& [name, value] : noted) {
+    if (name != name_of_finding) continue;
+    const auto finding = from_bytes<Finding>(Bytes::copy_of(value));
+    known[{finding.sample, finding.reach}].insert(finding.outcome);
+  }
+  for (const detail::Dependency& one : samples_to_try(noted)) {
+    known[{name_of(one), Reach::local_steps}].insert(
+        from_bytes<Sample>(Bytes::copy_of(one.value)).outcome);
+  }
+  return known;
+}
+
+Leeway leeway_for(const detail::Plan& plan, bool has_workers) {
+  return {.may_use_network = std::ranges::any_of(declared_input(plan), objects::is_url),
+          .may_change_shared_memory = !has_workers};
+}
+
+std::string describe(const Sample& sample) {
+  return fmt::format("what the callbacks make of block {} in round {}", sample.block.value,
+                     sample.round.value);
+}
+
+std::string find_change(const detail::Plan& plan, const std::vector<detail::Dependency>& noted,
+                        bool has_workers) {
+  KnownOutcomes known = outcomes_in(noted);
+  const Leeway leeway = leeway_for(plan, has_workers);
+  for (const detail::Dependency& one : samples_to_try(noted)) {
+    if (known.contains({name_of(one), Reach::nothing})) continue;
+    const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
+    for (const Reach reach : {Reach::local_steps, Reach::merge}) {
+      const std::set<std::uint64_t>& outcomes = known[{name_of(one), reach}];
+      const auto try_once = [&] { return run_apart(plan, sample, reach, leeway); };
+      if (!outcomes.empty() && gives_something_else(try_once, outcomes)) return describe(sample);
+    }
+  }
+  return "";
+}
+
+// The other machine has seen a change, so here a trial of that sample which shows nothing is not
+// enough.
+bool is_reproduced(const detail::Plan& plan, const std::vector<detail::Dependency>& notes) {
+  KnownOutcomes known = outcomes_in(notes);
+  const std::string changed = describe(from_bytes<Sample>(Bytes::copy_of(notes.at(0).value)));
+  for (const detail::Dependency& one : samples_to_try(notes)) {
+    const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
+    if (describe(sample) != changed) break;
+    for (const Reach reach : {Reach::local_steps, Reach::merge}) {
+      const std::set<std::uint64_t>& outcomes = known[{name_of(one), reach}];
+      if (outcomes.empty()) continue;
+      const auto outcome = run_apart(plan, sample, reach, leeway_for(plan, /*has_workers=*/true));
+      if (!outcome || !outcomes.contains(*outcome)) return false;
+    }
+  }
+  return find_change(plan, notes, /*has_workers=*/true).empty();
+}
+
+// Calls `send` or `recv` until all the bytes have passed.
+bool transfer(auto call, short until, int socket, void* data, std::size_t bytes) {
+  for (std::size_t done = 0; done < bytes;) {
+    const ssize_t count = call(socket, static_cast<char*>(data) + done, bytes - done, MSG_NOSIGNAL);
+    if (count < 0 && errno == EAGAIN) {  // the socket does not block, and the other end is slower
+      pollfd ready{socket, until, 0};
+      poll(&ready, 1, -1);
+      continue;
+    }
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) return false;
+    done += count;
+  }
+  return true;
+}
+
+// Returns false if the launcher has shut its end instead.
+bool answer_question(const detail::Plan& plan, int launcher) {
+  std::size_t bytes = 0;
+  if (!transfer(recv, POLLIN, launcher, &bytes, sizeof bytes)) return false;
+  Bytes notes(bytes);
+  if (!transfer(recv, POLLIN, launcher, notes.data(), bytes)) return false;
+  bool answer = is_reproduced(plan, from_bytes<std::vector<detail::Dependency>>(notes));
+  return transfer(send, POLLOUT, launcher, &answer, sizeof answer);
 }
 
 // Until the launcher has shut its end of the socket, and then once more. The samples of a step are
@@ -274,7 +366,7 @@ void try_new_samples(const detail::Plan& plan, DependencyFile file, std::set<Has
   std::uint64_t bytes_seen = 0;
   for (bool is_last = false; !is_last;) {
     pollfd end{launcher, POLLIN, 0};
-    is_last = poll(&end, 1, 100) > 0;
+    is_last = poll(&end, 1, 100) > 0 && !answer_question(plan, launcher);
     if (const std::uint64_t bytes = file.bytes(); std::exchange(bytes_seen, bytes) == bytes)
       continue;
     for (const detail::Dependency& one : samples_to_try(file.read())) {
@@ -293,7 +385,8 @@ void reseed_c_generators() {
   srand48(static_cast<long>(random_number()));
 }
 
-SampleTrials::SampleTrials(const detail::Plan& plan, const fs::path& dependencies) {
+SampleTrials::SampleTrials(const detail::Plan& plan, const fs::path& dependencies)
+    : tag_(random_number()) {
   const DependencyFile file(dependencies);
   std::set<Hash> earlier;  // those may be of other captured values
   for (const detail::Dependency& one : file.read()) earlier.insert(name_of(one));
@@ -304,13 +397,41 @@ SampleTrials::SampleTrials(const detail::Plan& plan, const fs::path& dependencie
   char own_name[16] = {};
   prctl(PR_GET_NAME, own_name);
   prctl(PR_SET_NAME, "blockwork-trial");
-  process_ = spawn({theirs.get()}, [&] { try_new_samples(plan, file, earlier, theirs.get()); });
+  process_ = spawn({theirs.get()}, [&] {
+    mark_with_descendants(tag_);
+    try_new_samples(plan, file, earlier, theirs.get());
+  });
   prctl(PR_SET_NAME, own_name);
 }
 
 SampleTrials::~SampleTrials() {
   kill(process_, SIGKILL);
   while (waitpid(process_, nullptr, 0) < 0 && errno == EINTR) continue;
+  end_marked(tag_);  // its children follow it, but not at once
+}
+
+std::optional<bool> SampleTrials::reproduces(const std::vector<detail::Dependency>& notes,
+                                             const std::function<bool()>& gives_up) {
+  if (gives_up()) return std::nullopt;
+  const Bytes question = to_bytes(notes);
+  const std::size_t bytes = question.size();
+  unsent_.append(reinterpret_cast<const char*>(&bytes), sizeof bytes).append(question.text());
+  bool answer = false;
+  for (++answers_due_; answers_due_ > 0;) {  // earlier ones may have been given up
+    // The trials read nothing while they wait for a callback, and a question may fill the socket.
+    pollfd ready{socket_.get(), static_cast<short>(unsent_.empty() ? POLLIN : POLLOUT), 0};
+    if (poll(&ready, 1, 100) <= 0) {
+      if (gives_up()) return std::nullopt;
+    } else if (unsent_.empty()) {
+      if (!transfer(recv, POLLIN, socket_.get(), &answer, sizeof answer)) return false;
+      --answers_due_;
+    } else {
+      const ssize_t count = send(socket_.get(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
+      if (count < 0 && errno != EAGAIN && errno != EINTR) return false;
+      if (count > 0) unsent_.erase(0, count);
+    }
+  }
+  return answer;
 }
 
 void SampleTrials::finish() {
@@ -325,27 +446,20 @@ std::unique_ptr<StepSampler> make_step_sampler(const detail::Plan& plan, int thr
 
 std::string find_changed_step(const detail::Plan& plan,
                               const std::vector<detail::Dependency>& earlier) {
-  std::map<std::pair<Hash, Reach>, std::set<std::uint64_t>> known;
-  for (const auto& [name, value] : earlier) {
-    if (name != name_of_finding) continue;
-    const auto finding = from_bytes<Finding>(Bytes::copy_of(value));
-    known[{finding.sample, finding.reach}].insert(finding.outcome);
-  }
-  const Leeway leeway{.may_use_network = std::ranges::any_of(declared_input(plan), objects::is_url),
-                      .may_change_shared_memory = true};  // no worker has it yet
-  for (const detail::Dependency& one : samples_to_try(earlier)) {
-    if (known.contains({name_of(one), Reach::nothing})) continue;
-    const auto sample = from_bytes<Sample>(Bytes::copy_of(one.value));
-    known[{name_of(one), Reach::local_steps}].insert(sample.outcome);
-    for (const Reach reach : {Reach::local_steps, Reach::merge}) {
-      const std::set<std::uint64_t>& outcomes = known[{name_of(one), reach}];
-      const auto try_once = [&] { return run_apart(plan, sample, reach, leeway); };
-      if (outcomes.empty() || !gives_something_else(try_once, outcomes)) continue;
-      return fmt::format("what the callbacks make of block {} in round {}", sample.block.value,
-                         sample.round.value);
-    }
-  }
-  return "";
+  return find_change(plan, earlier, /*has_workers=*/false);
+}
+
+std::vector<detail::Dependency> notes_on_changed_step(
+    const std::vector<detail::Dependency>& earlier, const std::string& changed) {
+  std::vector<detail::Dependency> notes = samples_to_try(earlier);
+  const auto is_named = [&](const detail::Dependency& one) {
+    return describe(from_bytes<Sample>(Bytes::copy_of(one.value))) == changed;
+  };
+  // Several launches may have sampled that block in that round.
+  if (std::ranges::stable_partition(notes, is_named).begin() == notes.begin()) return {};
+  std::ranges::copy_if(earlier, std::back_inserter(notes),
+                       [](const detail::Dependency& one) { return one.name == name_of_finding; });
+  return notes;
 }
 
 }  // namespace bw

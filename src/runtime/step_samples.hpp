@@ -31,16 +31,30 @@ class SampleTrials {
   SampleTrials(const SampleTrials&) = delete;
   ~SampleTrials();
 
+  // Whether the callbacks, with this launch's captured values, still make of another machine's
+  // samples what they did there. Nothing if `gives_up` first. `notes` are from
+  // notes_on_changed_step().
+  std::optional<bool> reproduces(const std::vector<detail::Dependency>& notes,
+                                 const std::function<bool()>& gives_up);
+
   void finish();  // waits a few seconds at most for the trials that are left
 
  private:
+  std::uint64_t tag_;
   Fd socket_;
   pid_t process_ = 0;
+  int answers_due_ = 0;
+  std::string unsent_;  // of the questions
 };
 
 // Runs samples again, each in a process of its own. Names a step that now gives something else, or
 // returns an empty text.
 std::string find_changed_step(const detail::Plan& plan,
                               const std::vector<detail::Dependency>& earlier);
+
+// The samples that this tries, and their findings. The one that it has named `changed` comes first.
+// There are none if it has named no sample.
+std::vector<detail::Dependency> notes_on_changed_step(
+    const std::vector<detail::Dependency>& earlier, const std::string& changed);
 
 }  // namespace bw

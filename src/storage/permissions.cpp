@@ -68,10 +68,12 @@ void share(const Path& dir, const std::string& group) {
                                dir.native(), group));
   }
   const HeldPath held = through_held(dir);
+  const bool has_group = ::chown(held.c_str(), -1, gid) == 0;
   // With an ACL, the group's bits are its mask, so they would let in all whom it has inherited.
-  for (const char* acl : {"system.posix_acl_default", "system.posix_acl_access"})
-    ::removexattr(held.c_str(), acl);
-  if (::chown(held.c_str(), -1, gid) != 0 || ::chmod(held.c_str(), shared_mode) != 0) {
+  for (const char* acl : {"system.posix_acl_default", "system.posix_acl_access"}) {
+    if (has_group) ::removexattr(held.c_str(), acl);
+  }
+  if (!has_group || ::chmod(held.c_str(), shared_mode) != 0) {
     throw BadInput(fmt::format("cannot share {} with the group {}: {}; `id -Gn` lists your groups",
                                dir.native(), group, std::strerror(errno)));
   }

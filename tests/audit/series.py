@@ -66,6 +66,12 @@ def describe_job(options, number, folder):
                   "--commit", ["auto", "auto", 6][turn % 3], recovery), ["census", 256, options.ocean, "--smooth", 8])
 
 
+def dying_with_us(command):
+    """The kernel sends no signal for a parent that had died before setpriv asked for one, so the shell looks."""
+    check = f'[ $PPID = {os.getpid()} ] || kill -KILL $$; exec "$@"'
+    return [*words("setpriv --pdeathsig KILL sh -c"), check, "sh", *command]
+
+
 def commit_every(program):
     """None unless it is a fixed number of rounds."""
     return next((int(value) for option, value in zip(program, program[1:])
@@ -93,11 +99,12 @@ class Share:
     def command(self, store, port):
         options = self.options
         count = len(options.hosts)
-        return words("setpriv --pdeathsig KILL", BLOCKWORK, "node --name", options.machine, "--store", store,
-                     f"--listen {options.host}:{port} --ports {options.port + 1}:{options.last_port}",
-                     f"--job {options.seed}-{self.name} --machines {count - count // 8} --processes 2",
-                     *options.node_options, "--logs", store.parent / "logs" if store == self.observer else
-                     self.recorder.folder / "logs", "--", *self.program, "--json")
+        return dying_with_us(words(
+            BLOCKWORK, "node --name", options.machine, "--store", store,
+            f"--listen {options.host}:{port} --ports {options.port + 1}:{options.last_port}",
+            f"--job {options.seed}-{self.name} --machines {count - count // 8} --processes 2",
+            *options.node_options, "--logs", store.parent / "logs" if store == self.observer else
+            self.recorder.folder / "logs", "--", *self.program, "--json"))
 
     def ask_from_outside(self):
         """Status needs the job's description, which a launcher writes even if its node then finds its port taken."""

@@ -1,5 +1,8 @@
 """What series.py puts in the record, without any job being run."""
 
+import os
+import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -8,6 +11,7 @@ import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 
+from harness import live_processes, wait_until  # noqa: E402
 from record import Record  # noqa: E402
 from series import LANES, Share, parse_options, shares, watch  # noqa: E402
 
@@ -47,3 +51,26 @@ def test_the_observer_drops_a_last_job_only_if_no_machine_began_it(tmp_path, mon
     monkeypatch.setattr(Share, "ask_from_outside", ask_when_the_time_is_up)
     watch(options)
     assert [folder.name for folder in options.record.iterdir()] == recorded
+
+
+@pytest.mark.parametrize("is_lane_killed", [False, True])
+def test_a_lane_that_is_killed_as_it_starts_a_launcher_leaves_none(tmp_path, is_lane_killed):
+    """setpriv is held back, so that the lane dies before the launcher can ask to die with it."""
+    os.mkfifo(gate := tmp_path / "gate")
+    for name, script in [("setpriv", f'read _ < {gate}; exec {shutil.which("setpriv")} "$@"'),
+                         ("blockwork", f"touch {tmp_path}/launched")]:
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o700)
+    start = ("import series; share = series.Share(series.parse_options(), 0); share.start(); "
+             "print(share.launcher.process.pid, flush=True); share.launcher.process.wait()")
+    options = f"bulk --host h0 --hosts h0 --record {tmp_path}/record --disk {tmp_path}/disk --until inf --seed 1 none"
+    environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}", "BLOCKWORK": f"{tmp_path}/blockwork"}
+    with subprocess.Popen([sys.executable, "-c", start, *options.split()], cwd=Path(__file__).parent, env=environment,
+                          stdout=subprocess.PIPE) as lane:
+        launcher = int(lane.stdout.readline())
+        if is_lane_killed:
+            lane.kill()
+            lane.wait()
+        gate.write_text("\n")
+    wait_until(lambda: not live_processes(launcher), "the launcher to end")
+    assert (tmp_path / "launched").exists() != is_lane_killed

@@ -25,6 +25,7 @@ class Machine:
         (self.home / "logs").mkdir(parents=True)
         self.shim = Shim.create(self.home / "dials")
         self.runs = []
+        self.runs_before_wipe = None  # how many there had been when its disk was last emptied
 
     def __repr__(self):
         return self.name

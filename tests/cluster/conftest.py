@@ -30,12 +30,12 @@ def start_node(jobs):
     secret = jobs.folder / "secret"
     assert blockwork("secret", secret).returncode == 0
 
-    def start(name, program, machines=3, ledger=jobs.folder / "ledger"):
+    def start(name, program, machines=3, ledger=jobs.folder / "ledger", more=()):
         names.append(name)
         dir = jobs.folder / name
         options = words(f"node --machines {machines} --processes 2 --name", name, "--store", dir,
                         f"--listen 127.0.0.{2 + names.index(name)} --secret", secret,
-                        "--ledger", ledger)
+                        "--ledger", ledger, *more)
         return jobs.spawn(["env", f"PROBE_MACHINE={name}", BLOCKWORK, *options, "--", *program], dir)
 
     return start

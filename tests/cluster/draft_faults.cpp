@@ -10,6 +10,7 @@
 //   DRAFT_NO_LINKS=1          there are no hard links to a draft
 //   DRAFT_DIE_IF_VACANT=1     the process is killed as soon as it has moved an output away
 //   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
+//   DRAFT_FULL_FOLDER=FOLDER  a write fails for any file beneath it, while it has one named "full"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -104,6 +105,12 @@ ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {
   const char* limit = std::getenv("DRAFT_MAX_BYTES");
   if (limit != nullptr && offset + count > std::stoul(limit) && is_draft(fd)) {
     return fail_with(ENOSPC);
+  }
+  if (const char* folder = std::getenv("DRAFT_FULL_FOLDER"); folder != nullptr) {
+    std::error_code ignored;
+    if (std::filesystem::read_symlink(link_to(fd), ignored).native().starts_with(folder) &&
+        std::filesystem::exists(std::filesystem::path(folder) / "full", ignored))
+      return fail_with(ENOSPC);
   }
   return syscall(SYS_pwrite64, fd, bytes, count, offset);
 }

@@ -117,7 +117,11 @@ def return_with(trial, machine, damage):
 
 @fault(ON_A_MACHINE)
 def empty_disk(trial, machine):
-    yield from return_with(trial, machine, disks.wipe)
+    def wipe(*arguments):
+        disks.wipe(*arguments)
+        machine.runs_before_wipe = len(machine.runs)
+
+    yield from return_with(trial, machine, wipe)
 
 
 @fault(ON_A_MACHINE)

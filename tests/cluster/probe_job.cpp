@@ -4,11 +4,13 @@
 //
 // It crawls while INPUT.slow exists. Block 5 waits in round 3 while INPUT.hold exists, and then
 // does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
+// Block 5 also waits in any round N while INPUT.gate-N exists.
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 // With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
 // With `one-off`, the input is not re-readable, and loading waits until INPUT.repaired exists.
 // With `spin`, blocks crawl by computing. Otherwise they sleep. On `snail` they then take no
 // more processor time than elsewhere, but another process has their core.
+// A launcher that finds INPUT.stall in `finish` removes it, and stops until it gets SIGCONT.
 // A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
 // Where PROBE_DEFECT is set, the machine is a bad one: see suffer_defect().
 
@@ -72,6 +74,11 @@ void misbehave(const std::string& input, const std::string& mischief, bw::Outbox
   if (mischief == "crash") std::abort();
 }
 
+void wait_at_gate(const std::string& input, const bw::Block& block) {
+  const std::string gate = input + ".gate-" + std::to_string(block.round().value);
+  while (exists(gate)) std::this_thread::sleep_for(10ms);
+}
+
 // PROBE_DEFECT is WHAT-in-WHERE, where WHERE is load (of one block in four) or send.
 void suffer_defect(const std::string& where) {
   const char* set = std::getenv("PROBE_DEFECT");
@@ -108,6 +115,7 @@ void run(const bw::RunOptions& options) {
           suffer_defect("send");
           if (exists(input + ".slow")) crawl(input, mischief, block.id());
           if (block.id().value == 5 && block.round().value == 3) misbehave(input, mischief, outbox);
+          if (block.id().value == 5) wait_at_gate(input, block);
           const Word message = dice ? std::random_device()() : word;
           if (dice) word -= message;
           outbox.send(outbox.links().front(), message);
@@ -119,7 +127,10 @@ void run(const bw::RunOptions& options) {
         });
   });
   const auto all = job.merge([](Word& word) { return std::to_string(word) + ";"; }, std::plus());
-  job.run([&](bw::Result& result) { result.notes["answer"] = result.get(all); });
+  job.run([&](bw::Result& result) {
+    if (std::filesystem::remove(input + ".stall")) std::raise(SIGSTOP);
+    result.notes["answer"] = result.get(all);
+  });
 }
 
 void own_handler(int /*signal*/) {}

@@ -133,7 +133,12 @@ class RandomTrial:
         self.counts.update(f"paths: {note['event']}" for note in self.cluster.events(*PATHS))
 
     def check(self, machine, run):
-        if run.process.returncode > 0:
+        if run.process.returncode == 2:
+            # With no trace of the run on its disk, a machine cannot tell it from an earlier one on a used ledger.
+            assert machine.runs_before_wipe is not None and run in machine.runs[machine.runs_before_wipe:], run.stderr
+            assert "ended without this machine" in run.stderr, run.stderr
+            self.counts["jobs: an emptied machine came after the end"] += 1
+        elif run.process.returncode > 0:
             assert machine.name in self.ruined and "no longer in a store" in run.stderr, run.stderr
         elif run.stdout:
             return self.cluster.load.check(json.loads(run.stdout), machine.home)

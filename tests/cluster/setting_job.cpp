@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,6 +19,7 @@ int gain_of_library();
 struct Tile {
   std::unordered_map<int, int> gains;  // its order changes as it is restored
   int process = 0;
+  std::vector<char> ballast{};
 };
 
 // In place of chance: the next byte in the pipe "draws", or 0.
@@ -48,19 +50,33 @@ static int linked_forcing() {
   return forcing;
 }
 
+// In place of a trial that is slow to die with its parent: one that never does.
+static void linger_in_trial() {
+  std::string name;
+  std::ifstream("/proc/self/comm") >> name;
+  if (name != "blockwork-trial" || !std::filesystem::exists("linger")) return;
+  prctl(PR_SET_PDEATHSIG, 0);
+  prctl(PR_SET_NAME, "lingering");
+  while (true) pause();
+}
+
 int main(int argc, char** argv) {
   int loaded = 0;
   int first = 0;
   int second = 0;
   int received = 0;
   std::size_t least = 0;
-  std::ifstream("settings") >> loaded >> first >> second >> received >> least;
+  int last = 0;
+  std::size_t bytes = 0;
+  std::ifstream("settings") >> loaded >> first >> second >> received >> least >> last >> bytes;
   bw::Job<Tile> job(argc, argv, {.blocks = 4});
   const auto count = [](Tile& tile) { return tile.gains.size(); };
   job.load([loaded] { return Tile{{{0, loaded}}}; }, bw::Rereadable{});
-  job.each([first](Tile& tile) {
+  job.each([first, bytes](Tile& tile) {
+    tile.ballast.resize(bytes);
     std::ofstream("log", std::ios::app) << "first\n";
     leave_marks();
+    linger_in_trial();
     tile.gains[1] = first + draw() + linked_forcing();
   });
   job.merge(count, std::plus());
@@ -83,7 +99,10 @@ int main(int argc, char** argv) {
                      std::this_thread::sleep_for(std::chrono::milliseconds(10));
                      return total < least || !std::filesystem::exists("go");
                    });
-  job.each([](Tile&) { std::ofstream("stage") << "last"; });
+  job.each([last](Tile& tile) {
+    if (last == 0) std::ofstream("stage") << "last";  // a trial would pass over this step
+    if (last != 0) tile.gains[4] = last;
+  });
   job.merge(count, std::plus());
   job.run();
 }

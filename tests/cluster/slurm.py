@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from harness import BLOCKWORK, TIMEOUT_SECONDS, process_table, send_signal, wait_until, words
@@ -146,6 +147,13 @@ class Batch:
 
     def state(self):
         return self.slurm.run("squeue -h --states all -o %T --jobs", self.id).strip()
+
+    def start_again(self):
+        """Spares a pending job Slurm's two minutes. Slurm revoked its credential before it was queued again, and
+        refuses a new one that is dated in the same second."""
+        pending_in = int(time.time())
+        wait_until(lambda: time.time() > pending_in + 1.1, "the next second")  # time(2) lags by a tick
+        self.slurm.run("scontrol update", f"jobid={self.id}", "starttime=now")
 
     def wait(self):
         """Slurm's word for how it ended."""

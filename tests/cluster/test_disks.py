@@ -144,7 +144,6 @@ def test_a_disk_that_never_answers(cluster, drill, victim):
     assert cluster.events("store-stalled")
 
 
-@pytest.mark.known_issue("input-is-still-loaded-where-it-cannot-be-saved")
 def test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input(cluster):
     _, full = cluster.build(Writing(flaw="one-off"), 2)
     full.start()
@@ -154,9 +153,11 @@ def test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input(clu
     cluster.start().release()
     wait_until(lambda: cluster.events("store-failing"), "the full disk to be noticed")
     assert not wait_until(cluster.status, "a status")["machines"], "input was loaded that only one machine can save"
+    cluster.wait_for(lambda status: "not re-readable" in status.get("reason", ""))
+    full.host.free_disk()
+    cluster.finish()
 
 
-@pytest.mark.known_issue("a-machine-that-starts-on-a-full-disk-exits-with-2")
 @pytest.mark.parametrize("missing", ["lock", "store"])
 def test_a_machine_whose_disk_is_full_as_it_starts_ends_well(cluster, drill, missing):
     _, _, full = cluster.build(drill).start()
@@ -167,6 +168,23 @@ def test_a_machine_whose_disk_is_full_as_it_starts_ends_well(cluster, drill, mis
     path.rename(full.host.disk / "aside")  # a removal would free its inode only once nothing has it open
     full.host.use_up_inodes()
     full.start()
-    cluster.wait_for(lambda status: full.has_ended() or full.name in alive(status))
+    if missing == "lock":  # without which it must not join
+        wait_until(lambda: full.has_ended() or "when that disk has room" in full.node.stderr, "it to stand by")
+    else:
+        cluster.wait_for(lambda status: full.has_ended() or full.name in alive(status))
     assert not full.has_ended(), (full.node.wait(), full.node.stderr)
+    cluster.finish()
+    assert full.node.outcome()["delivered_by"] != full.name
+
+
+def test_it_joins_as_soon_as_there_is_room_for_its_lock(cluster, drill):
+    _, _, full = cluster.build(drill)
+    full.dir.mkdir()
+    (full.dir / "logs").symlink_to(full.home / "logs")
+    full.host.use_up_inodes()
+    cluster.start()
+    wait_until(lambda: full.has_ended() or "when that disk has room" in full.node.stderr, "it to stand by")
+    assert not full.has_ended(), full.node.stderr
+    full.host.run("mount -o remount,nr_inodes=100000", cluster.network.mount_point)
+    cluster.wait_for_commit()
     cluster.finish()

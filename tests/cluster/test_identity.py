@@ -2,9 +2,13 @@
 
 import json
 import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, wait_until
+from harness import BLOCKWORK, process_table, wait_until
 
 SETTING_JOB = BLOCKWORK.parent / "setting_job"
 AUDIT_JOB = BLOCKWORK.parent / "audit_job"
@@ -27,6 +31,19 @@ def test_another_captured_value_is_refused(jobs, stopped, settings):
     assert "what the callbacks make of block" in jobs.latest.stderr
     (jobs.folder / "settings").write_text("1 1 1 1")
     assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
+
+
+@pytest.mark.parametrize("machines", [2, 3])
+def test_so_is_one_that_only_the_step_after_a_loop_uses(jobs, machines):
+    (jobs.folder / "settings").write_text("1 1 1 1 0 1")
+    job = jobs.start(f"--machines {machines} --processes 1 --commit every", program=SETTING_JOB)
+    job.wait_for_commit(24)
+    (jobs.folder / "go").touch()
+    assert job.wait() == 0, job.stderr
+    (jobs.folder / "settings").write_text("1 1 1 1 0 2")
+    assert jobs.resume(job).wait() == 2
+    (jobs.folder / "settings").write_text("1 1 1 1 0 1")
+    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
 
 
 def test_trying_the_callbacks_changes_no_file(jobs, stopped):
@@ -169,6 +186,21 @@ def test_a_resume_runs_no_callback_of_a_committed_round(jobs):
     assert not [(call["step"], call["block"]) for call in calls if call.get("round") == 1]
 
 
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_no_trial_outlives_its_launcher(jobs, is_stopped):
+    def is_lingering(pid):
+        with suppress(OSError):
+            return Path(f"/proc/{pid}/comm").read_text() == "lingering\n"
+
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    (jobs.folder / "linger").touch()
+    job = jobs.start("--machines 2 --processes 1", program=SETTING_JOB)
+    wait_until(lambda: any(map(is_lingering, job.processes())), "a trial")
+    job.wait_for_round(2)
+    job.process.send_signal(signal.SIGTERM) if is_stopped else (jobs.folder / "go").touch()
+    assert job.wait() == (1 if is_stopped else 0), job.stderr  # which checks that nothing is left
+
+
 def test_another_build_of_a_library_is_refused(jobs, stopped, monkeypatch):
     monkeypatch.setenv("LD_LIBRARY_PATH", str(BLOCKWORK.parent / "gain2"))
     assert jobs.resume(stopped).wait() == 2
@@ -184,7 +216,6 @@ def test_only_the_samples_that_a_resume_would_try_are_tried(jobs):
     assert noted.count(b"finding of a trial") <= 3 * 3
 
 
-@pytest.mark.known_issue("a-report-that-cannot-be-examined-stops-a-sound-job")
 def test_a_machine_that_returns_with_other_captured_values_does_not_stop_the_rest(jobs, start_node):
     (jobs.folder / "settings").write_text("1 1 1 1")
     a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
@@ -194,3 +225,55 @@ def test_a_machine_that_returns_with_other_captured_values_does_not_stop_the_res
     jobs.resume(b).wait()
     (jobs.folder / "go").touch()
     assert a.wait() == 0, a.stderr
+
+
+def report_on_large_states(jobs, start_node, before_it=lambda node: None):
+    """Returns the machine that has to examine the report, whose samples no socket's buffer holds."""
+    (jobs.folder / "settings").write_text("1 1 1 1 0 0 600000")
+    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
+    a.wait_for_commit(12)
+    b.kill()
+    before_it(a)
+    (jobs.folder / "settings").write_text("1 1 2 1 0 0 600000")
+    assert jobs.resume(b).wait() == 2
+    return a
+
+
+def test_nor_does_one_whose_report_reaches_the_trials_in_parts(jobs, start_node):
+    a = report_on_large_states(jobs, start_node)
+    (jobs.folder / "go").touch()
+    assert a.wait() == 0, a.stderr
+
+
+def test_a_machine_heeds_a_signal_while_its_trials_are_too_busy_to_take_a_report(jobs, start_node):
+    def hold_trials(node):
+        [trials] = (pid for pid, parent, _ in process_table()
+                    if parent == node.process.pid and Path(f"/proc/{pid}/comm").read_text() == "blockwork-trial\n")
+        os.kill(trials, signal.SIGSTOP)
+
+    a = report_on_large_states(jobs, start_node, hold_trials)
+    time.sleep(1)  # for it to begin the question; if it is slower, the signal only comes sooner
+    a.process.terminate()
+    assert a.wait() == 1 and "resume" in a.stderr, a.stderr
+
+
+def test_its_report_shows_no_blocks_state_to_those_who_can_read_the_ledger(jobs, start_node):
+    (jobs.folder / "settings").write_text(f"1 {int.from_bytes(b'Kelp', 'little')} 1 1")
+    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
+    a.wait_for_commit(12)
+    b.kill()
+    (jobs.folder / "settings").write_text("2 2 2 2")
+    assert jobs.resume(b).wait() == 2
+    notes = [file.read_bytes() for file in jobs.folder.glob("ledger/registers/notes-*")]
+    assert notes and not any(b"Kelp" in part for part in notes)
+
+
+def test_one_that_finds_another_file_behind_its_callbacks_still_does(jobs, start_node):
+    (jobs.folder / "settings").write_text("1 1 1 1")
+    (jobs.folder / "forcing").write_text("7")
+    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
+    a.wait_for_commit(12)
+    b.kill()
+    (jobs.folder / "forcing").write_text("8")
+    assert jobs.resume(b).wait() == 2
+    assert a.wait() == 2 and "b has found that what the callbacks make" in a.stderr, a.stderr

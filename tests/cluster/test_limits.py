@@ -77,6 +77,22 @@ def test_a_signal_ends_a_job_that_cannot_commit_within_20_seconds(jobs):
     assert jobs.resume(job).outcome()["answer"] == probe.answer()
 
 
+@pytest.mark.long
+def test_a_signal_ends_a_job_in_time_though_its_slow_store_hangs(jobs, s3):
+    probe = Probe(jobs, 5).set("hold")
+    job = probe.start("--machines 2 --processes 1 --failure-timeout 10 --ledger s3://bucket/ledgers")
+    probe.wait_until_held()
+    s3.faults(latency_ms=4000)
+    answered = []
+    # By then the launcher has measured the round trip, and waits half a minute for each read.
+    wait_until(lambda: answered.append(s3.faults().get("status_200", 0)) or sum(answered) >= 30, "slow answers")
+    s3.faults(hang=1, stall_s=300)
+    began = time.monotonic()
+    job.process.terminate()
+    assert f"blockwork resume {job.dir}" in job.outcome(exit_status=1)["reason"]
+    assert time.monotonic() - began < 18 + SLACK_SECONDS
+
+
 def test_a_read_only_disk_is_refused_and_its_copy_on_another_serves(cluster, drill):
     m0, m1, m2 = cluster.build(drill).start()
     cluster.wait_for_commit()

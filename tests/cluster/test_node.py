@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import sys
+from pathlib import Path
 
 import disks
 import pytest
@@ -100,7 +101,6 @@ def test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input(jobs, start_
     node.wait_for(lambda status: status["committed_round"] is not None)
 
 
-@pytest.mark.known_issue("input-is-still-loaded-where-it-cannot-be-saved")
 def test_nor_does_one_that_starts_the_job_again_alone(jobs, start_node):
     (record := jobs.folder / "record").mkdir()
     (record / "hold").touch()
@@ -113,6 +113,44 @@ def test_nor_does_one_that_starts_the_job_again_alone(jobs, start_node):
     status = again.wait_for(lambda status: "not re-readable" in status.get("reason", "") or (
         status["state"] == "running" and status["round"] > 0 and status["committed_round"] is None))
     assert status["state"] == "paused", "rounds ran on input that only one machine has"
+    jobs.spawn([BLOCKWORK, "resume", birch.dir], birch.dir)
+    again.wait_for(lambda status: status["state"] == "running" and status["committed_round"] is not None)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_jobs_dir", [False, True], ids=["alone", "jobs-dir"])
+def test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit(jobs, start_node, has_jobs_dir):
+    probe = Probe(jobs, 20, "one-off").set("repaired").set("hold")
+    more = ["--jobs-dir", jobs.folder / "jobs"] * has_jobs_dir
+    ash, birch = (start_node(name, probe.command("--json"), machines=2, more=more) for name in NAMES[:2])
+    ash.wait_for(lambda status: status["committed_round"] is not None)
+    birch.kill()
+    ash.wait_for(lambda status: status["recoveries"] > 0)
+    ash.process.send_signal(signal.SIGSTOP)  # its node finishes the job, and its launcher never delivers that
+    probe.clear("hold")
+    ash.wait_for(lambda status: status["state"] == "done")
+    ash.kill()
+    shutil.rmtree(ash.dir)
+    probe.clear("repaired")  # the input cannot be loaded again
+    resumed = jobs.resume(birch)
+    wait_until(lambda: resumed.process.poll() is not None or "cannot go on until" in resumed.stderr, "the resume")
+    assert "cannot go on until" not in resumed.stderr, "it waits for a holder that is lost"
+    assert resumed.outcome()["answer"] == probe.answer()
+
+
+@pytest.mark.long
+def test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer(jobs, start_node):
+    probe = Probe(jobs, 1000, "dice").set("slow").set("stall")
+    ash, birch = (start_node(name, probe.command("--json --commit 2"), machines=2) for name in NAMES[:2])
+    ash.wait_for_commit()
+    birch.kill()
+    ash.wait_for(lambda status: status["recoveries"] > 0)
+    probe.clear("slow")
+    wait_until(lambda: ") T " in Path(f"/proc/{ash.process.pid}/stat").read_text(), "a stall in `finish`")
+    answer = jobs.resume(birch).outcome()["answer"]
+    ash.process.send_signal(signal.SIGCONT)
+    assert ash.wait() == 1 and "withdrawn" in ash.stderr, (ash.stdout, answer)
+    assert jobs.resume(ash).outcome()["delivered_by"] == "birch"
 
 
 def lose_one_of_two_machines_while_loading(jobs, start_node):
@@ -237,6 +275,32 @@ def test_a_finished_job_in_etcd_starts_again(jobs, start_node):
     assert jobs.resume(nodes[0], "--from-start").outcome()["state"] == "done"
 
 
+def test_a_store_whose_job_file_an_earlier_version_has_replaced_is_still_used(jobs, start_node):
+    program = [BLOCKWORK.parent / "gated_job", jobs.folder / "gate", *words("--json --commit 5")]
+    (node := start_node("ash", program, machines=1)).wait_for(lambda status: status["commits"] > 1)
+    node.kill()
+    file = jobs.folder / "ash/job.json"
+    job = json.loads(file.read_text())
+    del job["position"]
+    file.write_text(json.dumps(job | {"ordinal": 0}))
+    (jobs.folder / "gate").touch()
+    assert start_node("ash", program, machines=1).outcome()["iterations"] > 1
+
+
+def test_a_store_from_before_launches_were_listed_is_refused_and_left_as_it_is(jobs, start_node):
+    census = [BLOCKWORK, *words("census --synthetic 2,1,64,64 -o"), jobs.folder / "eddies.csv"]
+    assert start_node("ash", census, machines=1).wait() == 0
+    file = jobs.folder / "ash/job.json"
+    job = json.loads(file.read_text())
+    del job["node_instances"]
+    file.write_text(text := json.dumps(job))
+    for mark in jobs.folder.glob("ash/instance-*"):  # such a version left none
+        mark.unlink()
+    node = start_node("ash", census, machines=1)
+    assert node.wait() == 2 and "earlier version" in node.stderr
+    assert file.read_text() == text
+
+
 @pytest.mark.parametrize("name", ["ash", "birch"], ids=["old store", "new store"])
 def test_a_job_of_an_earlier_version_is_refused_and_not_waited_for(jobs, start_node, name):
     census = [BLOCKWORK, *words("census --synthetic 2,1,64,64 -o"), jobs.folder / "eddies.csv"]
@@ -247,6 +311,8 @@ def test_a_job_of_an_earlier_version_is_refused_and_not_waited_for(jobs, start_n
         job = json.loads(file.read_text())
         del job["position"]
         file.write_text(json.dumps(job | {"ordinal": 0}))
+        for mark in jobs.folder.glob("ash/instance-*"):  # such a version left none
+            mark.unlink()
     else:
         (jobs.folder / "ledger/registers").mkdir(0o700)
         (jobs.folder / "ledger/registers/resources-0").write_bytes(bytes.fromhex(  # as such a version wrote it

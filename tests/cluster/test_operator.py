@@ -25,13 +25,17 @@ def probe(jobs):
     return Probe(jobs, 600).set("slow")
 
 
-@pytest.fixture
-def nodes(probe, start_node):
-    """Three machines that have made a commit."""
+def start_until_a_commit(probe, start_node):
     started = [start_node(name, probe.command("--json --commit 3")) for name in NAMES]
     for node in started:
         wait_until(lambda: ", committed" in node.stderr, "its launcher to see a commit")
     return started
+
+
+@pytest.fixture
+def nodes(probe, start_node):
+    """Three machines that have made a commit."""
+    return start_until_a_commit(probe, start_node)
 
 
 def starts_over(jobs):
@@ -59,6 +63,28 @@ def test_from_start_on_every_machine_acts_once(jobs, probe, nodes, moment):
     assert starts_over(jobs) == before and late.status()["committed_round"] >= committed
     if moment == "done":
         assert late.outcome()["delivered_by"] in NAMES[:2]
+
+
+def test_from_start_acts_on_a_machine_that_has_missed_only_a_plain_resume(jobs, start_node):
+    probe = Probe(jobs, 15).set("gate-5").set("gate-11")
+    nodes = start_until_a_commit(probe, start_node)
+    for node in nodes:
+        node.kill()
+    commits = nodes[1].status()["commits"]
+    probe.clear("gate-5")
+    others = [jobs.resume(node) for node in nodes[1:]]
+    others[0].wait_for(lambda status: status["commits"] > commits and status["coordinator"] != NAMES[0])
+    for node in others:
+        node.kill()
+
+    again = [jobs.resume(nodes[0], "--from-start")]
+    again[0].wait_for(lambda status: status["coordinator"] == NAMES[0] and status["commits"] > commits)
+    again += [jobs.resume(node, "--from-start") for node in others]
+    wait_until(lambda: "--from-start is ignored" in again[0].stderr or starts_over(jobs), "its decision")
+    assert "--from-start is ignored" not in again[0].stderr
+    wait_until(lambda: all("--from-start is ignored" in late.stderr for late in again[1:]), "the others' decisions")
+    probe.clear("gate-11")
+    assert probe.answer() in [node.outcome().get("answer") for node in again]
 
 
 def test_from_start_on_one_dead_machine_leaves_a_running_job_its_commit(jobs, probe, nodes):
@@ -116,8 +142,8 @@ def test_a_job_whose_ledger_is_lost_runs_again_only_from_the_start(jobs, probe):
 
 
 def test_a_ledger_that_takes_no_writes_is_named(jobs):
-    drill = words("drill --machines 16 --processes 1 --dir job")
-    limited = 'ulimit -f 2 && exec "$@"'  # room for job.json, but not for a record of 16 machines
+    drill = words("drill --machines 32 --processes 1 --dir job")
+    limited = 'ulimit -f 4 && exec "$@"'  # room for job.json with long paths, but not for a record of 32 machines
     job = jobs.spawn(["sh", "-c", limited, "sh", BLOCKWORK, *drill], jobs.folder / "job")
     wait_until(lambda: "takes no writes" in job.stderr, lambda: job.stderr)
 
@@ -427,6 +453,18 @@ def test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added(jobs):
     (dir / "etcd/notes").touch()
     assert "is in the way" in blockwork(*command).stderr
     (dir / "etcd/notes").unlink()
+    assert jobs.spawn([BLOCKWORK, *command], dir).outcome()["answer"] == drill_answer("--rounds 4")
+
+
+@pytest.mark.skipif(not shutil.which("strace") or not shutil.which("etcd"), reason="needs strace and etcd")
+def test_nor_is_a_file_removed_that_was_added_inside_a_members_folder(jobs):
+    command = words("drill --rounds 4", LAYOUT, "--ledger etcd --json --dir", dir := jobs.folder / "job")
+    kill = ["strace", "-o", "/dev/null", "-P", dir, "-e", "inject=fsync,fdatasync:signal=KILL:when=3"]
+    subprocess.run([*kill, BLOCKWORK, *command], capture_output=True, timeout=TIMEOUT_SECONDS)
+    for name in "e0/notes", "e1/member/notes", "e2/member/snap/db.copy", "e0/member/wal/notes.tmp":
+        (mine := dir / "etcd" / name).write_text("mine")
+        assert "is in the way" in blockwork(*command).stderr and mine.read_text() == "mine"
+        mine.unlink()
     assert jobs.spawn([BLOCKWORK, *command], dir).outcome()["answer"] == drill_answer("--rounds 4")
 
 

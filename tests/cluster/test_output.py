@@ -400,6 +400,32 @@ def test_an_earlier_output_does_not_stand_in_for_a_missing_piece(cluster, jobs):
     assert all(machine.node.wait() == 1 and "is missing" in machine.node.stderr for machine in cluster)
 
 
+@pytest.mark.long
+def test_a_holder_that_was_given_up_on_leaves_the_pieces_of_the_commit_alone(cluster, jobs):
+    """It wakes when the other machine has run the job again, and has died as it wrote the output."""
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice one-off")
+    holder, other = cluster.build(load, 2).on_nfs().start()
+    commit_some_output(cluster, jobs.folder)
+    other.kill()
+    cluster.wait_until_lost(other)
+    for machine in cluster:
+        machine.shim.slow_syncs(FOR_EVER, ".part")
+    cluster.release()
+    cluster.wait_for(lambda status: status["state"] == "done")
+    wait_until(lambda: holder.shim.syncs_delayed, "the holder to seal the output")
+    holder.signal(signal.SIGSTOP)
+    other.resume()
+    wait_until(lambda: other.shim.syncs_delayed, "the other machine to seal it")
+    cluster.wait_for(lambda status: status["state"] == "done")
+    other.kill()
+    for machine in cluster:
+        machine.shim.slow_syncs(0)
+    holder.signal(signal.SIGCONT)
+    assert holder.node.wait() == 1
+    other.resume()
+    assert cluster.answers([other]) and leftovers(jobs.folder) == []
+
+
 def test_a_staged_piece_that_is_lost_is_made_again(cluster, jobs):
     load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
     commit_some_output(cluster.build(load, 2).on_nfs().start(), jobs.folder)

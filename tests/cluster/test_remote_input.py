@@ -78,9 +78,10 @@ def refusal(jobs, *arguments, status=2):
     return done.stderr
 
 
-# The last terms are what it costs to check a store's metadata and coordinates for changes.
+# The last two terms are what it costs to check a store's metadata and coordinates for changes, and to look for
+# unmasked land in the first plane.
 @pytest.mark.parametrize("kind, most", [("classic", 40), ("plain", 20), ("deflated", CHUNKS + 20),
-                                        ("zarr", CHUNKS + 20 + 5), ("unconsolidated", CHUNKS + 35 + 8)])
+                                        ("zarr", CHUNKS + 20 + 5 + 8), ("unconsolidated", CHUNKS + 35 + 8 + 8)])
 def test_each_byte_is_fetched_about_once_and_in_few_requests(jobs, s3, local, kind, most):
     path, expected = local(kind)
     assert census(jobs, s3.upload(path)).read_bytes() == expected
@@ -421,6 +422,14 @@ def test_nor_is_one_believed_that_ends_within_a_link(jobs, monkeypatch, end):
     with serving(jobs.folder, fault={"/year1/": cut}.get) as url:
         done = blockwork("census --processes 1 -o", jobs.folder / "out.csv", f"{url}/year*/day*.nc")
     assert done.returncode == 1 and not (jobs.folder / "out.csv").exists()
+
+
+@pytest.mark.parametrize("colon", [":", "%3A"])
+def test_a_pattern_on_the_web_drops_no_name_for_a_colon(jobs, colon):
+    expected = write_days(jobs)
+    (jobs.folder / "year0/day1.nc").rename(jobs.folder / f"year0/day1{colon}00.nc")  # the server unescapes nothing
+    with serving(jobs.folder) as url:
+        assert census(jobs, f"{url}/year*/day[0-9][.:]*nc").read_bytes() == expected
 
 
 def test_a_linked_folder_without_a_page_is_not_taken_for_empty(jobs):

@@ -215,6 +215,22 @@ def test_a_job_ends_though_three_requests_take_longer_than_a_call_of_the_ledger_
     assert job.outcome()["answer"] == drill_answer(drill)
 
 
+@pytest.mark.long
+def test_so_does_one_whose_store_takes_seconds_for_each_request(jobs, s3):
+    probe = Probe(jobs, 5).set("hold")
+    job = probe.start(f"--machines 2 --processes 1 --failure-timeout 10 --ledger {LEDGER}")
+    probe.wait_until_held()
+    s3.faults(latency_ms=2100)
+    probe.clear("hold")
+
+    def count_unanswered():
+        return sum(note["event"] == "ledger-unreachable" for note in job.events())
+
+    wait_until(lambda: job.process.poll() is not None or count_unanswered() > 10, "the job to end")
+    assert count_unanswered() <= 10, "answers that come late are thrown away, again and again"
+    assert job.outcome()["answer"] == probe.answer()
+
+
 @pytest.mark.parametrize("host, warns", [("127.0.0.1", False), ("0.0.0.0", True)])
 def test_a_store_that_is_reached_over_a_network_without_tls_is_warned_of(jobs, s3, monkeypatch, host, warns):
     monkeypatch.setenv("AWS_ENDPOINT_URL", s3.endpoint.replace("127.0.0.1", host))  # both lead to this host

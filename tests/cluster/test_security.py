@@ -209,6 +209,21 @@ def test_sharing_with_a_group_lets_in_nobody_whom_a_default_acl_names(jobs):
     assert "job.json" in readable_by_stranger(jobs.folder / "job", [COLLEAGUES])
 
 
+@needs_root
+def test_sharing_that_is_refused_leaves_the_directory_its_acl(jobs):
+    (dir := jobs.folder / "job").mkdir(0o700)
+    os.chown(dir, STRANGER, STRANGER)
+    entries = [(1, 7, -1), (4, 5, -1), (8, 5, COLLEAGUES), (0x10, 5, -1), (0x20, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(dir, "system.posix_acl_default", acl)
+    except OSError:
+        pytest.skip("the file system has no ACLs")
+    done = as_stranger(BLOCKWORK, "drill", "--share-with", COLLEAGUES, "--dir", dir)
+    assert done.returncode == 2 and "cannot share" in done.stderr, done.stderr
+    assert os.getxattr(dir, "system.posix_acl_default") == acl
+
+
 def test_sharing_with_no_such_group_is_refused(jobs):
     done = blockwork("drill --share-with no-such-group --dir", jobs.folder / "job")
     assert done.returncode == 2 and "no group" in done.stderr

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BLOCKWORK, ROOT, blockwork, children, wait_until, words
-from slurm import ENDINGS, Slurm, why_unavailable
+from harness import BLOCKWORK, ROOT, blockwork, children, process_table, wait_until, words
+from slurm import ENDINGS, Batch, Slurm, why_unavailable
 
 SCRIPT = ROOT / "examples/job.sbatch"
 
@@ -62,7 +62,7 @@ def iterations_after_a_requeue(slurm, batch):
     slurm.run("scontrol requeue", batch.id)
     wait_until(lambda: batch.state() == "PENDING", "the job to be queued again")
     (slurm.dir / "gate").touch()
-    slurm.run("scontrol update", f"jobid={batch.id}", "starttime=now")
+    batch.start_again()
     wait_until(lambda: '"iterations"' in batch.output("out"), lambda: batch.output("err"))
     return json.loads(batch.output("out").splitlines()[-1])["iterations"]
 
@@ -109,6 +109,19 @@ def test_so_it_is_if_the_dead_machines_step_is_seen_to_end_last(slurm):
     os.kill(command, signal.SIGCONT)
     assert batch.wait() == "FAILED"
     assert "symbolic links" in json.loads(batch.output("out"))["reason"]
+
+
+def test_the_last_task_of_an_array_is_stopped_without_the_others(slurm):
+    last = slurm.submit("--nodes 1 --array 0-1", SCRIPT, *gated_job(slurm), "--commit 100000000")  # it has that id
+    other = wait_until(lambda: set(slurm.run("squeue -h -t RUNNING -o %A").split()) - {last.id}, "two tasks").pop()
+    other = Batch(slurm, other)
+    for task in other, last:
+        wait_for(task, lambda status: status["round"] > 10)
+    slurm.run("scancel --batch --signal=TERM", f"{last.id}_1")
+    wait_until(lambda: "continue, in an allocation" in last.output("err"), lambda: last.output("err"))
+    assert "saving before it stops" in (last.dir / "logs/m0.err").read_text()
+    (slurm.dir / "gate").touch()
+    assert outcome(other)["commits"] == 0
 
 
 @pytest.mark.parametrize("warned", [True, False], ids=["warned", "at-the-limit"])
@@ -254,6 +267,31 @@ def test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused(slurm):
     assert resumed.wait() == "FAILED" and "this is refused" in resumed.output("err"), resumed.output("err")
 
 
+def test_a_refused_resume_on_more_nodes_does_not_raise_the_count_that_is_needed(slurm):
+    driver = slurm.dir / "driver.sh"
+    driver.write_text('exec "$@"\n')
+    batch = slurm.submit("--nodes 2", SCRIPT, "sh", driver, *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    batch.wait()
+    driver.write_text("exit 2\n")
+    assert wrap(slurm, "blockwork resume", batch.dir, options="--nodes 3").wait() == "FAILED"
+    driver.write_text('exec "$@"\n')
+    too_few = wrap(slurm, "blockwork resume", batch.dir, options="--nodes 1")
+    assert too_few.wait() == "FAILED" and "ask for 2 nodes" in too_few.output("err"), too_few.output("err")
+    (slurm.dir / "gate").touch()
+    assert outcome(wrap(slurm, "blockwork resume --json", batch.dir, options="--nodes 2"))["iterations"] > 1
+
+
+def test_a_refusal_is_shown_although_the_others_give_the_answer(slurm):
+    driver = slurm.dir / "driver.sh"
+    driver.write_text('[ "$SLURMD_NODENAME" != n2 ] || { echo this is refused >&2; exit 2; }\nexec "$@"\n')
+    batch = slurm.submit(SCRIPT, "sh", driver, *gated_job(slurm), "--commit 50")
+    wait_for(batch, lambda status: status["committed_round"])
+    (slurm.dir / "gate").touch()
+    assert batch.wait() == "COMPLETED" and "this is refused" in batch.output("err"), batch.output("err")
+
+
 def test_files_of_the_users_in_the_directory_stay(slurm):
     (slurm.dir / "project/leader").mkdir(0o700, parents=True)
     mine = [slurm.dir / "project" / name for name in ("leader/cruise.csv", "ended", "result")]
@@ -339,3 +377,35 @@ def test_a_job_of_an_earlier_version_is_refused_and_left_as_it_is(slurm):
     (slurm.dir / "gate").touch()
     assert refused.wait() == "FAILED" and "earlier version" in refused.output("err")
     assert file.read_text() == text
+
+
+def lose_the_only_holder(slurm, options=""):
+    """n0 finishes the job alone, and is lost with its store before its launcher has delivered the result."""
+    batch = wrap(slurm, "exec blockwork slurm", options, "--", *gated_job(slurm), "--commit 50",
+                 options="--nodes 2 --nodelist n0,n1")
+    status = wait_for(batch, lambda status: status["committed_round"] and len(status["machines"]) == 2)
+    holder, other = sorted(status["machines"], key=lambda machine: machine["name"])
+    parents = {pid: parent for pid, parent, _ in process_table()}
+    os.kill(parents[other["pids"][0]], signal.SIGKILL)
+    wait_for(batch, lambda status: status["recoveries"] > 0)
+    os.kill(parents[holder["pids"][0]], signal.SIGSTOP)
+    (slurm.dir / "gate").touch()
+    wait_for(batch, lambda status: status["state"] == "done")
+    os.kill(parents[holder["pids"][0]], signal.SIGKILL)
+    batch.wait()
+    shutil.rmtree(Path(holder["store"]).parent)
+    return batch
+
+
+@pytest.mark.long
+def test_a_resume_without_the_only_holder_goes_on_from_the_commit(slurm):
+    command = "blockwork resume --json", lose_the_only_holder(slurm, f"--store {slurm.dir}/local").dir
+    stranger = wrap(slurm, *command, options="--nodes 1 --nodelist n2")
+    assert stranger.wait() == "FAILED" and "resume it there" in stranger.output("err")
+    assert outcome(wrap(slurm, *command, options="--nodes 2 --nodelist n1,n2"))["iterations"] > 1
+
+
+@pytest.mark.long
+def test_so_does_one_whose_holder_has_lost_its_store_in_the_jobs_directory(slurm):
+    again = wrap(slurm, "blockwork resume --json", lose_the_only_holder(slurm).dir, options="--nodes 2")
+    assert outcome(again)["iterations"] > 1

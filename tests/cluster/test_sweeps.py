@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+import shutil
 
 import pytest
 from harness import BLOCKWORK, blockwork, wait_until, words
@@ -32,14 +33,48 @@ def test_the_commit_goes_to_its_own_job_although_the_program_passes_over_others(
     check_answers(jobs, stop_and_take_advice(jobs, [first]))
 
 
-def test_the_command_that_nodes_print_resumes_all_their_jobs(jobs):
+def nodes_in_second_job(jobs, arguments):
     assert blockwork("secret", jobs.folder / "secret").returncode == 0
     options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
-    nodes = [jobs.spawn(words(BLOCKWORK, f"node --name {name} --store {name}", options, SWEEP, "--commit 5"),
+    nodes = [jobs.spawn(words(BLOCKWORK, f"node --name {name} --store {name}", options, SWEEP, arguments, "--commit 5"),
                         jobs.folder / name / "job-2") for name in "ab"]
     for node in nodes:
         node.wait_for_commit(10)
-    check_answers(jobs, stop_and_take_advice(jobs, nodes))
+    return nodes
+
+
+@pytest.mark.parametrize("arguments", ["", "skip"])
+def test_the_command_that_nodes_print_resumes_all_their_jobs(jobs, arguments):
+    check_answers(jobs, stop_and_take_advice(jobs, nodes_in_second_job(jobs, arguments)))
+
+
+def test_a_job_that_nodes_skip_unfinished_gives_its_commit_to_no_other(jobs):
+    nodes = nodes_in_second_job(jobs, "skip")
+    (jobs.folder / "gain-2").touch()
+    for refused in stop_and_take_advice(jobs, nodes):
+        assert refused.wait() == 2 and "has skipped job 2" in refused.stderr, refused.stderr
+    (jobs.folder / "gain-2").unlink()
+    check_answers(jobs, [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder) for name in "ab"])
+
+
+@pytest.mark.known_issue("a-restored-jobs-dir-needs-from-start-twice")
+def test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one(jobs):
+    def from_start():
+        return [jobs.spawn([BLOCKWORK, "resume", name, "--from-start"], jobs.folder / name) for name in "ab"]
+
+    for node in nodes_in_second_job(jobs, ""):
+        node.kill()
+    shutil.copytree(jobs.folder / "jobs", jobs.folder / "backup", symlinks=True)
+    for node in (nodes := from_start()):
+        wait_until((jobs.folder / "jobs/job-2/ledger-1").exists, lambda: node.stderr)
+        wait_until(lambda: re.search(r"done(.|\n)*committed \d\d", node.stderr), lambda: node.stderr)
+    for node in nodes:
+        node.kill()
+    shutil.rmtree(jobs.folder / "jobs")
+    (jobs.folder / "backup").rename(jobs.folder / "jobs")
+    (jobs.folder / "gate").touch()
+    nodes = from_start()
+    assert [node.wait() for node in nodes] == [0, 0], nodes[0].stderr
 
 
 def test_the_printed_command_can_be_pasted_whatever_the_directory_is_called(jobs):

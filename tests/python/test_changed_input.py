@@ -1,24 +1,32 @@
 """A store that is written again after it was opened: what is read is what was inspected."""
 
 import contextlib
+import ctypes
+import functools
 import gc
 import itertools
 import operator
 import os
+import shutil
+import signal
 import subprocess
 import sys
+import time
 import types
+import urllib.parse
 import weakref
 
 import blockwork as bw
+import dask.array
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _census_copy, _openings, _retries
+from blockwork import _census_copy, _openings, _replaced, _retries, _urls
 from blockwork._watching import Watch
 from blockwork._xarray import Files
+from harness import wait_until
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -654,7 +662,9 @@ def test_503s_do_not_fail_a_job_whose_store_fsspec_reads(tmp_path, script, monke
     assert done.stdout == ("3.0\n" if field == "sst" else "1.0\n"), done.stderr
 
 
-def test_what_a_failed_attempt_has_left_is_collected_before_the_next(monkeypatch):
+@pytest.mark.parametrize("repeated", [_retries.repeated, lambda ask: _urls.patiently("a.nc", ask)],
+                         ids=["a read", "the check for a replaced file"])
+def test_what_a_failed_attempt_has_left_is_collected_before_the_next(monkeypatch, repeated):
     """Or else fsspec's thread may close a file of HDF5, while this one holds h5py's lock and waits for it."""
     def attempt():
         if left:
@@ -668,7 +678,7 @@ def test_what_a_failed_attempt_has_left_is_collected_before_the_next(monkeypatch
     monkeypatch.setattr(_retries, "_pauses_seconds", lambda: [0])
     gc.disable()
     try:
-        assert _retries.repeated(attempt) is None
+        assert repeated(attempt) is None
     finally:
         gc.enable()
 
@@ -700,3 +710,846 @@ def test_nor_does_a_503_fail_the_scripts_own_read_of_a_file(tmp_path, script, mo
     with serving(tmp_path, fault=fault) as url:
         done = subprocess.run([sys.executable, job, f"{url}/a.nc"], capture_output=True, text=True)
     assert "True" in done.stdout and os.path.exists("has failed"), done.stderr
+
+
+def in_form(form, name="a.zarr", variable="sst"):
+    if form == "Zarr's own":
+        cells = dask.array.from_array(zarr.open_array(f"{name}/{variable}", mode="r"), inline_array=True)
+        return xr.DataArray(cells, dims=xr.open_zarr(name)[variable].dims)
+    opened = xr.open_dataset(name, engine="zarr", chunks={}, inline_array=form == "inlined")
+    return (dask.optimize(opened)[0] if form == "optimized" else opened)[variable]
+
+
+@pytest.mark.parametrize("form", ["optimized", "inlined"])
+@pytest.mark.parametrize("day, scale", [(2, 0.5), (1, 0.25)], ids=["dates", "scale"])
+def test_a_replaced_store_is_refused_whatever_the_form_of_the_graph(form, day, scale):
+    def write(day, scale):
+        forecast(day).to_zarr("a.zarr", mode="w", encoding={"sst": dict(dtype="i2", scale_factor=scale, _FillValue=-1)})
+
+    write(1, 0.5)
+    assert bw.reduce(sst := in_form(form), "mean", "x", processes=1).values.tolist() == [1, 2, 3]
+    write(day, scale)
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
+@pytest.mark.parametrize("form", ["optimized", "inlined", "Zarr's own"])
+def test_so_is_a_mean_before_the_job_of_another_version(form):
+    currents()
+    u = in_form(form, variable="u")
+    job = bw.Job.like(anomaly := u - u.mean())
+    job.load(anomaly)
+    add_ten()
+    with pytest.raises(bw.BadInput, match="a.zarr/u/? changed"):
+        job.run(processes=1)
+
+
+def test_another_variable_of_an_optimized_graph_may_change():
+    currents()
+    v = in_form("optimized", variable="v")
+    zarr.open_array("a.zarr/u", mode="r+").attrs["scale_factor"] = 2
+    assert bw.reduce(v, "max", processes=1) == v.max()
+
+
+@pytest.mark.parametrize("name", ["a.zarr", "a.nc"])
+def test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_refused(monkeypatch, name):
+    monkeypatch.setattr(_replaced, "_start_of_process", lambda: float("inf"))
+    for folder, day in ("latest", 1), ("next", 2):
+        os.mkdir(folder)
+        (forecast(day).to_zarr if name == "a.zarr" else forecast(day).to_netcdf)(f"{folder}/{name}")
+    with xr.open_dataset(f"latest/{name}") as file:
+        sst = file.sst
+    os.rename("latest", "last")
+    os.rename("next", "latest")
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
+@pytest.mark.parametrize("opening", [
+    "xr.open_zarr(url + '/a.zarr', storage_options={'headers': {'Authorization': 'x'}})",
+    "xr.open_zarr(fsspec.get_mapper('a.zarr'))",
+    "xr.open_dataset(fsspec.open(url + '/a.nc', headers={'Authorization': 'x'}).open(), engine='h5netcdf')"],
+    ids=["a store with a token", "a mapper", "a file with a token"])
+def test_moved_dates_are_noticed_where_the_engine_cannot_read(tmp_path, script, opening):
+    for name, day in ("a", 1), ("b", 2):
+        dates = {"time": {"units": "days since 2000-01-01"}}
+        forecast(day).to_zarr(f"{name}.zarr", encoding=dates)
+        forecast(day).to_netcdf(f"{name}.nc", encoding=dates)
+    job = script(f"""
+        import os, sys, fsspec, xarray as xr, blockwork as bw
+        url = sys.argv[1]
+        sst = {opening}.sst
+        print(bw.reduce(sst, "mean", "x", processes=1).values.tolist(), flush=True)
+        os.rename("a.zarr", "old.zarr")
+        os.rename("b.zarr", "a.zarr")
+        os.rename("b.nc", "a.nc")
+        bw.reduce(sst, "mean", "x", processes=1)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
+    assert done.stdout == "[1.0, 2.0, 3.0]\n" and "coordinate 'time' shows" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("form", ["a group", "for appending", "a wrapped store"])
+@pytest.mark.parametrize("day, scale", [(2, 0.5), (1, 0.25)], ids=["dates", "scale"])
+def test_so_is_local_input_that_the_engine_does_not_read(form, day, scale):
+    def write(day, scale):
+        encoding = {"sst": dict(dtype="i2", scale_factor=scale, _FillValue=-1)}
+        forecast(day).to_zarr("a.zarr", mode="w", encoding=encoding)
+        forecast(day).to_netcdf("new.nc", group="g" if form == "a group" else None, encoding=encoding)
+        os.replace("new.nc", "a.nc")
+
+    write(1, 0.5)
+    with (xr.open_zarr(zarr.storage.WrapperStore(zarr.storage.LocalStore("a.zarr", read_only=True)))
+          if form == "a wrapped store" else
+          xr.open_dataset("a.nc", **{"group": "g"} if form == "a group" else {"mode": "a"})) as file:
+        assert bw.reduce(sst := file.sst, "mean", "x", processes=1).values.tolist() == [1, 2, 3]
+    write(day, scale)
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
+def test_so_is_a_remote_file_that_the_census_copies(tmp_path, script):
+    sea = currents()
+    for name, first in ("a.nc", 0), ("b.nc", 1):
+        sea.assign_coords(time=first + np.arange(8)).to_netcdf(name)
+    job = script("""
+        import os, sys, fsspec, xarray as xr, blockwork as bw
+        sea = xr.open_dataset(fsspec.open(sys.argv[1], headers={"Authorization": "x"}).open(), engine="h5netcdf")
+        print(len(bw.census(sea, processes=1)), flush=True)
+        os.replace("b.nc", "a.nc")
+        bw.census(sea, processes=1)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.nc"], capture_output=True, text=True)
+    assert int(done.stdout) > 0 and "coordinate 'time' shows" in done.stderr, done.stderr
+
+
+def test_units_that_fortran_has_padded_are_not_taken_for_others():
+    days = "time", [0, 1, 2], {"units": "days since 1950-01-01\0  "}
+    forecast(1).assign_coords(time=days).to_netcdf("a.nc", engine="scipy")
+    with xr.open_dataset("a.nc", engine="scipy", decode_times=False) as file:
+        assert bw.reduce(file.sst, "max", processes=1) == 3
+
+
+@pytest.mark.parametrize("is_remote, days_in_a_chunk, event, outcome", [
+    (True, 1, "append()", "is the same"), (True, 3, "append()", "is the same"), (False, 3, "append()", "is the same"),
+    (True, 3, "append(); u[7] += 1", "changed"), (False, 3, "append(); u[7] += 1", "changed"),
+    (True, 1, "append(); u[0] += 1", "changed"), (True, 1, "append(); u.attrs['scale_factor'] = 2", "replaced")])
+def test_a_store_may_grow_while_the_census_copies_it(tmp_path, script, is_remote, days_in_a_chunk, event, outcome):
+    sea = currents().compute().drop_encoding()
+    sea.where(sea.x >= 10).chunk(time=days_in_a_chunk, x=10).to_zarr("a.zarr", mode="w")
+    job = script(f"""
+        import sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def append():
+            global u
+            day.to_zarr("a.zarr", append_dim="time")
+            u = zarr.open_array("a.zarr/u", mode="r+")
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            paths = plain(self, folder, with_fields)
+            if with_fields:
+                {event}
+            return paths
+
+        part = xr.open_zarr(sys.argv[1]).isel(y=slice(1, None))
+        day = xr.open_zarr("a.zarr").isel(time=[0]).drop_vars(["x", "y"]).compute()
+        expected = bw.census(part, processes=1)
+        Description.write = write
+        print("is the same" * (len(expected) > 0 and expected.equals(bw.census(part, processes=1))), file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url if is_remote else '.'}/a.zarr"], capture_output=True,
+                              text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("name", ["a.zarr/u/c/0/0/0", "a.nc"])
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatch, name, is_rewritten):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        paths = plain(self, folder, with_fields)
+        if with_fields and not os.path.exists("backup"):
+            os.link(name, "backup")
+            about, cell = os.stat(name), sea.u.values[0, 5, 5]
+            with open(name, "r+b") as file:
+                file.seek(file.read().index(cell.tobytes()))
+                file.write((cell + is_rewritten).tobytes())
+            os.utime(name, ns=(about.st_atime_ns, about.st_mtime_ns))
+        return paths
+
+    sea = currents().compute().drop_encoding()
+    sea.chunk(time=1).to_zarr("a.zarr", mode="w", encoding={"u": {"compressors": None}})
+    sea.to_netcdf("a.nc", encoding={"u": {"chunksizes": (1, 20, 30)}})
+    part = xr.open_dataset(name.split("/")[0]).isel(time=slice(7))
+    expected = bw.census(part, processes=1)
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="changed while") if is_rewritten else contextlib.nullcontext():
+        assert bw.census(part, processes=1).equals(expected) and len(expected) > 0
+
+
+@pytest.mark.parametrize("before, meanwhile, outcome", [
+    ("os.rename('a.zarr', 'away')", "", "cannot be read"),
+    ("zarr.open_array('a.zarr/u', mode='r+').attrs['scale_factor'] = 2", "", "was replaced"),
+    ("zarr.open_array('a.zarr/x', mode='r+')[:] += 5", "", "was replaced"),
+    ("", "zarr.open_array('a.zarr/v', mode='r+').resize((9, 20, 30)); shutil.rmtree('a.zarr/v/c')", "changed")],
+    ids=["away", "packed anew", "moved", "half written with one more day"])
+def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, script, before, meanwhile, outcome):
+    currents()
+    job = script(f"""
+        import os, shutil, sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            if with_fields:
+                {meanwhile or "pass"}
+            return plain(self, folder, with_fields)
+
+        sea = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "x"}}}})
+        {before}
+        Description.write = write
+        bw.census(sea, processes=1)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.returncode == 2 and outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+def test_nor_is_a_mean_computed_from_it_while_it_is_away(run):
+    import fsspec
+
+    currents()
+    u = xr.open_zarr(fsspec.get_mapper("a.zarr")).u
+    with out_of_sight():
+        job = bw.Job.like(anomaly := u - u.mean("time").fillna(0))
+    job.load(anomaly)
+    largest = job.merge(lambda tile: float(np.max(tile)), max)
+    assert run(job).get(largest) == pytest.approx(float(anomaly.max()))
+
+
+def test_a_date_from_another_store_is_not_compared_with_its_namesake():
+    forecast(1).to_zarr("a.zarr")
+    xr.Dataset({"area": ("x", np.ones(4))}, {"time": pd.to_datetime(["1990-01-01"])}).to_zarr("grid.zarr")
+    day = xr.open_zarr("a.zarr").isel(time=2).assign(area=xr.open_zarr("grid.zarr").area)
+    assert bw.reduce(day.area, "sum", processes=1) == 4
+
+
+def test_two_dots_after_a_link_lead_where_they_do_for_the_system():
+    os.makedirs("archive/run")
+    os.symlink("archive/run", "latest")
+    forecast(1).to_zarr("a.zarr")
+    forecast(2).to_zarr("archive/a.zarr")
+    assert bw.open("latest/../a.zarr", "sst").values[0, 0] == 2
+    sst = xr.open_zarr(zarr.storage.LocalStore("latest/../a.zarr", read_only=True)).sst
+    assert bw.reduce(sst, "min", processes=1) == 2
+
+
+@pytest.mark.parametrize("route", ["an open file", "delayed"])
+def test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route(run, route):
+    def read_and_rewrite(block):
+        cells = block.read(sst)
+        with open("a.nc", "r+b") as file:
+            corrected = file.read().replace(np.ones(2000).tobytes(), np.full(2000, 7.).tobytes())
+            file.seek(0)
+            file.write(corrected)
+        return cells
+
+    def read():
+        with xr.open_dataset("a.nc") as file:
+            return file.sst.values
+
+    xr.Dataset({"sst": ("x", np.ones(2000))}).to_netcdf("a.nc", engine="netcdf4")
+    with open("a.nc", "rb") as file, xr.open_dataset(file, engine="h5netcdf") as opened:
+        sst = opened.sst if route == "an open file" else xr.DataArray(
+            dask.array.from_delayed(dask.delayed(read)(), (2000,), "f8"), dims="x")
+        job = bw.Job.like(sst, blocks={"x": 1})
+        job.load(read_and_rewrite, rereadable=sst)
+        try:
+            found = run(job)
+        except bw.BadInput as error:
+            found = error
+    assert "changed" in str(found)
+
+
+OPENERS = {"a group": lambda: xr.open_dataset("a.nc", group="ocean", cache=False).sst,
+           "Zarr's own": lambda: zarr.open_array("a.zarr/sst", mode="r"),
+           "writable": lambda: zarr.open_array("a.zarr/sst", mode="r+"),
+           "a writable map": lambda: np.load("a.npy", mmap_mode="r+")}
+
+
+@pytest.mark.parametrize("opener, is_changed", [
+    *itertools.product(["a group", "Zarr's own", "writable"], [False, True]), pytest.param(
+        "a writable map", True,
+        marks=pytest.mark.known_issue("an-array-that-is-open-for-writing-can-change-after-loading"))])
+def test_what_its_library_reads_after_loading_may_not_change_either(run, opener, is_changed):
+    def rewrite(seen, block):
+        if is_changed and block.id == 0:
+            os.system("cp b.nc a.nc && dd if=b.npy of=a.npy conv=notrunc status=none && cp -r b.zarr/sst/c a.zarr/sst")
+        return 0
+
+    for name, value in ("a", 1.), ("b", 7.):
+        cells = xr.DataArray(np.full((2, 100_000), value), dims=("time", "x"), name="sst")
+        cells.to_netcdf(f"{name}.nc", group="ocean")
+        cells.to_zarr(f"{name}.zarr", zarr_format=3)
+        np.save(f"{name}.npy", cells)
+    sst = OPENERS[opener]()
+    job = bw.Job(cells=sst.shape, blocks=(2, 1))
+    job.load(lambda block: float(block.read(sst).max()), rereadable=True)
+    job.merge(lambda seen: 0, max)
+    job.merge(rewrite, max)
+    rise = job.merge(lambda seen, block: float(block.read(sst).max()) - seen, max)
+    with pytest.raises(bw.BadInput, match="changed") if is_changed else contextlib.nullcontext():
+        assert run(job).get(rise) == 0
+
+
+def test_a_check_passes_a_job_in_which_one_block_fills_an_array():
+    def store(array, block):
+        if block.id == 0:
+            array[:] = 1
+
+    rows = zarr.create_array("rows.zarr", shape=(2, 10), dtype="f8")
+    job = bw.Job(cells=4, blocks=4)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.each(lambda state, block: store(rows, block))
+    job.run(check=True)
+
+
+def test_but_a_callback_may_then_hand_an_array_on_to_be_written(run):
+    def store(array, row):
+        array[row] = 1
+
+    rows = zarr.create_array("rows.zarr", shape=(2, 10), chunks=(1, 10), dtype="f8")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.each(lambda state, block: store(rows, block.id))
+    run(job)
+    assert rows[:].all()
+
+
+@pytest.mark.known_issue("a-filled-array-is-changed-input-after-a-recovery")
+def test_even_if_a_block_is_loaded_again_afterwards(run):
+    def store(array, row):
+        array[row] = 1
+        return 0
+
+    def die_once(state, block):
+        if block.id == 0 and not os.path.exists("has died"):
+            open("has died", "w").close()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return 0
+
+    rows = zarr.create_array("rows.zarr", shape=(2, 10), chunks=(1, 10), dtype="f8")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: store(rows, block.id), max)
+    job.merge(lambda state: 0, max)
+    job.merge(die_once, max)
+    try:
+        run(job, commit=1000)
+    except bw.BadInput as refusal:
+        raise AssertionError(refusal) from None
+
+
+def test_or_fill_a_store_that_xarray_has_opened(run):
+    def store(state, block):
+        region = {"time": slice(block.id, block.id + 1), "x": slice(None)}
+        out.isel(region).copy(data={"sst": np.ones((1, 10))}).to_zarr("out.zarr", region=region)
+        return 0
+
+    xr.Dataset({"sst": (("time", "x"), np.zeros((2, 10)))}).chunk(time=1).to_zarr("out.zarr", compute=False)
+    out = xr.open_zarr("out.zarr")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.merge(store, max)
+    try:
+        run(job)
+    except bw.BadInput as refusal:
+        raise AssertionError(refusal) from None
+    assert (xr.open_zarr("out.zarr").sst == 1).all()
+
+
+@pytest.mark.parametrize("is_named_by_load", [False, True])
+def test_it_may_fill_that_in_parts_and_beside_input_that_is_compared(run, is_named_by_load):
+    def store(state, block):
+        if not is_named_by_load:
+            assert block.read(sst).all()
+        for half in slice(0, 5), slice(5, 10):
+            region = {"time": slice(block.id, block.id + 1), "x": half}
+            out.isel(region).copy(data={"sst": np.ones((1, 5))}).to_zarr("out.zarr", region=region)
+        return 0
+
+    def load_with_sizes():
+        return out.sizes["x"]
+
+    cells = xr.Dataset({"sst": (("time", "x"), np.ones((2, 10)))})
+    cells.to_netcdf("a.nc", group="ocean")
+    cells.chunk(time=1).to_zarr("out.zarr", compute=False)
+    sst, out = None if is_named_by_load else OPENERS["a group"](), xr.open_zarr("out.zarr")
+    job = bw.Job(cells=(2, 10), blocks=(2, 1))
+    job.load(load_with_sizes if is_named_by_load else lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.merge(store, max)
+    run(job)
+    assert (xr.open_zarr("out.zarr").sst == 1).all()
+
+
+@pytest.mark.parametrize("route", ["block.read", "values", "a Zarr group"])
+@pytest.mark.parametrize("change", ["rewritten", "was land"])
+def test_but_what_it_does_read_from_such_a_store_may_not_change(run, route, change):
+    def read(state, block):
+        cells = block.read(sea.sst) if route == "block.read" else sea["sst"][block.id]
+        return float(np.nansum(np.asarray(cells)))
+
+    def rewrite(state, block):
+        os.makedirs(f"a.zarr/sst/c/{block.id}", exist_ok=True)
+        os.replace(f"b.zarr/sst/c/{block.id}/0", f"a.zarr/sst/c/{block.id}/0")
+        return 0
+
+    for name, value in ("a", 1. if change == "rewritten" else np.nan), ("b", 7.):
+        xr.DataArray(np.full((2, 10), value), dims=("time", "x"), name="sst").chunk(time=1).to_zarr(
+            f"{name}.zarr", zarr_format=3)
+    sea = zarr.open_group("a.zarr", mode="r") if route == "a Zarr group" else xr.open_zarr("a.zarr")
+    job = bw.Job(cells=(2, 10), blocks=(2, 1))
+    job.load(lambda: 0, rereadable=True)
+    before = job.merge(read, operator.add)
+    job.merge(rewrite, max)
+    after = job.merge(read, operator.add)
+    try:
+        result = run(job)
+    except bw.BadInput as refusal:
+        assert "changed" in str(refusal)
+    else:
+        assert result.get(before) == result.get(after)
+
+
+def refuses_or_reads_the_same(run, read, command, rereadable=True):
+    job = bw.Job(cells=(2, 10), blocks=(2, 1))
+    job.load(lambda: 0, rereadable=rereadable)
+    job.merge(lambda state: 0, max)  # by now, every worker has loaded and has compared the input
+    before = job.merge(read, operator.add)
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: os.system(command) if block.id == 0 else 0, max)
+    job.merge(lambda state: 0, max)
+    after = job.merge(read, operator.add)
+    try:
+        result = run(job)
+    except bw.BadInput as refusal:
+        return "changed" in str(refusal)
+    return result.get(before) == result.get(after)
+
+
+UNSEEN = "env -u LD_PRELOAD"  # so that a program stands for a process outside the job
+
+
+def ones_and_sevens():
+    """Returns a command that writes the second store's cells over those of the first."""
+    for name, value in ("a", 1.), ("b", 7.):
+        xr.DataArray(np.full((2, 10), value), dims=("time", "x"), name="sst").chunk(time=1).to_zarr(
+            f"{name}.zarr", zarr_format=3, consolidated=False)
+    return "cp -r b.zarr/sst/c a.zarr/sst"
+
+
+@pytest.mark.parametrize("change", ["cells", "scale"])
+def test_nor_may_it_if_the_callback_opens_that_store_again(run, change):
+    def read(state, block):
+        again = zarr.open_group("a.zarr") if change == "cells" else xr.open_zarr("a.zarr", consolidated=False)
+        return float(again["sst"][block.id].sum()) / sea.sizes["x"]
+
+    rewrite = ones_and_sevens()
+    rescale = """sed -i 's/"attributes": {/&"scale_factor": 2.0,/' a.zarr/sst/zarr.json"""
+    sea = xr.open_zarr("a.zarr", consolidated=False)
+    assert refuses_or_reads_the_same(run, read, rewrite if change == "cells" else rescale)
+
+
+def test_nor_may_a_declared_path_that_a_later_callback_opens(run):
+    assert refuses_or_reads_the_same(run, lambda state: float(zarr.open_array("a.zarr/sst", mode="r")[:].sum()),
+                                     f"{UNSEEN} {ones_and_sevens()}", rereadable="a.zarr")
+
+
+@pytest.mark.parametrize("writer", ["another process", "the job"])
+@pytest.mark.parametrize("reader", ["NumPy", "netCDF4", "a program", "none"])
+def test_but_only_if_it_is_opened_and_the_job_has_not_written_it(run, reader, writer):
+    def read(state):
+        if reader == "netCDF4":
+            with xr.open_dataset("0.nc", engine="netcdf4") as file:
+                return float(file.sst.max())
+        if reader == "a program":
+            return np.frombuffer(subprocess.check_output(["cat", "0.bin"])).max()
+        return np.fromfile("0.bin").max() if reader == "NumPy" else 0
+
+    write_day(0, 1)
+    write_day(1, 7)
+    prefix = "" if writer == "the job" else UNSEEN
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: np.fromfile("0.bin").max(), rereadable=["0.bin", "0.nc"])
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or os.system(f"{prefix} sh -c 'mv 1.bin 0.bin; mv 1.nc 0.nc'"), max)
+    job.merge(lambda state: 0, max)
+    job.merge(read, max)
+    with pytest.raises(bw.BadInput, match="changed") if prefix and reader != "none" else contextlib.nullcontext():
+        run(job)
+
+
+@pytest.mark.parametrize("opener", ["the script", "the callback"])
+def test_a_job_may_fill_a_map_beneath_a_declared_path_and_read_it(run, opener):
+    def store(array, row):
+        array[row] = 1
+        return 0
+
+    os.mkdir("data")
+    np.save("data/rows.npy", np.zeros(2))
+    os.utime("data/rows.npy", (1, 1))
+    rows = np.load("data/rows.npy", mmap_mode="r+") if opener == "the script" else None
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable="data")
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: store(np.load("data/rows.npy", "r+") if rows is None else rows, block.id), max)
+    job.merge(lambda state: 0, max)
+    total = job.merge(lambda state: np.load("data/rows.npy").sum(), max)
+    assert run(job).get(total) == 2
+
+
+def test_nor_one_part_of_an_array_while_the_job_fills_another(run):
+    def store(array):
+        array[1] = 3
+
+    def read(state, block):
+        if block.id == 1:
+            store(rows)
+        return float(rows[0].sum())
+
+    rewrite, rows = ones_and_sevens(), zarr.open_array("a.zarr/sst", mode="r+")
+    assert refuses_or_reads_the_same(run, read, rewrite)
+
+
+def test_a_writable_array_may_be_filled_in_parts_and_then_read(run):
+    def store(array, row, value):
+        array[row, :5] = value
+
+    rows = zarr.create_array("rows.zarr", shape=(2, 10), chunks=(1, 10), dtype="f8")
+    job = bw.Job(cells=(2, 10), blocks=(2, 1))
+    job.load(lambda: 0, rereadable=True)
+    for value in 1, 2:
+        job.merge(lambda state: 0, max)
+        job.each(lambda state, block, value=value: store(rows, 1 - block.id, value))
+        job.merge(lambda state: 0, max)
+        total = job.merge(lambda state, block: block.read(rows).sum(), operator.add)
+    assert run(job).get(total) == 20
+
+
+def stacked(read, days=4, shape=(40, 50)):
+    parts = [dask.array.from_delayed(dask.delayed(read)(day), shape, "f8") for day in range(days)]
+    return xr.DataArray(dask.array.stack(parts), dims=("time", "y", "x"))
+
+
+def write_day(day, value):
+    xr.Dataset({"sst": (("y", "x"), np.full((40, 50), float(value)))}).to_netcdf(f"new{day}.nc", engine="netcdf4")
+    np.full(2000, float(value)).tofile(f"new{day}.bin")
+    for kind in "nc", "bin":
+        os.replace(f"new{day}.{kind}", f"{day}.{kind}")
+
+
+ONE_AT_A_TIME = dask.utils.SerializableLock()  # netCDF4 is not safe for threads
+
+
+def read_day(day):
+    with ONE_AT_A_TIME:
+        return xr.load_dataset(f"{day}.nc", engine="netcdf4").sst.values
+
+
+READERS = {"netCDF4": read_day,
+           "fromfile": lambda day: np.fromfile(f"{day}.bin").reshape(40, 50),
+           "memmap": lambda day: np.array(np.memmap(f"{day}.bin", "f8", shape=(40, 50))),
+           "a program": lambda day: np.frombuffer(subprocess.check_output(["cat", f"{day}.bin"])).reshape(40, 50)}
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_no_output_has_cells_of_a_file_that_changed_after_a_task_had_read_it(reader, is_changed):
+    def copy(cells):
+        if is_changed and (cells == 2).all():
+            write_day(2, 7)
+        return cells
+
+    for day in range(4):
+        write_day(day, day)
+    with pytest.raises(bw.BadInput, match=r"2\.\w+, which a task") if is_changed else contextlib.nullcontext():
+        bw.map_overlap(copy, stacked(READERS[reader]), depth=0, blocks={"time": 4}, output="out.zarr", processes=2)
+    assert os.path.exists("out.zarr") != is_changed
+
+
+@pytest.mark.parametrize("reader", ["netCDF4", "fromfile"])
+def test_nor_is_a_mean_used_that_tasks_computed_from_the_old_file(run, reader):
+    for day in range(8):
+        write_day(day, day)
+    sst = stacked(READERS[reader], days=8)
+    job = bw.Job.like(anomaly := sst - sst.mean("time"), blocks={"time": 2})
+    job.load(anomaly)
+    job.merge(lambda tile: float(np.sum(tile)), operator.add)
+    write_day(2, 7)
+    with pytest.raises(bw.BadInput, match="which a task"):
+        run(job)
+
+
+def test_nor_does_the_census_copy_from_a_file_that_changes_after_a_task_has_read_it(monkeypatch):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        paths = plain(self, folder, with_fields)
+        if with_fields:
+            write_day(2, 7)
+        return paths
+
+    for day in range(4):
+        write_day(day, day)
+    km = {"units": "km"}
+    sea = xr.Dataset({"u": stacked(READERS["fromfile"]), "v": stacked(READERS["fromfile"])},
+                     {"y": ("y", np.arange(40), km), "x": ("x", np.arange(50), km)})
+    bw.census(sea, processes=1)
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="which a task"):
+        bw.census(sea, processes=1)
+
+
+@pytest.mark.parametrize("has_mean", [False, True])
+def test_tasks_may_write_the_files_that_they_read(run, has_mean):
+    def convert(day):
+        with open("index") as index:  # every worker reads it, and one adds to it
+            index.read()
+        if day == 3:
+            with open("index", "a") as index:
+                index.write("3")
+        with ONE_AT_A_TIME:
+            xr.Dataset({"sst": (("y", "x"), np.full((40, 50), float(day)))}).to_netcdf(f"{day}.nc", engine="netcdf4")
+        return read_day(day)
+
+    open("index", "w").close()
+    for day in range(8):
+        write_day(day, -1)
+    sst = stacked(convert, days=8)
+    if has_mean:  # which the script computes
+        sst = xr.zeros_like(sst) + sst.mean("time")
+    job = bw.Job.like(sst, blocks={"time": 8})
+    job.load(sst)
+    total = job.merge(lambda tile: float(np.mean(tile)), operator.add)
+    assert run(job).get(total) == 28
+
+
+def by_a_program(day, scratch):
+    subprocess.run(["cp", f"{day}.bin", scratch], check=True)
+    return np.fromfile(scratch)
+
+
+def by_a_library(day, scratch, engine):
+    xr.DataArray(np.fromfile(f"{day}.bin")).to_netcdf(scratch, engine=engine)
+    return xr.load_dataarray(scratch, engine=engine).values
+
+
+def by_a_link(day, scratch):
+    os.symlink(f"{day}.bin", scratch)
+    cells = np.fromfile(scratch)
+    os.remove(scratch)
+    return cells
+
+
+def by_a_folder(day, scratch):
+    os.mkdir(f"{scratch}.part")
+    shutil.copy(f"{day}.bin", f"{scratch}.part/cells")
+    os.rename(f"{scratch}.part", scratch)
+    cells = np.fromfile(f"{scratch}/cells")
+    os.rename(scratch, f"{scratch}.{os.urandom(8).hex()}")  # so that the next file gets another inode
+    return cells
+
+
+def with_a_touch(day, scratch):
+    cells = np.fromfile(f"{day}.bin")
+    os.utime(f"{day}.bin", (1, 1))
+    return cells
+
+
+def through_scratch(read):
+    def read_alone(day):
+        with ONE_AT_A_TIME:
+            return read(day, f"scratch{os.getpid()}").reshape(40, 50)
+
+    return stacked(read_alone, days=8)
+
+
+@pytest.mark.parametrize("read", [
+    by_a_program, by_a_link, by_a_folder, with_a_touch,
+    *(pytest.param(functools.partial(by_a_library, engine=name), id=name) for name in ("netcdf4", "h5netcdf"))])
+def test_tasks_may_use_one_name_for_one_file_after_another(read):
+    for day in range(8):
+        write_day(day, day)
+    with dask.config.set(scheduler="synchronous"):
+        sst = through_scratch(read)
+        assert bw.reduce(sst - sst.mean("time"), "max", blocks={"time": 8}, processes=2) == 3.5
+        km = {"units": "km"}
+        sea = xr.Dataset({"u": sst, "v": through_scratch(read)},
+                         {"y": ("y", np.arange(40), km), "x": ("x", np.arange(50), km)})
+        assert bw.census(sea, processes=1).empty
+
+
+@pytest.mark.parametrize("read", [by_a_program, by_a_link])
+def test_what_they_put_under_that_name_may_still_not_change(read):
+    def copy(cells):
+        if (cells == 2).all():
+            write_day(2, 7)
+        return cells
+
+    for day in range(8):
+        write_day(day, day)
+    with pytest.raises(bw.BadInput, match=r"2\.bin, which a task"):
+        bw.map_overlap(copy, through_scratch(read), depth=0, blocks={"time": 8}, output="out.zarr", processes=2)
+
+
+def write_days_for_programs():
+    """A file from the very tick in which the first program starts may be that program's own, and is not watched."""
+    for day in range(8):
+        write_day(day, day)
+    written_ns, coarse_clock = os.stat("7.bin").st_ctime_ns, 5
+    wait_until(lambda: time.clock_gettime_ns(coarse_clock) > written_ns, "the next tick")
+
+
+def test_nor_is_a_mean_used_that_programs_computed_from_the_old_file(run):
+    write_days_for_programs()
+    sst = stacked(READERS["a program"], days=8)
+    job = bw.Job.like(anomaly := sst - sst.mean("time"), blocks={"time": 2})
+    job.load(anomaly)
+    total = job.merge(lambda tile: float(np.sum(tile)), operator.add)
+    write_day(2, 10)
+    with contextlib.suppress(bw.BadInput):
+        assert run(job).get(total) == 0
+
+
+@pytest.mark.known_issue("some-changes-to-the-files-of-tasks-go-unseen")
+@pytest.mark.parametrize("route", ["before its task ends", "env -i"])
+def test_nor_if_the_file_changes_at_once_or_the_program_is_not_watched(run, route):
+    def read(day):
+        prefix = ["env", "-i"] if route == "env -i" else []
+        cells = np.frombuffer(subprocess.check_output([*prefix, "/bin/cat", f"{day}.bin"])).reshape(40, 50)
+        if day == 2 and not prefix and (cells == 2).all() and os.path.exists("new.bin"):
+            os.kill(outsider, signal.SIGUSR1)
+            os.waitpid(outsider, 0)
+        return cells
+
+    for day in range(8):
+        write_day(day, day)
+    np.full(2000, 10.).tofile("new.bin")
+    waiting = ("import os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [10]); print(flush=True); "
+               "signal.sigwait([10]); os.replace('new.bin', '2.bin')")
+    with (subprocess.Popen([sys.executable, "-c", waiting], stdout=subprocess.PIPE) as writer,
+          dask.config.set(scheduler="synchronous")):  # or the end of another task may stamp the file in time
+        writer.stdout.readline()
+        outsider = writer.pid
+        sst = stacked(read, days=8)
+        job = bw.Job.like(anomaly := sst - sst.mean("time"), blocks={"time": 2})
+        job.load(anomaly)
+        writer.send_signal(signal.SIGUSR1)
+    total = job.merge(lambda tile: float(np.sum(tile)), operator.add)
+    with contextlib.suppress(bw.BadInput):
+        assert run(job).get(total) == 0
+
+
+@pytest.mark.parametrize("route", ["a shell", "its own environment", "compiled code"])
+def test_the_script_sees_those_files_by_any_route_and_is_left_as_it_was(run, route):
+    def read(day):
+        if route == "compiled code":
+            return np.full((40, 50), float(ctypes.CDLL("./libday.so").size(f"{day}.bin".encode())))
+        if route == "a shell":
+            assert os.system(f"cat {day}.bin > /dev/null") == 0
+        else:
+            subprocess.run(["/bin/cat", f"{day}.bin"], env={}, check=True, stdout=subprocess.DEVNULL)
+        return np.ones((40, 50))
+
+    def job_with_a_mean():
+        sst = stacked(read, days=8)
+        job = bw.Job.like(anomaly := sst - sst.mean("time"), blocks={"time": 2})
+        job.load(anomaly)
+        job.merge(lambda tile: float(np.sum(tile)), operator.add)
+        return job
+
+    if route == "compiled code":
+        source = """#include <stdio.h>
+            int size(const char* path) { FILE* file = fopen(path, "r"); fseek(file, 0, SEEK_END);
+                                         int bytes = ftell(file); fclose(file); return bytes; }"""
+        subprocess.run("cc -shared -fPIC -o libday.so -xc -".split(), input=source, text=True, check=True)
+    write_days_for_programs()
+    before = dict(os.environ), subprocess.Popen.__init__
+    job = job_with_a_mean()
+    assert (dict(os.environ), subprocess.Popen.__init__) == before
+    write_day(2, 10)
+    with pytest.raises(bw.BadInput, match=r"2\.bin, which a task"):
+        run(job)
+    run(job_with_a_mean())
+
+
+def test_what_a_worker_has_read_counts_after_its_death(run):
+    def rewrite_and_die(tile, block):
+        if block.id == 0 and not os.path.exists("has died"):
+            open("has died", "w").close()
+            write_day(0, 7)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    for day in range(4):
+        write_day(day, day)
+    job = bw.Job.like(sst := stacked(READERS["fromfile"]), blocks={"time": 4})
+    job.load(sst)
+    job.merge(lambda tile: 0, max)
+    job.each(rewrite_and_die)
+    job.merge(lambda tile: float(np.mean(tile)), operator.add)
+    with pytest.raises(bw.BadInput, match="changed"):
+        run(job, commit="every")
+
+
+@pytest.mark.parametrize("zarr_format, damage, outcome", [
+    (2, "", "True"), (3, "", "True"), (2, "os.remove('a.zarr/u/3.0.0')", "restore the store"),
+    (2, "zarr.open_consolidated('a.zarr')['x'][:] += 1", "coordinate 'x' shows")])
+def test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole(tmp_path, script, zarr_format, damage,
+                                                                                 outcome):
+    sea = currents().compute().drop_encoding()
+    sea.to_netcdf("a.nc")
+    sea.chunk(time=1).to_zarr("a.zarr", mode="w", zarr_format=zarr_format)
+    for document in [*tmp_path.glob("a.zarr/*/.z*"), *tmp_path.glob("a.zarr/*/zarr.json")]:
+        document.unlink()
+    job = script(f"""
+        import os, sys, xarray as xr, zarr, blockwork as bw
+
+        sea = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "x"}}}})
+        {damage}
+        print(bw.census(sea, processes=1).cells.equals(bw.census("a.nc", processes=1).cells), file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("name", ["sea level", pytest.param(
+    "level#2", marks=pytest.mark.known_issue("an-array-whose-name-needs-escaping-is-not-found-on-the-web"))])
+def test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not(tmp_path, script, name):
+    xr.Dataset({name: ("x", np.ones(4))}).to_zarr("a.zarr")
+    os.rename(f"a.zarr/{name}", f"a.zarr/{urllib.parse.quote(name)}")  # this server does not decode paths
+    job = script("""
+        import sys, blockwork as bw
+        print(bw.open(f"{sys.argv[1]}/a.zarr", sys.argv[2]).values.sum())
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url, name], capture_output=True, text=True)
+    assert done.stdout == "4.0\n", done.stderr
+
+
+def test_nor_is_such_an_array_taken_for_another(tmp_path, script):
+    xr.Dataset({"a b": ("x", np.ones(4)), "a%20b": ("x", np.zeros(4))}).to_zarr("a.zarr")
+    shutil.rmtree("a.zarr/a%20b")
+    os.rename("a.zarr/a b", "a.zarr/a%20b")  # as a server that decodes paths would answer
+    job = script("""
+        import sys, blockwork as bw
+        print(bw.open(f"{sys.argv[1]}/a.zarr", "a%20b").values.sum())
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
+    assert "a web server takes for another" in done.stderr, done.stdout

@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 import pytest
-from harness import send_signal, wait_until
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 
 JOB = """
 import multiprocessing, os, pathlib, signal, subprocess, time
@@ -111,6 +111,31 @@ job.run()
     assert job.wait() == 1 and "after saving" not in job.stderr and "done again" in job.stderr, job.stderr
 
 
+@pytest.mark.known_issue("sigterm-to-every-process-loses-work-if-callbacks-run-programs")
+def test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs(jobs, script):
+    dir = jobs.folder / "job"
+    job = jobs.spawn([sys.executable, script("""
+import os, subprocess, time
+import blockwork as bw
+def count(number):
+    if os.path.exists("waiting") and number < 150:
+        time.sleep(0.2)  # so that the job cannot catch up
+    elif number == 150 and not os.path.exists("waiting"):
+        subprocess.run(["sh", "-c", "echo $$ > waiting; exec sleep 1000"])
+    return number + 1
+job = bw.Job(blocks=1)
+job.load(lambda: 0, rereadable=True)
+with job.repeat(10**6):
+    job.each(count)
+    job.merge(int, lambda a, b: a + b)
+job.run()
+"""), *"--machines 2 --processes 1 --commit 10000000 --dir".split(), dir], dir)
+    note = jobs.folder / "waiting"
+    child = int(wait_until(lambda: note.exists() and note.read_text(), "the child"))
+    send_signal([job.process.pid, *set(job.processes()) - {job.process.pid}, child], signal.SIGTERM)
+    assert job.wait() == 1 and (job.status()["committed_round"] or 0) >= 150, job.stderr
+
+
 def test_a_worker_that_keeps_dying_between_callbacks_fails_the_job(start):
     job = start("time.sleep(1000) if number else signal.setitimer(signal.ITIMER_REAL, 0.5)")
     assert job.wait() == 1 and "Alarm clock, after its callback had returned" in job.stderr
@@ -206,3 +231,43 @@ def test_a_launcher_that_is_killed_in_finish_takes_its_own_programs_with_it_and_
     finally:
         namesake.terminate()
     assert namesake.wait() == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("on_node", [False, True])
+def test_nothing_outlives_a_launcher_that_is_stopped_in_finish(jobs, script, on_node):
+    """Its parent adopts whatever it has not waited for, however soon that dies."""
+    parent = """
+import contextlib, ctypes, os, subprocess, sys
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
+print("status", subprocess.run(sys.argv[1:]).returncode)
+with contextlib.suppress(ChildProcessError):
+    while True:
+        print("left", os.wait())
+"""
+    stops = "run(lambda result: (os.kill(os.getpid(), signal.SIGTERM), time.sleep(1000)))"
+    command = [sys.executable, script(JOB.format("subprocess.Popen(['sleep', '1000'])").replace("run()", stops))]
+    if on_node:
+        assert blockwork("secret", jobs.folder / "secret").returncode == 0
+        command[:0] = words(BLOCKWORK, "node --name a --store a --listen 127.0.0.1 --machines 1 --processes 2",
+                            "--secret secret --ledger ledger --")
+    job = jobs.spawn([sys.executable, "-c", parent, *command, *words("" if on_node else "--processes 2")], jobs.folder)
+    assert job.wait() == 0 and "stopped by a signal" in job.stderr, job.stderr
+    assert job.stdout == "status 1\n"
+
+
+def test_nor_does_what_a_callback_started_if_the_script_has_many_children_of_its_own(jobs, script):
+    """The kernel lists them a page at a time, and those that were adopted last."""
+    stops = "run(lambda result: (os.kill(os.getpid(), signal.SIGTERM), time.sleep(1000)))"
+    text = JOB.format("os.posix_spawnp('sleep', ['sleep', '1000'], {})").replace("run()", stops)
+    own = "for _ in range(1100): os.posix_spawnp('true', ['true'], {})\njob = "
+    waits_for_all = """
+import contextlib, ctypes, os, subprocess, sys
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
+print("status", subprocess.run(sys.argv[1:]).returncode)
+with contextlib.suppress(ChildProcessError):
+    while True:
+        os.wait()
+"""
+    command = [sys.executable, script(text.replace("job = ", own)), "--processes", "2"]
+    job = jobs.spawn([sys.executable, "-c", waits_for_all, *command], jobs.folder)
+    assert (job.wait(), job.stdout) == (0, "status 1\n"), job.stderr

@@ -271,7 +271,7 @@ def test_no_damage_to_a_netcdf4_file_gives_anything_but_one_line(tmp_path):
 
 def test_a_damaged_store_gives_the_census_one_line_and_no_catalog(tmp_path):
     with xr.open_dataset(swirls((2, 1, 30, 40)).write(tmp_path / "ocean.nc")) as ocean:
-        ocean.drop_encoding().to_zarr(tmp_path / "a.zarr")
+        ocean.where(ocean < 1e30).drop_encoding().to_zarr(tmp_path / "a.zarr")  # its land has the default fill
     os.truncate(first_chunk(tmp_path / "a.zarr"), 100)
     done = blockwork("census a.zarr -o c.csv --processes 2 --dir job", cwd=tmp_path)
     assert done.returncode == 2 and "a.zarr/v/c/0/0/0/0: cannot be read" in done.stderr.splitlines()[-1], done.stderr

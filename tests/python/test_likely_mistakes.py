@@ -297,7 +297,6 @@ def test_nor_is_an_error_as_small_that_does_not_follow_the_input(func, depth):
     np.testing.assert_allclose(found, whole, atol=1e-6 * np.ptp(whole))
 
 
-@pytest.mark.known_issue("depth-check-refuses-a-float32-kernel-on-doubles")
 def test_nor_is_the_rounding_of_a_kernel_of_floats_on_doubles_with_an_offset():
     salt = xr.DataArray(35 + 0.1 * np.random.default_rng(0).standard_normal((48, 48)), dims=("y", "x"))
     try:
@@ -306,6 +305,18 @@ def test_nor_is_the_rounding_of_a_kernel_of_floats_on_doubles_with_an_offset():
     except bw.BadInput as refusal:
         assert "looks further" not in str(refusal)
         raise
+
+
+@pytest.mark.parametrize("func, depth, slope", [
+    (lambda cells: ndimage.uniform_filter(cells, 5), 1, 0), (lambda cells: ndimage.uniform_filter(cells, (1, 5)), 1, 1),
+    (lambda cells: ndimage.gaussian_filter(cells, 2, truncate=8, mode="constant"), 10, 0)],
+    ids=["level", "stratified", "tail of the offset"])
+def test_but_a_seam_in_deep_water_that_is_no_larger_is_refused(func, depth, slope):
+    density = 1027.8 + 1e-4 * np.random.default_rng(0).standard_normal((48, 48))
+    density += slope * np.cos(np.arange(48) * np.pi / 24)[:, None]
+    with pytest.raises(bw.BadInput, match="looks further"):
+        bw.map_overlap(func, xr.DataArray(density, dims=("y", "x")), depth=depth, periodic=["y", "x"],
+                       blocks={"y": 2, "x": 2}, output="out.nc", processes=2)
 
 
 def on_a_plane(speed, x="m", y="m", **attrs):

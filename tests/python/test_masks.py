@@ -170,3 +170,37 @@ def test_an_interpolation_whose_first_chunk_is_of_floats_is_rounded_as_dask_does
     cells = xr.DataArray(np.float32([[0.1, 0.7, 0.9]] * 3), {"t": range(3), "x": np.arange(3.)}).chunk(t=1)
     lazy = then(cells.interp(x=[0.3, 1.3]))
     assert by_a_call(lazy) == float(np.nanmax(lazy.values))
+
+
+def masked_without_saying_so():
+    cells = np.ma.masked_equal([[1, -999, 3, 4], [3, -999, 5, -999]], -999).astype("f4")
+    return dask.array.stack([dask.array.from_delayed(dask.delayed(row), (4,), "f4") for row in cells])
+
+
+@pytest.mark.parametrize("derive", [
+    lambda field: field[0], lambda field: field.mean("time"), lambda field: field.max("time"),
+    lambda field: field - field.mean("time"), lambda field: field[0].copy(data=dask.array.ma.filled(field.data, 9)[0])])
+def test_a_mask_survives_what_is_computed_before_the_job(derive):
+    lazy = derive(xr.DataArray(masked_without_saying_so(), dims=("time", "x")))
+    for how in "count", "sum":
+        assert bw.reduce(lazy, how, processes=1).item() == getattr(lazy.compute(), how)().item()
+
+
+def test_and_an_untested_version_of_xarray(monkeypatch):
+    monkeypatch.setattr("blockwork._xarray.Files.view_of", lambda self, source: None)
+    assert bw.reduce(xr.DataArray(masked_without_saying_so()), "count", processes=1).item() == 5
+
+
+@pytest.mark.parametrize("setting", [{"scheduler": "synchronous"}, {"scheduler": "processes"}, {"num_workers": 1}])
+def test_one_thread_computes_for_a_script_that_has_turned_off_those_of_dask(setting):
+    threads = set()
+
+    def noting(chunk):
+        threads.add(threading.get_ident())
+        time.sleep(0.01)  # so that a pool would start another thread
+        return chunk
+
+    lazy = dask.array.arange(8., chunks=1).map_blocks(noting, meta=np.empty(0))
+    with dask.config.set(setting):
+        assert by_a_call(dask.array.zeros(4) + lazy.max()) == 7
+    assert len(threads) == 1

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 import blockwork as bw
 
@@ -229,3 +230,74 @@ def test_a_field_with_the_attributes_of_a_packed_variable_is_unpacked_once(tmp_p
     written = opened(tmp_path / f"out{ending}").sst
     assert written.units == "degC" and np.array_equal(written, cells, equal_nan=True)
     assert ("valid_range" in written.attrs) == (dtype == "i2")
+
+
+def job_of_ones():
+    job = bw.Job({"x": 4}, blocks=2)
+    job.load(lambda block: np.ones(block.shape))
+    return job
+
+
+def test_another_files_bookkeeping_is_left_out_of_netcdf(tmp_path):
+    notes = {"CLASS": "DIMENSION_SCALE", "NAME": "x", "_Netcdf4Dimid": 0, "_ARRAY_DIMENSIONS": ["x"], "units": "m"}
+    like = xr.DataArray(np.zeros(4), {"x": ("x", np.arange(4), notes)})
+    job = job_of_ones()
+    job.write_field(tmp_path / "out.nc", like, {"_NCProperties": "version=2"}, cells=lambda own: own)
+    job.run(processes=1, dir=tmp_path / "job")
+    assert opened(tmp_path / "out.nc").x.attrs == {"units": "m"}
+
+
+@pytest.mark.parametrize("name", ["NAME", "CLASS", "mm/day"])
+def test_an_attribute_that_netcdf_cannot_name_is_refused_as_it_is_declared(tmp_path, name):
+    path, attrs = tmp_path / "out.nc", {name: "mine"}
+    like = xr.DataArray(np.zeros(4), {"x": ("x", np.arange(4), attrs)})
+    for declare in (lambda: bw.Table(path, {"id": int}, attrs=attrs), lambda: bw.Table(path, {"id": (int, attrs)}),
+                    lambda: job_of_ones().write_field(path, attrs=attrs, cells="cells"),
+                    lambda: job_of_ones().write_field(path, like, cells="cells"),
+                    lambda: job_of_ones().write_field(path, cells=("cells", attrs))):
+        with pytest.raises(bw.BadInput, match=f"no attribute named '{name}'"):
+            declare()
+    bw.Table(tmp_path / "out.zarr", {"id": (int, attrs)})
+
+
+@pytest.mark.parametrize("name, stored", [("x", "x"), ("mare\u0301e", "mar\u00e9e")])
+def test_a_variable_that_netcdf_stores_under_another_name_is_written(tmp_path, name, stored):
+    job = job_of_ones()
+    with job.repeat(2):
+        job.write_field(tmp_path / "out.nc", along="step", **{name: lambda own: own})
+    job.run(processes=1, dir=tmp_path / "job")
+    assert opened(tmp_path / "out.nc")[stored].values.tolist() == [[1] * 4] * 2
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+def test_a_nan_among_the_missing_values_leaves_the_others_in_force(tmp_path, name):
+    job = job_of_ones()
+    job.write_field(tmp_path / name, cells=(lambda own: own, {"missing_value": [np.nan, 1]}))
+    job.run(processes=1, dir=tmp_path / "job")
+    assert xr.load_dataset(tmp_path / name).cells.isnull().all()
+
+
+def test_an_infinity_among_them_is_refused_in_zarr(tmp_path):
+    cells = (lambda own: own, {"missing_value": [np.inf, 1]})
+    with pytest.raises(bw.BadInput, match="leave the infinity out"):
+        job_of_ones().write_field(tmp_path / "out.zarr", cells=cells)
+    job = job_of_ones()
+    job.write_field(tmp_path / "out.nc", cells=cells)
+    job.run(processes=1, dir=tmp_path / "job")
+    assert xr.load_dataset(tmp_path / "out.nc").cells.isnull().all()
+
+
+def test_two_outputs_that_are_one_file_are_refused_before_the_job_starts(tmp_path):
+    (tmp_path / "latest.nc").symlink_to("out.nc")
+    job = job_of_ones()
+    for name in "out.nc", "latest.nc":
+        job.write_field(tmp_path / name, cells=lambda own: own)
+    with pytest.raises(bw.BadInput, match="are one file"):
+        job.run(processes=1, dir=tmp_path / "job")
+
+
+def test_a_small_result_is_written_although_zarr_is_set_to_version_2(tmp_path):
+    with zarr.config.set(default_zarr_format=2):
+        bw.reduce(xr.DataArray([1., 2.], dims="x", name="cells"), "max", output=tmp_path / "out.zarr", processes=1,
+                  dir=tmp_path / "job")
+    assert opened(tmp_path / "out.zarr").cells == 2

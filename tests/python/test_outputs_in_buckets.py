@@ -1,11 +1,16 @@
 """Outputs in an object store, and the results that read them back."""
 
+import os
+import signal
+
 import botocore.session
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from harness import blockwork
+from harness import blockwork, wait_until
+from request_hook import hooked, refusal
+from test_several_jobs import start_nodes
 
 import blockwork as bw
 from blockwork import _read_back
@@ -137,3 +142,55 @@ def test_a_store_with_a_changed_object_stays(s3, key):
     with pytest.raises(bw.BadInput, match="has been edited"):
         write()
     assert s3.get(url) == edited
+
+
+def test_a_machine_that_wakes_after_the_end_removes_what_it_has_staged_since(jobs, s3):
+    (jobs.folder / "analysis.py").write_text("""
+import os, time, numpy as np, blockwork as bw
+job = bw.Job(cells=(24,), blocks=(6,), dims=("x",))
+job.load(lambda: 0, rereadable=True)
+job.write_field("s3://bucket/out/field.zarr", v=lambda number: np.full(4, number))
+with job.repeat_while(lambda now: not os.path.exists("open")):
+    job.each(lambda number: time.sleep(0.02) or number)
+    job.merge(lambda number: 1, max)
+job.run(commit=1000000)
+""")
+
+    def staged():
+        return [url for url in s3.list() if "/pieces-" in url]
+
+    *others, late = start_nodes(jobs, "abc")
+    late.wait_for_round(5)
+    piece = wait_until(staged, "a staged piece")[0]
+    os.killpg(late.process.pid, signal.SIGSTOP)
+    others[0].wait_for(lambda status: status["recoveries"] > 0)
+    (jobs.folder / "open").touch()
+    assert [node.wait() for node in others] == [0, 0] and staged() == []
+    s3.put(piece, b"late")  # as its worker does if it wakes before its node
+    os.killpg(late.process.pid, signal.SIGCONT)
+    assert late.wait() == 0 and staged() == []
+
+
+@pytest.mark.known_issue("a-piece-in-flight-is-left-in-a-bucket")
+def test_nor_is_a_piece_left_that_the_store_takes_after_its_sender_has_gone(jobs, s3, monkeypatch):
+    (jobs.folder / "analysis.py").write_text("""
+import numpy as np, blockwork as bw
+job = bw.Job(cells=(24,), blocks=(6,), dims=("x",))
+job.load(lambda: 0, rereadable=True)
+job.write_field("s3://bucket/out/field.zarr", v=lambda number: np.full(4, number))
+job.run()
+""")
+    in_flight = []
+
+    def delay_one_piece(request):
+        if in_flight or request.method != "PUT" or "/pieces-" not in request.target:
+            return request.send()
+        in_flight.append(request)
+        return refusal(504, "GatewayTimeout")
+
+    with hooked(s3, monkeypatch, delay_one_piece):
+        for node in start_nodes(jobs, "ab"):
+            if node.wait() != 0:
+                pytest.fail(node.stderr)
+    in_flight[0].send()
+    assert [url for url in s3.list() if "/pieces-" in url] == []

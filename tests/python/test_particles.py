@@ -171,3 +171,24 @@ def test_a_band_at_the_equator_is_in_degrees_if_its_longitudes_are(tmp_path):
     u = xr.DataArray(np.ones((3, 3)), [("lat", [-5., 0, 5], left_over), ("lon", [120., 200, 280], left_over)])
     ends = bw.advect(u, 0 * u, x=[200], y=[0], step=100, duration=100, processes=1, dir=tmp_path / "job")
     assert ends.x[0] - 200 == pytest.approx(np.degrees(100 / 6371e3))
+
+
+def eastward_flow(calendar="standard"):
+    coords = {"time": xr.date_range("2000-01-01", periods=3, calendar=calendar), "lat": [-10., 0, 10],
+              "lon": np.arange(0, 360, 90.)}
+    u = xr.DataArray(np.ones((3, 3, 4)), coords)
+    return u, 0 * u
+
+
+def test_a_particle_whose_position_is_masked_is_nan():
+    x = np.ma.masked_equal([20., -999], -999)
+    found = bw.advect(*eastward_flow(), x, 0, step="6h", periodic="lon", **SMALL)
+    np.testing.assert_allclose(found.x, [20 + 2 * 86400 / METERS_PER_DEGREE, np.nan])
+
+
+@pytest.mark.parametrize("start, hours", [("2000-01-02T06:00:00+02:00", 20), ("2000-01-02 06:00 -0130", 16.5),
+                                          ("2000-01-02T06:00Z", 18), ("2000-01-02", 24),
+                                          ("2000-01-02 06+02", 20)])
+def test_a_time_zone_counts_in_a_models_calendar_too(start, hours):
+    found = bw.advect(*eastward_flow("noleap"), [20], [0], step="6h", start=start, **SMALL)
+    np.testing.assert_allclose(found.x, 20 + hours * 3600 / METERS_PER_DEGREE)

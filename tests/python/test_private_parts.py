@@ -63,6 +63,13 @@ def test_an_untested_version_takes_the_public_route(monkeypatch, package, versio
         pd.testing.assert_frame_equal(bw.census(xr.open_dataset("flow.nc"), processes=1), catalog, check_exact=True)
 
 
+def test_that_route_keeps_a_mask_that_the_chunks_of_dask_have(monkeypatch):
+    field = xr.DataArray(np.tile([1., -999], (600, 1)), dims=("y", "x")).chunk(y=100)
+    field = field.copy(data=field.data.map_blocks(np.ma.masked_equal, -999, meta=np.empty((0, 0))))
+    monkeypatch.setattr(xr, "__version__", "2099.1.0")
+    assert bw.reduce(field, "min", processes=1) == 1
+
+
 def test_the_tests_are_installed_with_the_newest_tested_versions():
     wanted = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["optional-dependencies"]["test"]
     for package, (_, (major, minor)) in _versions.TESTED.items():

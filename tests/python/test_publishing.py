@@ -475,6 +475,30 @@ def test_the_tombstones_of_an_earlier_store_trouble_no_reader_of_a_later_one(s3)
         assert np.array_equal(bw.reduce(bw.open(URL)[name], "max", processes=1), value, equal_nan=True)
 
 
+@pytest.fixture
+def unconditional_deletes(s3, monkeypatch):
+    """The server ignores the condition of a delete."""
+    def ignore_conditions(request):
+        if request.method != "DELETE" or "if-match" not in request.headers:
+            return request.send()
+        s3.request("DELETE", f"s3:/{request.target}")
+        return 204, {}, b""
+
+    with hooked(s3, monkeypatch, ignore_conditions):
+        yield
+
+
+@pytest.mark.parametrize("results", [[("a", 1), ("a", 2), ("a", 0)], [("a", 1), ("b", 2), ("a", 3), ("b", 4)]])
+def test_nor_do_those_that_a_server_cannot_remove(s3, unconditional_deletes, script, tmp_path, results):
+    for name, value in results:
+        text = NUMBER.format(URL).replace("cells", name).replace("float", "int").replace("mean", "max")
+        subprocess.run([sys.executable, script(text), str(value)], cwd=tmp_path, check=True)
+    copy = s3.download(URL, tmp_path / "copy.zarr")
+    for consolidated in True, False:
+        written = xr.load_dataset(copy, consolidated=consolidated)
+        assert list(written) == [name] and written[name] == value
+
+
 # ---- What `finish` does
 
 AMENDING = """
@@ -582,6 +606,11 @@ def add_an_array(script, tmp_path):
 def test_an_array_that_finish_adds_in_a_bucket_meets_no_tombstones(s3, tmp_path, add_an_array):
     assert [add_an_array(value) for value in (1, 2, 3)] == [0, 0, 0]
     assert xr.load_dataset(s3.download(URL, tmp_path / "copy.zarr")).mine.values.tolist() == [3, 3]
+
+
+@pytest.mark.known_issue("a-tombstone-that-stays-blocks-an-added-array")
+def test_nor_on_a_server_that_cannot_remove_them(unconditional_deletes, add_an_array):
+    assert [add_an_array(value) for value in (1, 2)] == [0, 0]
 
 
 @pytest.mark.parametrize("earlier_runs", [1, 2])

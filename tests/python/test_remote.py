@@ -7,6 +7,7 @@ import http.server
 import os
 import re
 import select
+import signal
 import socket
 import subprocess
 import sys
@@ -228,6 +229,25 @@ def test_a_pool_of_threads_that_the_script_has_used_is_refused(run):
         job.load(lambda: pool.submit(int).result(timeout=10))
         with pytest.raises(bw.BadInput, match="uses the script's concurrent.ThreadPoolExecutor.*inside the callback"):
             run(job)
+
+
+def test_a_child_obeys_a_sigterm_that_comes_before_it_has_run(run):
+    def end_a_child(_):
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])  # so that the child does not run at once
+        children = []
+        for _ in range(20):
+            if (child := os.fork()) == 0:
+                time.sleep(60)
+                os._exit(0)
+            os.kill(child, signal.SIGTERM)
+            children.append(child)
+        return [os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) for child in children]
+
+    job = bw.Job(blocks=1)
+    job.load(lambda: 0)
+    job.each(end_a_child)
+    ends = job.merge(lambda codes: codes, lambda a, b: a + b)
+    assert run(job).get(ends) == [-signal.SIGTERM] * 20
 
 
 def test_connections_pipes_and_event_loops_are_dead_in_a_worker(run):

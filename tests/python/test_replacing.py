@@ -228,6 +228,12 @@ def test_a_catalog_that_the_user_has_edited_stays_whatever_its_time(tmp_path, ed
     assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o out.csv")
 
 
+def test_so_does_one_in_netcdf(tmp_path):
+    assert not refusal(tmp_path, f"{CENSUS} -o out.nc")
+    add_a_variable(tmp_path / "out.nc")
+    assert "has been edited" in refusal(tmp_path, f"{CENSUS} -o out.nc")
+
+
 def test_a_large_output_is_read_by_its_writer_even_if_its_time_shows_no_change(tmp_path):
     noise = xr.DataArray(np.random.default_rng(0).integers(0, 2**63, (9, 1 << 20)), dims=("time", "x"))
     write_field(noise, path := tmp_path / "out.nc")

@@ -1,6 +1,8 @@
 """A resume is refused if anything that the job has used has changed, and goes on if nothing has."""
 
+import base64
 import contextlib
+import hashlib
 import os
 import shutil
 import sqlite3
@@ -15,6 +17,7 @@ import zarr
 from harness import TIMEOUT_SECONDS, blockwork
 
 import blockwork as bw
+from blockwork import _dependencies
 
 # It fails after a commit until the file "go" exists. Each block adds `value()` before that, and ten times it after.
 JOB = """
@@ -94,6 +97,13 @@ def importing(statement):
     return f"def value():\n    {statement}\n    return physics.gain()"
 
 
+SCALED = """
+import functools
+class Scaled:
+    def __init__(self, function, gain): functools.update_wrapper(self, function).gain = gain
+    def __call__(self, x): return self.gain * self.__wrapped__(x)
+"""
+
 CHANGES = {
     "a file": ("value = lambda: float(np.loadtxt('gain.txt'))", lambda gain: {"gain.txt": f"{gain}"}),
     "a mapped file": ("value = lambda: np.memmap('gain.txt')[0] - 48.0", lambda gain: {"gain.txt": f"{gain}"}),
@@ -101,6 +111,25 @@ CHANGES = {
     "a thread's own": ("import threading\nown = threading.local()\nown.n = setting\nvalue = lambda: own.n", setting),
     "a context's own": ("from contextvars import ContextVar\nown = ContextVar('n', default=setting)\n"
                         "value = lambda: own.get()", setting),
+    "a ufunc": ("ufunc = np.frompyfunc(lambda x: x * setting, 1, 1)\nvalue = lambda: ufunc(1)", setting),
+    "a callback for C": ("from ctypes import CFUNCTYPE, c_int\ngain = CFUNCTYPE(c_int)(lambda: setting)\n"
+                         "value = lambda: gain()", setting),
+    "a package's decorator": ("import physics\ngain = physics.Scaled(abs, setting)\nvalue = lambda: gain(1)",
+                              lambda gain: package(1) | {"site-packages/physics/__init__.py": SCALED} | setting(gain)),
+    "a future": ("from concurrent.futures import Future\n(gain := Future()).set_result(setting)\n"
+                 "value = lambda: gain.result()", setting),
+    "a program's output": ("import subprocess\ndone = subprocess.run(['cat', 'setting.json'], capture_output=True)\n"
+                           "value = lambda: float(done.stdout)", setting),
+    "shared memory": ("from multiprocessing.shared_memory import ShareableList\ngains = ShareableList([setting])\n"
+                      "value = lambda: gains[0]", setting),
+    "a thread's result": ("import threading\nclass Reader(threading.Thread):\n"
+                          "    def run(self): self.gain = json.load(open('setting.json'))\n"
+                          "(reader := Reader()).run()\nvalue = lambda: reader.gain", setting),
+    "a mapper": ("import fsspec\nrun = fsspec.get_mapper(f'run{setting}')\nvalue = lambda: float(run['gain'])",
+                 lambda gain: {"run1/gain": "1", "run2/gain": "2"} | setting(gain)),
+    "a store": ("import zarr\nrun = zarr.storage.LocalStore(f'run{setting}')\n"
+                "value = lambda: float((run.root / 'gain').read_text())",
+                lambda gain: {"run1/gain": "1", "run2/gain": "2"} | setting(gain)),
     "a package's table": ("import physics\nphysics.GAINS = {'u': [setting]}\nvalue = lambda: physics.GAINS['u'][0]",
                           lambda gain: package(1) | setting(gain)),
     "a setting in a submodule": ("import model.settings\nvalue = lambda: model.settings.GAIN", lambda gain: {
@@ -217,6 +246,50 @@ def test_the_users_word_does_not_cover_a_later_change(tmp_path):
     assert "/a has changed" in job.refusal()
     job.write({"a": "1"})
     assert job.answer() == 11
+
+
+@pytest.mark.parametrize("value, vouched, later, named", [
+    ("float(open('a').read())", {"a": "1.0"}, {"a": "2"}, "/a has changed"),
+    ("float(open('b').read()) if os.path.exists('b') else 1", {"b": "1"}, {"b": "2"}, "/b has changed"),
+    ("len([day for day in os.listdir('days') if day.isdigit()])", {"days/x": ""}, {"days/2": ""}, "/days has changed"),
+    ("float(os.getenv('GAIN'))", {"GAIN": "1.0"}, {"GAIN": "2"}, "GAIN has changed")],
+    ids=["a file", "a new file", "a folder", "a variable"])
+def test_nor_a_second_change_to_the_same_thing(tmp_path, value, vouched, later, named):
+    """The job is done, so no callback looks it up again."""
+    job = Stopped(tmp_path, f"value = lambda: {value}", {"a": "1", "days/1": ""}, GAIN="1")
+    change = job.environment.update if "GAIN" in later else job.write
+    assert job.answer() == 11
+    change(vouched)
+    assert job.answer("--unchanged") == job.answer() == 11
+    change(later)
+    assert named in job.refusal()
+
+
+def test_what_is_noted_again_is_not_compared_with_each_output(tmp_path, monkeypatch):
+    """There may be an input and an output for each of 65,536 blocks."""
+    def steps_for(blocks):
+        for block in range(blocks):
+            (tmp_path / f"in-{block}").write_text("1")
+        changed = [_dependencies._entry("absent file", f"{tmp_path}/in-{block}", True) for block in range(blocks)]
+        kept = [_dependencies._entry("written", f"{tmp_path}/out-{block}", None) for block in range(blocks)]
+        steps.clear()
+        assert len(dependencies.renew(changed, kept)) == blocks
+        return len(steps)
+
+    dependencies = _dependencies.Dependencies({}, [], [], set(), (), {}, {}, {})
+    steps, plain = [], _dependencies._folders_above
+    monkeypatch.setattr(_dependencies, "_folders_above", lambda path: steps.append(path) or plain(path))
+    assert 0 < steps_for(40) <= 4 * steps_for(10)
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+def test_nor_the_return_of_a_file_that_was_removed(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(open('a').read())", {"a": "1"})
+    job.answer()
+    (tmp_path / "a").unlink()
+    job.answer("--unchanged")
+    job.write({"a": "2"})
+    job.refusal()
 
 
 def test_what_the_job_itself_writes_is_no_change(tmp_path):
@@ -453,10 +526,428 @@ value = lambda: float(pathlib.Path(work.name, "namelist").read_text().split()[0]
     assert job.answer() == 11
 
 
+RUN_FOLDERS = {
+    "a copy": "shutil.copy('gain.txt', folder); return float(open(f'{folder}/gain.txt').read())",
+    "a link": "os.symlink(os.path.abspath('gain.txt'), f'{folder}/in'); return float(open(f'{folder}/in').read())",
+    "a hard link": "os.link('gain.txt', f'{folder}/in'); return float(open(f'{folder}/in').read())",
+    "a program's link": "return float(os.popen(f'ln -s $PWD/gain.txt {folder}/in; cat {folder}/in').read())",
+    "a subfolder": "os.mkdir(f'{folder}/figures'); return float(open('gain.txt').read())",
+}
+
+
+def follows_its_input(job, old, new, name):
+    job.write(new)
+    assert name in job.refusal()
+    job.write(old)
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("route", RUN_FOLDERS)
+def test_input_that_a_callback_puts_into_a_temporary_folder_counts(tmp_path, route):
+    job = Stopped(tmp_path, "import shutil, tempfile\ndef value():\n    with tempfile.TemporaryDirectory() as folder:\n"
+                            f"        {RUN_FOLDERS[route]}", {"gain.txt": "1"}, is_old=True, TMPDIR=str(tmp_path))
+    job.write({"figures/map": ""})
+    follows_its_input(job, {"gain.txt": "1"}, {"gain.txt": "2"}, "gain.txt has changed")
+
+
+@pytest.mark.parametrize("folder", ["linked()", "of_script"])
+def test_a_folder_that_is_listed_by_a_temporary_link_counts(tmp_path, folder):
+    job = Stopped(tmp_path, f"""
+import tempfile
+def linked():
+    os.symlink(os.path.abspath("days"), (folder := tempfile.TemporaryDirectory()).name + "/days")
+    return folder
+of_script = linked()
+def value():
+    folder = {folder}
+    return len(os.listdir(folder.name + "/days"))
+""", {"days/1": ""}, is_old=True)
+    job.write({"days/2": ""})
+    assert f"{tmp_path}/days has changed" in job.refusal()
+    (tmp_path / "days/2").unlink()
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("name, body", [
+    ("days/1", "return float(os.read(os.open('1', os.O_RDONLY, dir_fd=os.open('days', os.O_RDONLY)), 9))"),
+    ("days/1", "with contextlib.suppress(FileExistsError): open('days/1', 'x')\n    return np.loadtxt('days/1')[()]"),
+    ("days/1", "return float(subprocess.check_output(['/bin/cat', 'days/1'], env={}))"),
+    ("days/1", "return float(subprocess.check_output('/bin/cat days/1', shell=True, env={b'A': b''}))"),
+    ("home/.tides/1", "return float(np.loadtxt(os.path.expanduser('~/.tides/1')))")],
+    ids=["a descriptor", "a default", "no environment", "one of bytes", "a hidden folder"])
+def test_a_file_counts_however_it_is_opened(tmp_path, name, body):
+    job = Stopped(tmp_path, f"import contextlib, subprocess\ndef value():\n    {body}", {name: "1"},
+                  HOME=str(tmp_path / "home"))
+    follows_its_input(job, {name: "1"}, {name: "2"}, f"{name} has changed")
+
+
+@pytest.mark.parametrize("body", [
+    "return len(glob.glob('L2/day_*'))", "return 1 + os.path.exists('L2/day_2')",
+    "days = 0\n    while os.path.exists(f'L2/day_{days + 1}'):\n        days += 1\n    return days"],
+    ids=["glob", "exists", "while"])
+def test_a_new_day_counts_though_the_output_has_like_names(tmp_path, body):
+    job = Stopped(tmp_path, f"import glob\ndef value():\n    open('L3/day_1', 'w').close()\n    {body}",
+                  {"L2/day_1": "", "L3/day_0": ""}, is_old=True)
+    job.write({"L2/day_2": ""})
+    assert "/L2" in job.refusal()
+    (tmp_path / "L2/day_2").unlink()
+    assert job.answer() == 11
+
+
+def test_a_file_counts_that_was_made_just_before_the_script_began(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: 2 - os.path.exists('flag')", {"flag": ""})
+    (tmp_path / "flag").unlink()
+    assert "flag has changed" in job.refusal()
+
+
+def test_a_module_counts_wherever_its_bytecode_is_kept(tmp_path):
+    job = Stopped(tmp_path, "import py_compile\nos.path.exists('go') or py_compile.compile('physics.py')\n"
+                  + importing("physics = importlib.import_module('phys' + 'ics')"), module(1),
+                  PYTHONPYCACHEPREFIX=str(tmp_path / "bytecode"))
+    follows_its_input(job, module(1), module(22), "physics.py has changed")
+
+
+def test_a_callbacks_database_keeps_its_rows_when_it_is_noted(tmp_path):
+    """Without the worker's lock, the next reader to close the database removes the log to which it still writes."""
+    with contextlib.closing(sqlite3.connect(tmp_path / "rows.db", isolation_level=None)) as database:
+        database.executescript("pragma journal_mode = wal; create table t (x)")
+    (tmp_path / "count.py").write_text("import sqlite3\ndatabase = sqlite3.connect('rows.db')\n"
+                                       "print(len([*database.execute('select * from t')]))\ndatabase.close()")
+    (tmp_path / "job.py").write_text("""
+import functools, json, os, sqlite3, sys, blockwork as bw
+connect = functools.cache(lambda: sqlite3.connect("rows.db", isolation_level=None))
+def insert(state):
+    connect().execute("insert into t values (0)")
+    return state
+def is_waiting(now):
+    return not json.loads(os.popen(f"{bw._census._command()} status job --json").read())["committed_round"]
+count = lambda _: int(os.popen(f"{sys.executable} count.py").read())
+job = bw.Job(blocks=1)
+job.load(lambda: 0, rereadable=True)
+job.each(insert)
+with job.repeat_while(is_waiting):
+    job.merge(int, max)
+for step in count, insert, lambda before: count(None) > before:
+    job.each(step)
+has_grown = job.merge(int, max)
+print(job.run(dir="job", machines=2, processes=1, commit="every").get(has_grown))
+""")
+    assert subprocess.check_output([sys.executable, "job.py"], cwd=tmp_path, timeout=TIMEOUT_SECONDS) == b"1\n"
+
+
+@pytest.mark.parametrize("name", ["SEA_TEMP_DIR", "TIDE_DATA_PATH", "GHOST_WIDTH", "OCEAN_COLOR", "DETERMINISTIC"])
+def test_a_packages_variable_counts_though_its_name_is_like_one_of_the_login(tmp_path, name):
+    job = Stopped(tmp_path, "import physics\nvalue = lambda: physics.gain()",
+                  package(f"float(__import__('os').environ['{name}'])"), **{name: "1"})
+    job.environment |= {name: "2"}
+    assert f"the environment variable {name} has changed" in job.refusal()
+
+
+@pytest.mark.parametrize("value", ["os.environ.copy()['GAIN']", "string.Template('$GAIN').substitute(os.environ)"])
+def test_a_variable_counts_that_is_taken_from_a_copy_or_by_a_template(tmp_path, value):
+    job = Stopped(tmp_path, f"import string\nvalue = lambda: float({value})", GAIN="1", OTHER="1")
+    job.environment |= {"GAIN": "2"}
+    assert "the environment variable GAIN has changed" in job.refusal()
+    job.environment |= {"GAIN": "1", "OTHER": "2"}
+    assert job.answer() == 11
+
+
+def test_the_names_in_a_workers_environment_are_plain_texts(tmp_path):
+    job = Stopped(tmp_path, "import yaml\nvalue = lambda: float(bool(yaml.safe_dump(dict(os.environ))))")
+    assert job.answer() == 11
+
+
+def package_with_table(gain):
+    recorded = base64.urlsafe_b64encode(hashlib.sha256(f"{gain}".encode()).digest()).decode().rstrip("=")
+    return {"site-packages/physics/__init__.py": "def gain(): return float(open(__path__[0] + '/gain.txt').read())",
+            "site-packages/physics/gain.txt": f"{gain}",
+            "site-packages/physics-1.0.dist-info/RECORD": f"physics/__init__.py,,\nphysics/gain.txt,sha256={recorded},"}
+
+
+@pytest.mark.parametrize("change", [package_with_table(2), {"site-packages/physics/gain.txt": "2"}],
+                         ids=["installed again", "edited in place"])
+def test_a_packages_table_counts(tmp_path, change):
+    job = Stopped(tmp_path, "import physics\nvalue = lambda: physics.gain()", package_with_table(1))
+    follows_its_input(job, {name: package_with_table(1)[name] for name in change}, change, "")
+
+
+def test_a_module_counts_that_only_a_library_calls(tmp_path):
+    def accessor(gain):
+        return {"group/ocean.py": f"import xarray\nxarray.register_dataarray_accessor('gain')(lambda array: {gain})"}
+
+    job = Stopped(tmp_path, "import sys\nsys.path.append('group')\nimport ocean, xarray\n"
+                            "value = lambda: xarray.DataArray(0).gain", accessor(1))
+    follows_its_input(job, accessor(1), accessor(2), "the module ocean has changed")
+
+
+def build_gain(folder, gain):
+    """As a module of a cluster has it: a library, a program and a Python module in a folder for each version."""
+    folder.mkdir(exist_ok=True)
+    subprocess.run("cc -shared -fPIC -o libgain.so -xc -".split(), input=f"int gain() {{ return {gain}; }}", text=True,
+                   cwd=folder, check=True)
+    (folder / "gain").write_text(f"#!/bin/sh\necho {gain}")
+    (folder / "gain").chmod(0o755)
+    (folder / "ocean.py").write_text(f"import codecs\ncodecs.register_error('gain', lambda _: {gain})")
+    return {"LD_LIBRARY_PATH": str(folder), "PATH": f"{folder}:{os.environ['PATH']}", "PYTHONPATH": str(folder)}
+
+
+@pytest.mark.parametrize("definitions", [
+    "library = ctypes.CDLL('libgain.so')\nvalue = lambda: library.gain()",
+    "value = lambda: float(os.popen('gain').read())",
+    "import ocean, codecs\nvalue = lambda: codecs.lookup_error('gain')(0)"], ids=["library", "program", "module"])
+def test_another_version_that_the_search_path_finds_counts(tmp_path, definitions):
+    job = Stopped(tmp_path, f"import ctypes\n{definitions}", **build_gain(tmp_path / "first", 1))
+    job.environment |= build_gain(tmp_path / "second", 2)
+    job.refusal()
+    job.environment |= build_gain(tmp_path / "copy", 1)
+    assert job.answer() == 11
+
+
+def test_a_library_that_a_callback_loads_by_its_name_counts(tmp_path):
+    job = Stopped(tmp_path, "import ctypes\nvalue = lambda: ctypes.CDLL('libgain.so').gain()",
+                  **build_gain(tmp_path / "lib", 1))
+    build_gain(tmp_path / "lib", 2)
+    assert "libgain.so has changed" in job.refusal()
+    build_gain(tmp_path / "lib", 1)
+    assert job.answer() == 11
+
+
+def test_a_library_that_the_script_compiles_in_a_new_folder_counts_by_its_code(tmp_path):
+    def source(gain):
+        return {"gain.c": f"int n = {gain}; int gain() {{ return n; }}"}
+
+    job = Stopped(tmp_path, """
+import ctypes, subprocess, tempfile
+folder = tempfile.mkdtemp(dir=".")
+subprocess.run("cc -g -shared -fPIC -Wl,--build-id -o gain.so ../gain.c".split(), cwd=folder, check=True)
+library = ctypes.CDLL(f"{folder}/gain.so")
+value = lambda: library.gain()""", source(1))
+    follows_its_input(job, source(1), source(2), "gain.so has changed")
+
+
+def test_a_large_library_that_a_callback_loads_may_be_installed_again(tmp_path):
+    def install(gain):
+        subprocess.run("cc -shared -fPIC -o libgain.so -xc -".split(), text=True, cwd=tmp_path, check=True,
+                       input=f"char table[2 << 20] = {{{gain}}}; int gain() {{ return table[0]; }}")
+
+    install(1)
+    job = Stopped(tmp_path, "import ctypes\nvalue = lambda: ctypes.CDLL('./libgain.so').gain()", is_old=True)
+    install(2)
+    assert "libgain.so has changed" in job.refusal()
+    install(1)
+    assert job.answer() == 11
+
+
+def test_an_edit_to_a_package_counts_though_it_was_made_before_the_job(tmp_path):
+    def edit(gain):
+        (tmp_path / "site-packages/physics/gain.txt").write_text(f"{gain}")
+        os.utime(tmp_path / "site-packages/physics-1.0.dist-info/RECORD", (1, 1))
+
+    for name, text in package_with_table(2).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    edit(1)
+    job = Stopped(tmp_path, "import physics\nvalue = lambda: physics.gain()")
+    job.write(package_with_table(2))
+    assert "the package physics has changed" in job.refusal()
+    edit(1)  # as conda does each time that it installs a file with its own path in it
+    assert job.answer() == 11
+
+
+def test_the_installers_remarks_do_not_count(tmp_path):
+    def installed_by(tool):
+        return {"site-packages/physics/__init__.py": "def gain(): return 1",
+                "site-packages/physics.sea-1.dist-info/RECORD":
+                    f"physics/__init__.py,,\nphysics.sea-1.dist-info/INSTALLER,sha256={tool},"}
+
+    job = Stopped(tmp_path, "import physics\nvalue = lambda: physics.gain()", installed_by("pip"))
+    job.write(installed_by("uv"))
+    assert job.answer() == 11
+
+
+def test_nor_does_the_checksum_of_a_temporary_file_end_a_lock(tmp_path):
+    take_lock = [sys.executable, "-c", "import os; os.lockf(os.open('rows.db', os.O_RDWR), os.F_TLOCK, 0)"]
+    with open(tmp_path / "rows.db", "w+") as file:
+        os.lockf(file.fileno(), os.F_LOCK, 0)
+        bw._dependencies._contents_without(str(tmp_path), file.name)
+        assert b"BlockingIOError" in subprocess.run(take_lock, cwd=tmp_path, capture_output=True).stderr
+
+
+UNCHANGED = {
+    "a decorator's start time": "import physics, time\ngain = physics.Scaled(abs, 1)\ngain.timestamp = time.time()\n"
+                                "value = lambda: gain(1)",
+    "a set of futures": "from concurrent.futures import Future\nimport random\ndone = {Future() for _ in range(20)}\n"
+                        "[one.set_result(n) for one, n in zip(done, random.sample(range(20), 20))]\n"
+                        "value = lambda: sum(one.result() for one in done) / 190",
+    "a formatter": "import logging\nclass Formatter(logging.Formatter):\n"
+                   "    def __init__(self): self.id = os.getpid()\nform = Formatter()\nvalue = lambda: bool(form)",
+    "a package's count of cores": "import physics\nvalue = lambda: bool(physics.cores())",
+    "a scratch folder for a program": "import tempfile\nfolder = tempfile.TemporaryDirectory()\n"
+                                      "os.environ['WORK'] = folder.name\nvalue = lambda: 1",
+    "a library's means": "for name in 'DASK_NUM_WORKERS', 'DASK_TEMPORARY_DIRECTORY', 'CDSAPI_KEY':\n"
+                         "    os.environ[name] = os.environ['NCPUS']\nvalue = lambda: 1",
+    "what a cluster of Dask exports": "os.environ['__DASK_PARENT_PID'] = str(os.getpid())\nvalue = lambda: 1",
+    "a cache that is empty at first": "import functools\ngain = functools.cache(lambda: 1)\n"
+                                      "os.path.exists('go') and gain()\nvalue = lambda: gain()",
+    "a class that holds os.open": "import pickle\ndef value():\n    class System: open, stat = os.open, os.stat\n"
+                                  "    os.close(System().open('.', 0)), System().stat('.')\n"
+                                  "    return pickle.loads(pickle.dumps(System().open)) is os.open"}
+
+
+@pytest.mark.parametrize("case", UNCHANGED)
+def test_what_differs_in_each_launch_and_decides_nothing_does_not_count(tmp_path, case):
+    files = package(1) | {"site-packages/physics/__init__.py": SCALED + "import os\ncores = lambda: os.getenv('NCPUS')"}
+    job = Stopped(tmp_path, UNCHANGED[case], files, NCPUS="1")
+    job.environment |= {"NCPUS": "2"}
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("name, definitions", [
+    ("the cached result of __main__.gain", f"import functools\n@functools.{cache}\n"
+     "def gain(name): return {'u': json.load(open(name))}\ngain('setting.json')\n"
+     "value = lambda: gain('setting.json')['u']") for cache in ("cache", "lru_cache")] + [
+    ("the exported variable GAIN", "os.environ['GAIN'] = str(setting)\n"
+     "value = lambda: float(os.popen('echo $GAIN').read())")], ids=["cache", "lru_cache", "environment"])
+def test_what_the_script_leaves_for_a_callback_to_find_counts(tmp_path, name, definitions):
+    follows_its_input(Stopped(tmp_path, definitions), setting(1), setting(2), name)
+
+
+def test_a_relative_path_counts_by_what_it_finds_in_the_directory_to_which_the_script_changes(tmp_path):
+    (tmp_path / "job").mkdir(mode=0o700)
+    for run in "123":
+        (tmp_path / run).mkdir()
+        (tmp_path / run / "go").symlink_to("../go")
+        (tmp_path / run / "job").symlink_to("../job")
+    job = Stopped(tmp_path, "os.chdir(str(setting))\nvalue = lambda: float(open('gain.txt').read())",
+                  {"1/gain.txt": "1", "2/gain.txt": "2", "3/gain.txt": "1"})
+    follows_its_input(job, setting(3), setting(2), "gain.txt has changed")
+
+
+def test_a_file_in_the_scripts_new_directory_may_hold_the_name_of_that(tmp_path):
+    (tmp_path / "job").mkdir(mode=0o700)
+    job = Stopped(tmp_path, """
+import tempfile
+os.chdir(tempfile.mkdtemp(dir="."))
+os.symlink("../go", "go"), os.symlink("../job", "job")
+with open("namelist", "w") as file:
+    file.write(f"{setting} {os.getcwd()}")
+value = lambda: float(open("namelist").read()[0])""")
+    follows_its_input(job, setting(1), setting(2), "namelist has changed")
+
+
+def test_the_users_word_lasts_for_another_file_in_the_scripts_new_directory(tmp_path):
+    (tmp_path / "job").mkdir(mode=0o700)
+    for run in "12":
+        (tmp_path / run).mkdir()
+        (tmp_path / run / "go").symlink_to("../go")
+        (tmp_path / run / "job").symlink_to("../job")
+    job = Stopped(tmp_path, "os.chdir(str(setting))\nvalue = lambda: float(open('gain.txt').read())",
+                  {"1/gain.txt": "1", "2/gain.txt": "1.0"})
+    job.write(setting(2))
+    assert "gain.txt has changed" in job.refusal()
+    assert job.answer("--unchanged") == job.answer() == 11
+
+
+def test_a_script_that_imports_the_kernel_of_notebooks_is_no_notebook(tmp_path):
+    job = Stopped(tmp_path, "import ipykernel\nvalue = lambda: 1", package(1, "ipykernel"))
+    assert job.answer() == 11
+
+
+GAIN_OF_PROGRAM = "\nvalue = lambda: float(os.popen('echo ${{GAIN:-{}}}').read())"
+
+
+@pytest.mark.parametrize("exported", [1, 2])
+def test_a_variable_for_a_program_counts_that_only_one_launch_exports(tmp_path, exported):
+    definitions = f"if setting == {exported}: os.environ['GAIN'] = str(setting)" + GAIN_OF_PROGRAM.format(3 - exported)
+    follows_its_input(Stopped(tmp_path, definitions), setting(1), setting(2), "the exported variable GAIN")
+
+
+def test_so_does_one_that_a_resume_inherits_in_place_of_the_scripts_default(tmp_path):
+    job = Stopped(tmp_path, "os.environ.setdefault('GAIN', '1')" + GAIN_OF_PROGRAM.format(0))
+    job.environment = {"GAIN": "2"}
+    assert "the exported variable GAIN" in job.refusal()
+    job.environment = {"GAIN": "1"}
+    assert job.answer() == 11
+
+
+def test_but_not_one_that_the_first_launch_had_inherited_already(tmp_path):
+    job = Stopped(tmp_path, "os.environ['GAIN'] = '1'" + GAIN_OF_PROGRAM.format(0), GAIN="1")
+    job.environment = {}
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("definitions", [
+    "import functools, tempfile\nfolder = functools.cache(lambda: tempfile.mkdtemp(dir='.'))\nfolder()\n"
+    "value = lambda: bool(folder())",
+    pytest.param("import uuid\nos.environ['RUN_ID'] = uuid.uuid4().hex\nvalue = lambda: 1",
+                 marks=pytest.mark.known_issue("a-cached-or-exported-fact-of-one-launch-refuses-a-resume"))],
+    ids=["cached", "exported"])
+def test_what_the_script_caches_or_exports_about_one_launch_does_not_count(tmp_path, definitions):
+    assert Stopped(tmp_path, definitions).answer() == 11
+
+
+CACHED_FOLDER = """
+import functools, pathlib, tempfile
+@functools.cache
+def folder():
+    return pathlib.Path(tempfile.mkdtemp(dir=".", prefix=os.getenv("PREFIX")))
+folder()
+"""
+
+
+@pytest.mark.parametrize("definitions", [
+    "(folder() / 'gain').write_text(f'{setting}')\nvalue = lambda: float((folder() / 'gain').read_text())",
+    "for n in range(setting): (folder() / f'{n}').touch()\nvalue = lambda: len(os.listdir(folder()))"],
+    ids=["a file", "a listing"])
+def test_what_the_script_puts_into_a_cached_folder_counts(tmp_path, definitions):
+    follows_its_input(Stopped(tmp_path, CACHED_FOLDER + definitions), setting(1), setting(2), "__main__.folder")
+
+
+def test_so_do_its_prefix_and_what_callbacks_have_left_there(tmp_path):
+    job = Stopped(tmp_path / "prefix", CACHED_FOLDER + "value = lambda: int(folder().name[0])", PREFIX="1")
+    job.environment = {"PREFIX": "2"}
+    assert "__main__.folder" in job.refusal()
+    job = Stopped(tmp_path / "left", CACHED_FOLDER + "value = lambda: (folder() / 'log').write_text('1')")
+    assert "__main__.folder" in job.refusal()
+    assert job.answer("--unchanged") == 11
+
+
+def test_a_link_counts_that_now_leads_to_a_file_of_the_same_size_and_times(tmp_path):
+    files = [tmp_path / "1", tmp_path / "2"]
+    for file in files:
+        file.write_text(file.name)
+    for _ in range(1000):  # until both fall into one tick of the clock, if the file system has such
+        for file in files:
+            os.utime(file, (1, 1))
+        if files[0].stat().st_ctime_ns == files[1].stat().st_ctime_ns:
+            break
+    (tmp_path / "latest").symlink_to("1")
+    job = Stopped(tmp_path, "value = lambda: float(open('latest').read())")
+    (tmp_path / "latest").unlink()
+    (tmp_path / "latest").symlink_to("2")
+    assert "latest has changed" in job.refusal()
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+@pytest.mark.parametrize("definitions", [
+    "open('flag', 'w').close() if setting == 1 else os.remove('flag')\nvalue = lambda: 2 - os.path.exists('flag')",
+    "value = lambda: sum(float(one) for name, one in os.environ.items() if name.startswith('GAIN_'))",
+    "import physics\nphysics.gain()\nvalue = lambda: physics.gain()"],
+    ids=["a file that the script no longer makes", "a loop over the environment", "a package's cache"])
+def test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts(tmp_path, definitions):
+    source = "import functools\ngain = functools.cache(lambda: float(open('setting.json').read()))"
+    job = Stopped(tmp_path, definitions, package(1) | {"site-packages/physics/__init__.py": source}, GAIN_U="1")
+    job.write(setting(2))
+    job.environment |= {"GAIN_U": "2"}
+    job.refusal()
+
+
 @pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
 @pytest.mark.parametrize("value", [
-    "sum(name.endswith('.txt') for name in os.listdir())",
-    "float(subprocess.check_output(['/bin/cat', 'gain.txt'], env={}))"], ids=["an unlike name", "no environment"])
+    "sum(name.endswith('.txt') for name in os.listdir())", "float(os.popen('env -i /bin/cat gain.txt').read())",
+    "float(os.popen('cat other.txt 2> /dev/null && echo 2 || echo 1').read())",
+    "float(os.pread(os.open('gain.txt', os.O_RDWR | os.O_APPEND), 9, 0))"],
+    ids=["an unlike name", "a cleared environment", "a file that a program did not find", "one to append to"])
 def test_what_a_callback_finds_by_a_route_that_is_not_watched_counts(tmp_path, value):
     job = Stopped(tmp_path, f"import subprocess\nvalue = lambda: {value}", {"gain.txt": "1"})
     job.write({"gain.txt": "2", "other.txt": ""})
@@ -500,10 +991,40 @@ def test_a_script_may_call_a_wrapper_of_a_compiled_function(tmp_path):
     assert Stopped(tmp_path, "import physics\nphysics.update(1)\nvalue = lambda: 1", files).answer() == 11
 
 
-@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
+@pytest.mark.parametrize("name", ["Z_SCORES", "TEMP_DIR", "CPUE"])
+def test_a_setting_counts_though_its_name_is_like_one_about_the_machine(tmp_path, name):
+    job = Stopped(tmp_path, f"import physics\nphysics.{name} = setting\nvalue = lambda: physics.gain()", package(name))
+    follows_its_input(job, setting(1), setting(2), f"the setting physics.{name}")
+
+
+def test_what_a_package_notes_for_itself_is_no_setting(tmp_path):
+    source = PHYSICS + "def begin(name):\n    now = time.time()\n    STARTED[name] = now"
+    files = package(1) | {"site-packages/physics/__init__.py": source}
+    assert Stopped(tmp_path, "import physics\nphysics.begin('job')\nvalue = lambda: 1", files).answer() == 11
+
+
 def test_a_setting_that_a_package_passes_on_counts(tmp_path):
     files = package(1) | {"site-packages/physics/__init__.py": PHYSICS + "def init(gain): set_gain(gain)"}
     job = Stopped(tmp_path, "import physics\nphysics.init(setting)\nvalue = lambda: physics.gain()", files)
+    job.write(setting(2))
+    job.refusal()
+
+
+@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
+def test_a_setting_that_a_package_keeps_in_an_object_counts(tmp_path):
+    source = "class Options:\n    def set(self, n): self.n = n\noptions = Options()\ngain = lambda: options.n"
+    files = package(1) | {"site-packages/physics/__init__.py": source}
+    job = Stopped(tmp_path, "import physics\nphysics.options.set(setting)\nvalue = lambda: physics.gain()", files)
+    job.write(setting(2))
+    job.refusal()
+
+
+@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
+def test_a_setting_that_a_compiled_library_keeps_counts(tmp_path):
+    source = "static int n; void set_gain(int gain) { n = gain; } int gain() { return n; }"
+    subprocess.run("cc -shared -fPIC -o libgain.so -xc -".split(), input=source, text=True, cwd=tmp_path, check=True)
+    job = Stopped(tmp_path, "import ctypes\nlibrary = ctypes.CDLL('./libgain.so')\nlibrary.set_gain(setting)\n"
+                            "value = lambda: library.gain()")
     job.write(setting(2))
     job.refusal()
 

@@ -1,6 +1,7 @@
 """Scripts are stopped, the command that they print is run, and they must go on as if undisturbed."""
 
 import contextlib
+import ctypes
 import json
 import os
 import pathlib
@@ -9,11 +10,14 @@ import shlex
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
 
+import numpy as np
 import pytest
+import xarray as xr
 
 from harness import BLOCKWORK, blockwork, wait_until, words
 
@@ -62,10 +66,10 @@ def start(jobs, options=""):
     return jobs.spawn([sys.executable, *words("script.py", LOCAL, options)], jobs.folder / "job")
 
 
-def start_nodes(jobs, shared="--ledger ledger --jobs-dir jobs"):
+def start_nodes(jobs, shared="--ledger ledger --jobs-dir jobs", wrapper=()):
     assert blockwork("secret", jobs.folder / "secret").returncode == 0
     options = f"--listen 127.0.0.1 --machines 2 --processes 1 --secret secret {shared} --"
-    return [jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store {name}", options), sys.executable,
+    return [jobs.spawn([*wrapper, BLOCKWORK, *words(f"node --name {name} --store {name}", options), sys.executable,
                         "script.py", "--commit", "3"], jobs.folder / name) for name in "ab"]
 
 
@@ -308,6 +312,59 @@ def test_ctrl_c_ends_a_wait_for_an_object_store(jobs, monkeypatch, body, options
         assert launcher.process.poll() is not None and "JobFailed" not in launcher.stderr
 
 
+FROM_A_BUCKET = """
+import xarray as xr
+cells = xr.DataArray(np.full((4, 8), 3.), dims=("time", "x"), name="u")
+mean = bw.reduce(cells, "mean", "time", output="s3://bucket/mean.nc")
+job = bw.Job.like(mean, blocks={"x": 2})
+job.load(lambda block: float(%s.sum()), rereadable=mean)
+
+def wait(state, block):
+    time.sleep(0.02)
+    if block.round > 10:
+        pathlib.Path("hold-reached").touch()
+    return os.path.exists("hold")
+
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(wait, max)
+total = job.merge(float, lambda a, b: a + b)
+print(job.run().get(total))
+"""
+
+
+@pytest.mark.parametrize("reading", ["block.read(mean)", "np.sort(mean[block.bounds].values)"])
+def test_a_job_that_reads_a_netcdf_result_in_a_bucket_is_resumed_after_a_kill(jobs, s3, reading):
+    write(jobs, FROM_A_BUCKET % reading)
+    wait_until_reached(jobs, launcher := start(jobs, "--dir job"))
+    launcher.kill()
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", "job"]) == "24.0\n"
+
+
+def test_but_not_if_that_result_has_other_cells_by_then(jobs, s3):
+    write(jobs, (FROM_A_BUCKET % "block.read(mean)").replace(
+        'mean = bw.reduce(cells, "mean", "time", output="s3://bucket/mean.nc")',
+        'mean = bw._read_back.open_dataset("s3://bucket/mean.nc").u'))
+
+    def put(value):
+        xr.Dataset({"u": ("x", np.full(8, value))}).to_netcdf(jobs.folder / "mean.nc")
+        s3.put("s3://bucket/mean.nc", (jobs.folder / "mean.nc").read_bytes())
+
+    put(3.)
+    resume = stop(jobs, start(jobs, "--dir job"))
+    put(4.)
+    refused = jobs.spawn([BLOCKWORK, *resume], jobs.folder / "job")
+    assert refused.wait() == 2 and "another program" in refused.stderr, refused.stdout + refused.stderr
+
+
+def test_such_a_job_is_the_same_job_on_all_machines(jobs, s3):
+    write(jobs, FROM_A_BUCKET % "block.read(mean)")
+    (jobs.folder / "hold").unlink()
+    nodes = start_nodes(jobs)
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert "24.0\n" in [node.stdout for node in nodes]
+
+
 def stop_nodes(jobs, nodes, name="hold"):
     wait_until_reached(jobs, nodes[0], name)
     for node in nodes:
@@ -547,6 +604,49 @@ def test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor
     assert leader.stdout + other.stdout == "the end\n"
 
 
+@pytest.mark.parametrize("first", ['ones("ones.nc")', 'bw.census(synthetic=(2, 1, 64, 64), output="ones.nc")'])
+def test_a_script_on_separate_machines_may_skip_a_finished_job(jobs, first):
+    write(jobs, f'os.path.exists("ones.nc") or {first}\nheld("never")\nprint(held("hold"))')
+    wait_until_reached(jobs, (nodes := start_nodes(jobs))[0])
+    for node in nodes:
+        node.dir /= "job-3"
+        node.wait_for_commit(6)
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n"
+
+
+def test_so_it_may_although_it_was_once_refused_for_skipping_it_unfinished(jobs):
+    def resume():
+        return [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name) for name in "ab"]
+
+    write(jobs, 'os.path.exists("skip") or held("first")\nprint(held("hold"))')
+    (jobs.folder / "first").touch()
+    wait_until_reached(jobs, (nodes := start_nodes(jobs))[0], "first")
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "first").rename(jobs.folder / "skip")
+    assert [node.wait() for node in resume()] == [2, 2]
+    (jobs.folder / "skip").unlink()
+    kill_in_last_job(jobs, resume())
+    (jobs.folder / "skip").touch()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n"
+
+
+def test_so_it_may_if_no_later_job_had_begun(jobs):
+    write_with_gap(jobs, """
+job = bw.Job(cells=4, blocks=4)
+os.path.exists("done") or held("never", job=job)
+pause()
+print(held("never", job=bw.Job(cells=8, blocks=4)))""")
+    paused_node(jobs, nodes := start_nodes(jobs))
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "gap").rename(jobs.folder / "done")
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "began anew\n"
+
+
 def test_a_machine_that_stalls_between_two_jobs_takes_part_in_the_second(jobs):
     write_with_gap(jobs, 'held("never")\npause()\nprint(held("hold"))')
     leader = paused_node(jobs, nodes := start_nodes(jobs))
@@ -559,6 +659,130 @@ def test_a_machine_that_stalls_between_two_jobs_takes_part_in_the_second(jobs):
     leader.wait_for_commit(6)
     (jobs.folder / "hold").unlink()
     assert [leader.wait(), other.wait()] == [0, 0] and leader.stdout + other.stdout == "was held\n"
+
+
+STALL_AFTER_PUBLISHING = """
+import contextlib, signal, xarray
+plain_init = bw.Result.__init__
+
+def stall_once(*arguments):  # it is called between the publication and the saving of the result
+    with contextlib.suppress(FileExistsError):
+        os.symlink(str(os.getpid()), "stalled")
+        os.kill(os.getpid(), signal.SIGSTOP)
+    plain_init(*arguments)
+
+bw.Result.__init__ = stall_once
+"""
+
+
+def test_a_writer_that_stalls_with_a_folder_of_its_own_catches_up(jobs):
+    write_with_gap(jobs, STALL_AFTER_PUBLISHING + """
+os.mkdir(folder := f"own-{os.getpid()}")
+ones(f"{folder}/ones.nc")
+held("never")
+pause()
+held("never")
+print("the end")""")
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    writer, = (node for node in nodes if node is not leader)
+    writer.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "gap").unlink()
+    assert [leader.wait(), writer.wait()] == [0, 0] and leader.stdout + writer.stdout == "the end\n", writer.stderr
+
+
+def restart_a_writer(jobs, meanwhile=lambda home: None):
+    """Kills it just after it has published. Returns it, its folder and the other, once it has caught up or ended."""
+    (jobs.folder / "script.py").write_text("""
+import contextlib, os, pathlib, signal, time, blockwork as bw
+def die_once(result):
+    with contextlib.suppress(FileExistsError):
+        os.symlink(os.getcwd(), "../writer")
+        os.killpg(0, signal.SIGKILL)
+    if os.path.exists("../amend"):
+        with open("table.nc", "ab") as file:
+            file.write(b"more")
+job = bw.Job(blocks=2)
+job.load(lambda block: block.id, rereadable=True)
+job.write_table(bw.Table("table.nc", {"id": "i8"}), lambda state: {"id": [state]})
+job.run(die_once)
+pathlib.Path("past").touch()
+job = bw.Job(blocks=2)
+job.load(lambda: 0, rereadable=True)
+with job.repeat_while(lambda now: not os.path.exists("../go")):
+    job.merge(lambda state: time.sleep(0.02) or state, max)
+job.run()
+""")
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+
+    def start_in(name):
+        (home := jobs.folder / name).mkdir(exist_ok=True)
+        options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret ../secret --ledger ../ledger"
+        return jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store store --jobs-dir ../jobs", options),
+                           "--", sys.executable, "../script.py"], home / "store", cwd=home)
+
+    nodes = {name: start_in(name) for name in "ab"}
+    wait_until(lambda: list(jobs.folder.glob("?/past")), "the second holder to publish and go on")
+    home = (jobs.folder / "writer").resolve()
+    nodes.pop(home.name).wait()
+    meanwhile(home)
+    [other], writer = nodes.values(), start_in(home.name)
+    wait_until(lambda: (home / "past").exists() or writer.process.poll() is not None, "the writer to catch up")
+    return writer, home, other
+
+
+@pytest.mark.long
+def test_so_does_one_that_is_killed_and_started_again(jobs):
+    writer, home, other = restart_a_writer(jobs)
+    assert (home / "past").exists(), writer.stderr
+    (jobs.folder / "go").touch()
+    assert [other.wait(), writer.wait()] == [0, 0], other.stderr + writer.stderr
+
+
+@pytest.mark.parametrize("why", ["amend", "replace"])
+def test_unless_its_file_lacks_what_finish_adds_or_has_been_replaced(jobs, why):
+    (jobs.folder / why).touch()
+    writer, home, _ = restart_a_writer(jobs, lambda home: why == "replace" and (home / "table.nc").write_text("other"))
+    assert not (home / "past").exists()
+    assert writer.wait() == 1 and "is no longer what this call wrote" in writer.stderr
+
+
+@pytest.mark.parametrize("name, call", [
+    ("map.png", 'bw.census(synthetic=(2, 1, 64, 64), map="map.png")'),
+    ("sum.nc", 'bw.reduce(xarray.DataArray(np.ones((8, 8)), dims=["y", "x"]), "sum", output="sum.nc")')],
+    ids=["map", "sum"])
+def test_a_resume_on_separate_machines_sees_to_files_that_are_written_whole(jobs, name, call):
+    write(jobs, f'import xarray\n{call}\nprint(held("hold"))')
+    wait_until_reached(jobs, (nodes := start_nodes(jobs))[0])
+    for node in nodes:
+        node.dir /= "job-2"
+        node.wait_for_commit(3)
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    (file := jobs.folder / name).unlink()
+    (jobs.folder / "other.py").write_text(f"{PARTS}import xarray\n{call.replace('8, 8', '8, 9').replace('64)', '80)')}")
+    assert jobs.spawn([sys.executable, "other.py", "--processes", "1"], jobs.folder / "other").wait() == 0
+    refused = jobs.spawn([BLOCKWORK, "resume", "a"], jobs.folder / "a")
+    assert refused.wait() == 1 and f"{name} is no longer what" in refused.stderr, refused.stderr
+    file.unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n" and file.stat().st_size > 100
+
+
+def test_a_writer_that_stalls_just_after_publishing_takes_part_in_the_next_job(jobs):
+    write_with_gap(jobs, STALL_AFTER_PUBLISHING + """
+out = bw.map_overlap(np.negative, xarray.DataArray(np.ones((8, 8)), dims=["y", "x"]), depth=0, output="out.zarr")
+pause()
+print(float(bw.reduce(out, "sum")))""")
+    nodes = start_nodes(jobs)
+    leader = paused_node(jobs, nodes)
+    writer, = (node for node in nodes if node is not leader)
+    assert os.readlink(jobs.folder / "stalled") == str(writer.process.pid)
+    result = jobs.folder / "jobs/job-sequence/start-0/1/result"
+    successors = result.read_bytes()
+    writer.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: result.read_bytes() != successors or "is written on" in writer.stderr, lambda: writer.stderr)
+    (jobs.folder / "gap").unlink()
+    assert [leader.wait(), writer.wait()] == [0, 0] and leader.stdout + writer.stdout == "-64.0\n", writer.stderr
 
 
 def test_a_machine_that_stalls_with_a_file_locked_does_not_keep_its_successor_waiting(jobs):
@@ -580,15 +804,16 @@ with open("log", "a") as log:
     assert (leader.wait(), leader.stdout) == (1, "") and "with a file locked" in leader.stderr
 
 
-@pytest.mark.known_issue("a-stall-while-a-script-writes-netcdf-fails-it")
-def test_a_script_outlives_a_stall_while_it_writes_netcdf_itself(jobs):
+@pytest.mark.parametrize("options", [
+    "", pytest.param("--by-slurm", marks=pytest.mark.known_issue("a-stall-while-a-script-writes-netcdf-fails-it"))])
+def test_a_script_outlives_a_stall_while_it_writes_netcdf_itself(jobs, options):
     write_with_gap(jobs, """
 import netCDF4
 held("never")
 with netCDF4.Dataset("own.nc", "w"):
     pause()
 print("the end")""")
-    leader = paused_node(jobs, nodes := start_nodes(jobs))
+    leader = paused_node(jobs, nodes := start_nodes(jobs, f"--ledger ledger --jobs-dir jobs {options}"))
     other, = (node for node in nodes if node is not leader)
     leader.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: other.process.poll() is not None or (jobs.folder / f"paused-{other.process.pid}").exists(),
@@ -596,6 +821,23 @@ print("the end")""")
     leader.process.send_signal(signal.SIGCONT)
     (jobs.folder / "gap").unlink()
     assert 0 in [leader.wait(), other.wait()] and leader.stdout + other.stdout == "the end\n"
+
+
+def test_it_is_not_run_again_unasked_if_it_may_have_used_up_its_standard_input(jobs):
+    write_with_gap(jobs, """
+import netCDF4, sys
+answers = [held(name) for name in sys.stdin.read().split()]
+with netCDF4.Dataset("own.nc", "w"):
+    pause()
+print(answers)""")
+    (jobs.folder / "cases").write_text("never")
+    leader = paused_node(jobs, nodes := start_nodes(jobs, wrapper=["sh", "-c", 'exec "$@" < cases', "sh"]))
+    other, = (node for node in nodes if node is not leader)
+    leader.process.send_signal(signal.SIGSTOP)
+    assert other.wait() == 1
+    leader.process.send_signal(signal.SIGCONT)
+    (jobs.folder / "gap").unlink()
+    assert (leader.wait(), leader.stdout) == (1, "")
 
 
 def test_a_machine_that_stalls_is_held_back_although_a_thread_ran_its_job(jobs):
@@ -633,6 +875,126 @@ def test_a_job_whose_input_was_restored_from_a_backup_is_resumed(jobs):
     advice = stop(jobs, start(jobs))
     subprocess.run("cp -a ones.nc copy && mv copy ones.nc", shell=True, cwd=jobs.folder, check=True)
     assert printed(jobs, advice) == "was held\n"
+
+
+def restore_from_backup(jobs, name):
+    subprocess.run(f"cp -a {name} copy && mv copy {name}", shell=True, cwd=jobs.folder, check=True)
+
+
+def write_input(jobs):
+    xr.Dataset({"ones": ("x", [1.0] * 8)}).to_netcdf(jobs.folder / "input.nc")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_so_is_one_that_is_not_rereadable(jobs, is_restored):
+    write(jobs, """
+import xarray as xr
+cells = xr.open_dataset("input.nc").ones
+job = bw.Job(cells=8, blocks=4)
+job.load(lambda block: [float(cells[block.id]) - 1])
+job.load = lambda *_, **__: None
+print(held("hold", job=job))""")
+    write_input(jobs)
+    advice = stop(jobs, start(jobs))
+    if is_restored:
+        restore_from_backup(jobs, "input.nc")
+    assert printed(jobs, [*advice, "--unchanged"]) == "was held\n"
+
+
+HOLDS_INPUT = """
+import xarray as xr
+cells = xr.open_dataset("input.nc").ones
+job = bw.Job(cells=8, blocks=4)
+job.load(lambda block: [float(cells[block.id]) - 1])
+job.load = lambda *_, **__: None
+print(held("hold", job=job))"""
+
+
+def test_but_not_on_other_contents_under_the_old_size_and_time(jobs):
+    write(jobs, HOLDS_INPUT)
+    write_input(jobs)
+    advice = stop(jobs, start(jobs))
+    subprocess.run("cp -a input.nc backup", shell=True, cwd=jobs.folder, check=True)
+    xr.Dataset({"ones": ("x", [2.0] * 8)}).to_netcdf(jobs.folder / "input.nc")
+    subprocess.run("touch -r backup input.nc", shell=True, cwd=jobs.folder, check=True)
+    assert (jobs.folder / "backup").stat().st_size == (jobs.folder / "input.nc").stat().st_size
+    assert jobs.spawn([BLOCKWORK, *advice, "--unchanged"], jobs.folder / "job").wait() == 2
+    (jobs.folder / "backup").rename(jobs.folder / "input.nc")
+    assert printed(jobs, advice) == "was held\n"
+
+
+def test_so_is_a_script_whose_next_job_holds_the_result_of_such_a_job(jobs):
+    write(jobs, """
+import xarray as xr
+cells = xr.open_dataset("input.nc").ones
+first = bw.Job(cells=8, blocks=4)
+first.load(lambda block: float(cells[block.id]))
+total = first.merge(float, max)
+result = first.run()
+job = bw.Job(cells=8, blocks=4)
+job.load(lambda: [result.get(total) - 1])
+job.load = lambda *_, **__: None
+print(held("hold", job=job))""")
+    write_input(jobs)
+    advice = stop(jobs, start(jobs))
+    restore_from_backup(jobs, "input.nc")
+    assert printed(jobs, [*advice, "--unchanged"]) == "was held\n"
+
+
+def stop_a_lone_node(jobs, options):
+    """It knows a file by its inode, as several machines do on a shared file system."""
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    node = "node --name a --store a --listen 127.0.0.1 --machines 1 --processes 1 --secret secret --ledger ledger"
+    command = [BLOCKWORK, *words(node, options, "--"), sys.executable, "script.py", "--commit", "3"]
+    stop_nodes(jobs, [jobs.spawn(command, jobs.folder / "a")])
+
+
+@pytest.mark.parametrize("options", ["", "--jobs-dir jobs"])
+def test_so_is_such_a_job_on_a_node_but_only_on_the_users_word(jobs, options):
+    write(jobs, HOLDS_INPUT)
+    write_input(jobs)
+    stop_a_lone_node(jobs, options)
+    restore_from_backup(jobs, "input.nc")
+    refused = jobs.spawn([BLOCKWORK, "resume", "a"], jobs.folder / "a")
+    assert refused.wait() == 2 and "has been copied or touched" in refused.stderr, refused.stderr
+    assert printed(jobs, ["resume", "a", "--unchanged"]) == "was held\n"
+
+
+@pytest.mark.parametrize("load", ["cells", "lambda block: float(cells[block.id])"])
+def test_so_is_a_script_on_a_node_whose_finished_job_has_read_that_input(jobs, load):
+    write(jobs, f"""
+import xarray as xr
+cells = xr.open_dataset("input.nc").ones
+job = bw.Job({{"x": 8}}, blocks=8)
+job.load({load})
+total = job.merge(np.sum, np.add)
+print(job.run().get(total), held("hold"))""")
+    write_input(jobs)
+    stop_a_lone_node(jobs, "--jobs-dir jobs")
+    restore_from_backup(jobs, "input.nc")
+    refused = jobs.spawn([BLOCKWORK, "resume", "a"], jobs.folder / "a")
+    assert refused.wait() == 2 and "has been copied or touched" in refused.stderr, refused.stderr
+    assert printed(jobs, ["resume", "a", "--unchanged"]) == "8.0 was held\n"
+    assert printed(jobs, ["resume", "a"]) == "8.0 was held\n"
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_so_is_a_script_on_separate_machines_whose_finished_job_has_read_that_input(jobs, is_restored):
+    write(jobs, """
+import xarray as xr
+job = bw.Job({"x": 8}, blocks=2)
+job.load(xr.open_dataset("input.nc").ones)
+total = job.merge(np.sum, np.add)
+print(job.run().get(total), held("hold"))""")
+    write_input(jobs)
+    nodes = start_nodes(jobs)
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    if is_restored:
+        restore_from_backup(jobs, "input.nc")
+    assert printed(jobs, ["resume", "a", "--unchanged"], ["resume", "b", "--unchanged"]) == "8.0 was held\n"
 
 
 READS = """
@@ -732,6 +1094,38 @@ def test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone(jobs
     assert resumed.wait() == 0, resumed.stderr
 
 
+def test_nor_does_a_machine_that_returns_while_the_script_ends_elsewhere(jobs):
+    write_with_gap(jobs, """
+HOME = os.path.dirname(HOME)
+pathlib.Path("started").touch()
+ones("ones.nc")
+os.chdir(HOME)
+pause()""")
+    blockwork("secret", jobs.folder / "secret").check_returncode()
+    options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret ../secret --ledger ../ledger --jobs-dir ../jobs"
+
+    def start_on(name):
+        (disk := jobs.folder / name).mkdir(exist_ok=True)
+        command = [BLOCKWORK, *words("node --store store --name", name, options), "--", sys.executable, "../script.py"]
+        return jobs.spawn(command, disk / "store", cwd=disk)
+
+    nodes = {name: start_on(name) for name in "abc"}
+    leader = paused_node(jobs, nodes.values())
+    others = [node for node in nodes.values() if node is not leader]
+    holders = wait_until(lambda: re.search(r"the same command on (\w) or (\w) writes", others[0].stderr), "holders")
+    other, = set(nodes) - set(holders.groups())
+    for node in others:
+        node.kill()
+    leader.process.send_signal(signal.SIGSTOP)
+    (started := jobs.folder / other / "started").unlink()
+    returned = start_on(other)
+    wait_until(started.exists, "the script to start again")
+    time.sleep(2)  # If it is not yet waiting for the output by now, the test passes all the same.
+    (jobs.folder / "gap").unlink()
+    leader.process.send_signal(signal.SIGCONT)
+    assert [leader.wait(), returned.wait()] == [0, 0], returned.stderr
+
+
 def test_a_census_of_a_copy_is_run_again_only_for_other_cells(jobs):
     assert blockwork("synth 2,1,64,64 -o", jobs.folder / "ocean.nc").returncode == 0
     write(jobs, 'import xarray\nocean = xarray.open_dataset("ocean.nc")\n'
@@ -789,6 +1183,63 @@ def test_a_change_that_only_one_machine_can_see_stops_them_all(jobs, options, we
     assert printed(jobs, ["resume", names[0], *options]) == answer
 
 
+TOTAL_OF_OWN_FILES = """
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda block: int(pathlib.Path(f"weights/{block.id}").read_text()))
+total = job.merge(int, lambda a, b: a + b)
+total = job.run().get(total)
+"""
+
+
+def start_on_own_files(jobs, script, *shared):
+    write(jobs, script)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    return start_nodes(jobs, *shared)
+
+
+def change_what_one_has_read(jobs):
+    """Gives that machine, and then the other."""
+    (jobs.folder / "weights/1").write_text("2")
+    return sorted("ab", key=lambda name: b"weights/1" not in (jobs.folder / name / "noted-dependencies").read_bytes())
+
+
+@pytest.mark.parametrize("options, weight", [([], "1"), (["--unchanged"], "2")])
+def test_a_change_that_one_machine_sees_in_a_finished_job_stops_the_next(jobs, options, weight):
+    nodes = start_on_own_files(jobs, TOTAL_OF_OWN_FILES + 'print(held("hold"), total)')
+    wait_until_reached(jobs, nodes[0])
+    wait_until(lambda: json.loads(blockwork("status --json", jobs.folder / "a/job-2").stdout)["committed_round"],
+               lambda: nodes[0].stderr)
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    for name in change_what_one_has_read(jobs):
+        node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+        assert node.wait() == 2 and "weights/1 has changed" in node.stderr, node.stdout + node.stderr
+    (jobs.folder / "weights/1").write_text(weight)
+    assert printed(jobs, ["resume", "a", *options], ["resume", "b", *options]) == "was held 2\n"
+
+
+def test_nor_is_the_result_of_a_last_job_given_again_by_a_machine_that_does_not_see_the_change(jobs):
+    assert [node.wait() for node in start_on_own_files(jobs, TOTAL_OF_OWN_FILES, "--ledger ledger")] == [0, 0]
+    for name in change_what_one_has_read(jobs):
+        assert jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name).wait() == 2
+
+
+def test_but_a_machine_that_returns_does_not_stop_a_script_that_has_run_since_before_the_change(jobs):
+    nodes = dict(zip("ab", start_on_own_files(jobs, TOTAL_OF_OWN_FILES + 'print(held("hold"), total)')))
+    wait_until_reached(jobs, nodes["a"])
+    wait_until(lambda: json.loads(blockwork("status --json", jobs.folder / "a/job-2").stdout)["committed_round"],
+               lambda: nodes["a"].stderr)
+    reader, other = change_what_one_has_read(jobs)
+    nodes[reader].kill()
+    returned = jobs.spawn([BLOCKWORK, "resume", reader], jobs.folder / reader)
+    assert returned.wait() == 2 and "weights/1 has changed" in returned.stderr, returned.stderr
+    (jobs.folder / "hold").unlink()
+    assert (nodes[other].wait(), nodes[other].stdout) == (0, "was held 2\n"), nodes[other].stderr
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize("options, weight, answer", [([], "1", "1\n"), (["--unchanged"], "2", "1 2\n")])
 def test_so_it_does_if_they_are_resumed_together_or_that_one_is_late(jobs, is_late, options, weight, answer):
@@ -814,6 +1265,49 @@ def test_so_it_does_if_they_are_resumed_together_or_that_one_is_late(jobs, is_la
     assert printed(jobs, *(["resume", name, *options] for name in "ab")) == answer
 
 
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_notes_of_work_that_was_dropped_while_their_machine_was_away_do_not_count(jobs, is_confirmed):
+    write(jobs, OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    for node in nodes:
+        node.wait_for_commit(3)
+    stop_nodes(jobs, nodes)
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("2")
+    assert printed(jobs, ["resume", "a", "--from-start"]) == "2\n"
+    if not is_confirmed:  # as if a had died before it could change the record
+        for register in jobs.folder.glob("ledger/**/started-over-*"):
+            register.unlink()
+    away = jobs.spawn([BLOCKWORK, "resume", "b"], jobs.folder / "b")
+    assert (away.wait(), "has changed" in away.stderr) == ((0, False) if is_confirmed else (2, True)), away.stderr
+    if is_confirmed:
+        assert printed(jobs, ["resume", "a"]) == "2\n"
+        (jobs.folder / "weights/0").write_text("3")
+        assert jobs.spawn([BLOCKWORK, "resume", "a"], jobs.folder / "a").wait() == 2
+
+
+def test_no_block_runs_after_another_machine_has_reported_a_change(jobs):
+    """Whether one would run in time depends on the host, so the launcher must not even fork its node."""
+    write(jobs, 'os.register_at_fork(before=lambda: pathlib.Path("ran").touch())' + OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "weights/1").write_text("2")
+    (jobs.folder / "ran").unlink()
+    other, reader = "ab" if b"weights/1" in (jobs.folder / "b/noted-dependencies").read_bytes() else "ba"
+    for name in reader, other:
+        node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+        assert node.wait() == 2 and "weights/1 has changed" in node.stderr, node.stderr
+    assert not (jobs.folder / "ran").exists()
+
+
 def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
     write(jobs, OWN_FILES)
     (jobs.folder / "weights").mkdir()
@@ -830,9 +1324,67 @@ def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
     for weight in weights:
         weight.write_text("2")
     (jobs.folder / "hold").unlink()
+    for name in "last-record", "epoch-record":  # so that it cannot tell what it has missed
+        (jobs.folder / "a" / name).unlink(missing_ok=True)
     away = jobs.spawn([BLOCKWORK, "resume", "--from-start", "a"], jobs.folder / "a")
     assert away.wait() == 2 and "has changed" in away.stderr, away.stdout + away.stderr
     assert printed(jobs, ["resume", "--from-start", "b"]) == "2\n"
+
+
+def go_on_without_the_reader(jobs, changed, *options):
+    """Returns the machine that runs, and the name of the one that had read "weights/1"."""
+    write(jobs, OWN_FILES)
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.wait_for_commit(3)
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold-reached").unlink()
+    for block in changed:
+        (jobs.folder / "weights" / block).write_text("2")
+    reader, other = "ab" if b"weights/1" in (jobs.folder / "a/noted-dependencies").read_bytes() else "ba"
+    wait_until_reached(jobs, alone := jobs.spawn([BLOCKWORK, "resume", other, *options], jobs.folder / other))
+    return alone, reader
+
+
+def test_nor_does_one_that_is_ignored_because_a_machine_without_that_note_is_running(jobs):
+    alone, reader = go_on_without_the_reader(jobs, "1")
+    late = jobs.spawn([BLOCKWORK, "resume", "--from-start", reader], jobs.folder / reader)
+    for node in late, alone:
+        assert node.wait() == 2 and "weights/1 has changed" in node.stderr, node.stdout + node.stderr
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", "--from-start", alone.dir]) == "1 2\n"
+
+
+def test_nor_if_another_has_died_before_it_could_obey_the_option(jobs):
+    """The state of such a death is that from before the launch, with the register that it writes first."""
+    alone, reader = go_on_without_the_reader(jobs, "1")
+    alone.kill()
+    shutil.copytree(jobs.folder / "ledger", jobs.folder / "before")
+    shutil.copytree(alone.dir, jobs.folder / "store")
+    dying = jobs.spawn([BLOCKWORK, "resume", "--from-start", alone.dir], alone.dir)
+    register, = wait_until(lambda: list(jobs.folder.glob("ledger/registers/from-start-*-1")), lambda: dying.stderr)
+    dying.kill()
+    shutil.copy(register, jobs.folder / "before/registers")
+    for copy, place in ("before", jobs.folder / "ledger"), ("store", alone.dir):
+        shutil.rmtree(place)
+        (jobs.folder / copy).rename(place)
+    (jobs.folder / "hold").unlink()
+    late = jobs.spawn([BLOCKWORK, "resume", "--from-start", reader], jobs.folder / reader)
+    assert late.wait() == 2 and "weights/1 has changed" in late.stderr, late.stdout + late.stderr
+    assert printed(jobs, ["resume", "--from-start", alone.dir]) == "1 2\n"
+
+
+def test_a_machine_that_is_late_for_a_start_from_the_start_drops_its_notes(jobs):
+    alone, reader = go_on_without_the_reader(jobs, "01", "--from-start")
+    late = jobs.spawn([BLOCKWORK, "resume", "--from-start", reader], jobs.folder / reader)
+    wait_until(lambda: "--from-start is ignored" in late.stderr, lambda: late.stderr)
+    (jobs.folder / "hold").unlink()
+    assert [late.wait(), alone.wait()] == [0, 0] and "2\n" in (alone.stdout, late.stdout), late.stderr + alone.stderr
 
 
 def test_another_program_does_not_take_the_end_of_an_earlier_one_for_its_own(jobs):
@@ -951,6 +1503,28 @@ def test_another_ledger_vouches_for_no_finished_jobs_output(jobs, ledger):
         assert node.wait() == 1 and "the ledger has gone back" in node.stderr
 
 
+@pytest.mark.parametrize("on_nodes", [False, True])
+def test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes(jobs, on_nodes):
+    write_with_gap(jobs, """
+if os.path.exists("gap"):
+    bw._census._command = lambda: "./slow-start"
+held("never")
+print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
+    (jobs.folder / "slow-start").write_text("#!/bin/sh\ntouch paused-$PPID\nexec sleep 1000\n")
+    (jobs.folder / "slow-start").chmod(0o700)
+    launchers = start_nodes(jobs) if on_nodes else [start(jobs)]
+    for launcher in launchers:
+        paused_node(jobs, [launcher])
+        # The script passes signals on once it has started the command.
+        status = pathlib.Path(f"/proc/{launcher.process.pid}/status")
+        wait_until(lambda: int(re.search(r"SigCgt:\s*(\w+)", status.read_text())[1], 16) >> signal.SIGTERM - 1 & 1,
+                   "its handler")
+        launcher.process.terminate()
+    advice = list(map(advice_of, launchers))
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, *advice) == "True\n"
+
+
 def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):
     write_with_gap(jobs, 'job = bw.Job(blocks=1)\njob.load(lambda: 0)\n'
                          'job.run(finish=lambda _: pause() or print("end"))')
@@ -1005,6 +1579,27 @@ def test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others(job
     assert returned.returncode == 2 and "WEIGHT has changed" in returned.stderr, returned.stderr
     (jobs.folder / "hold").unlink()
     assert (a.wait(), a.stdout) == (0, "1\n"), a.stderr
+
+
+@pytest.mark.parametrize("size", [
+    8 << 20, pytest.param(2 << 30, marks=pytest.mark.known_issue("a-report-about-own-copies-stops-a-sound-job"))])
+def test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file(jobs, size):
+    write(jobs, OWN_FILES.replace(".read_text()", '.open().read(1) + os.getenv("SUFFIX", "")'))
+    (jobs.folder / "weights").mkdir()
+    for block in "01":
+        (jobs.folder / "weights" / block).write_text("1")
+        os.truncate(jobs.folder / "weights" / block, size)
+    time.sleep(1.1)  # one that is new is hashed up to 1 GB
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until_reached(jobs, nodes[0])
+    nodes[0].wait_for_commit(3)
+    for node in nodes:
+        node.kill()
+    other, reader = "ab" if b"weights/1" in (jobs.folder / "b/noted-dependencies").read_bytes() else "ba"
+    assert blockwork("resume", jobs.folder / reader, env=os.environ | {"SUFFIX": "2"}).returncode == 2
+    os.utime(jobs.folder / "weights/1", (1, 1))  # as the other machine's copy has always been
+    (jobs.folder / "hold").unlink()
+    assert printed(jobs, ["resume", other]) == "1\n"
 
 
 # Its many chunks are of unequal sizes, so their order shows in a NetCDF file's bytes.
@@ -1067,8 +1662,792 @@ held("hold")""")
     assert resumed.wait() == 2 and "another program, plan, arguments, input" in resumed.stderr, resumed.stderr
 
 
-@pytest.mark.known_issue("an-output-with-the-time-of-day-strands-the-next-job")
 def test_an_output_with_the_time_of_day_in_it_is_the_same_input(jobs):
     script = NOISE.replace('"noise"', "str(time.time_ns())")
     write(jobs, script + 'noise("a.nc", finish=amend)\nprint(held("hold", bw.open("a.nc", "ones")))')
     assert printed(jobs, [*stop(jobs, start(jobs)), "--unchanged"]) == "was held\n"
+
+
+# The history is longer each time, and so is the file.
+DATED = NOISE + """
+import netCDF4, zarr
+with open("launches", "a") as launches:
+    launches.write("." * 3000)
+history = pathlib.Path("launches").read_text()
+
+def dated(path):
+    def finish(result):
+        if path.endswith(".nc"):
+            with netCDF4.Dataset(path, "a") as file:
+                file.history = file["ones"].history = history
+                file["ones"].scale_factor = 1.0 + os.path.exists("scale")
+                file.createGroup("more").createVariable("text", str)[...] = str(os.path.exists("cell"))
+        else:
+            group = zarr.open_group(path, use_consolidated=False)
+            group.attrs["history"] = group["ones"].attrs["history"] = history
+            group["ones"].attrs["scale_factor"] = 1.0 + os.path.exists("scale")
+            group["ones"][5] = os.path.exists("cell")
+    noise(path, finish=finish)
+
+def holding(value, rereadable=True):
+    job = bw.Job(cells=4, blocks=4)
+    load = job.load
+
+    def load_and_use(*arguments, **keywords):
+        load(*arguments, **keywords)
+        job.each(lambda state: (value, state)[1])
+
+    job.load = load_and_use
+    return held("hold", rereadable, job)
+
+def result_of_reading(path):
+    job = bw.Job(cells=4, blocks=4)
+    job.load(lambda: 0, rereadable=bw.open(path, "ones"))
+    job.each(lambda state, cells=bw.open(path, "ones"): cells.ndim)
+    return job.run()
+
+for folder in "xy":
+    os.makedirs(folder, exist_ok=True)
+"""
+READERS = {
+    "path": 'write("a.nc")\nprint(held("hold", "a.nc"))',
+    "xarray": 'write("a.nc")\nprint(held("hold", xarray.open_dataset("a.nc").ones))',
+    "zarr": 'write("a.zarr")\nprint(held("hold", bw.open("a.zarr", "ones")))',
+    "zarr-in-xarray": 'write("a.zarr")\nprint(held("hold", xarray.open_zarr("a.zarr", consolidated=False).ones))',
+    "not-rereadable": 'write("a.nc")\nprint(holding(bw.open("a.nc", "ones"), rereadable=False))',
+    "namesakes": 'write("x/a.nc"), write("y/a.nc")\n'
+                 'print(held("hold", [bw.open(f"{folder}/a.nc", "ones") for folder in "xy"]))',
+    "joined": 'write("a.nc"), write("b.nc")\n'
+              'print(held("hold", xarray.open_mfdataset(["a.nc", "b.nc"], combine="nested", concat_dim="t").ones))',
+    "result": 'write("a.nc")\nresult = result_of_reading("a.nc")\nos.remove("a.nc")\nprint(holding(result))',
+}
+
+
+def refusal_of(jobs, command):
+    resumed = jobs.spawn([BLOCKWORK, *command], jobs.folder / "job")
+    assert resumed.wait() == 2, resumed.stderr
+    return resumed.stderr
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_other_attributes_of_an_output_that_is_written_again_take_the_users_word(jobs, reader):
+    write(jobs, f"{DATED}write = dated\n{READERS[reader]}")
+    advice = stop(jobs, start(jobs))
+    assert re.search(r"same cells, but other attributes \(history, ones:history\).*--unch", refusal_of(jobs, advice))
+    assert printed(jobs, [*advice, "--unchanged"]) == "was held\n"
+
+
+@pytest.mark.parametrize("reader", list(READERS)[4:])
+def test_an_output_with_the_same_bytes_is_the_same_input_however_the_script_names_it(jobs, reader):
+    write(jobs, f"{DATED}write, history = dated, 'the same'\n{READERS[reader]}")
+    assert printed(jobs, stop(jobs, start(jobs))) == "was held\n"
+
+
+def kill_in_last_job(jobs, nodes):
+    wait_until_reached(jobs, nodes[0])
+    for node in nodes:
+        node.dir = max(node.dir.glob("job-[0-9]"))
+        node.wait_for_commit(3)
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    subprocess.run("rm -rf *.nc */a.nc a.zarr", shell=True, cwd=jobs.folder, check=True)
+
+
+@pytest.mark.parametrize("reader, writer", [
+    *((reader, "noise") for reader in ["path", "zarr", "not-rereadable", "joined"]),
+    *((reader, "dated") for reader in ["path", "zarr", "not-rereadable"])])
+def test_on_separate_machines_an_output_that_is_written_again_is_the_same_input(jobs, reader, writer):
+    write(jobs, f"{DATED}write, history = {writer}, 'the same'\n{READERS[reader]}")
+    kill_in_last_job(jobs, start_nodes(jobs))
+    assert all("was not changed while that job ran" in refusal for refusal in refusals_on_nodes(jobs))
+    assert printed(jobs, *(["resume", name, "--unchanged"] for name in "ab")) == "was held\n"
+
+
+@pytest.mark.parametrize("writer", ["noise", "dated"])
+def test_it_takes_no_word_there_if_its_reader_has_finished(jobs, writer):
+    write(jobs, f"""{DATED}history = 'the same'
+{writer}("a.nc")
+print(holding(result_of_reading("a.nc")))""")
+    kill_in_last_job(jobs, start_nodes(jobs))
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "was held\n"
+
+
+def test_a_commit_that_came_of_an_edited_output_is_not_taken_for_one_of_the_new(jobs):
+    write(jobs, """
+ones("a.nc")
+job = bw.Job(cells=4, blocks=4)
+job.load(lambda: [0], rereadable="a.nc")
+
+def look(state):
+    time.sleep(0.02)
+    state[0] |= pathlib.Path("a.nc").read_bytes().endswith(b"?")
+    pathlib.Path("hold-reached").touch()
+    return os.path.exists("hold")
+
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(look, max)
+seen = job.merge(lambda state: state[0], max)
+print("edited" if job.run().get(seen) else "as written")""")
+    wait_until_reached(jobs, (nodes := start_nodes(jobs))[0])
+    nodes[0].dir /= "job-2"
+    nodes[0].wait_for_commit(3)
+    with open(jobs.folder / "a.nc", "ab") as output:
+        output.write(b"?")
+    nodes[0].wait_for_commit(nodes[0].status()["round"] + 9)
+    for node in nodes:
+        node.kill()
+    for name in "hold", "a.nc":
+        (jobs.folder / name).unlink()
+    refusals_on_nodes(jobs)
+
+
+def test_but_not_if_it_has_been_edited_and_given_its_old_time(jobs):
+    write(jobs, CHAIN)
+    wait_until_reached(jobs, (nodes := start_nodes(jobs))[0])
+    for node in nodes:
+        node.kill()
+    about = (output := jobs.folder / "ones.nc").stat()
+    output.write_bytes(output.read_bytes()[:-1] + b"?")
+    os.utime(output, ns=(about.st_atime_ns, about.st_mtime_ns))
+    assert "another program, plan, arguments, input" in refusal_of(jobs, ["resume", "a"])
+
+
+def test_a_store_that_is_removed_while_its_reader_is_stopped_is_the_same_input(jobs):
+    write(jobs, f"{NOISE}write = noise\n{READERS['zarr']}")
+    advice = stop(jobs, start(jobs))
+    shutil.rmtree(jobs.folder / "a.zarr")
+    assert printed(jobs, advice) == "was held\n"
+
+
+@pytest.mark.parametrize("history", ["killed", "edited"])
+def test_that_takes_the_users_word_unless_it_was_seen_unchanged_after_its_reader(jobs, history):
+    write(jobs, f"{NOISE}write = noise\n{READERS['zarr']}")
+    wait_until_reached(jobs, launcher := start(jobs, "--dir job"))
+    launcher.dir /= "job-2"
+    launcher.wait_for_commit(3)
+    if history == "edited":
+        os.utime(jobs.folder / "a.zarr/zarr.json", (1, 1))
+        launcher.process.terminate()
+        launcher.wait()
+    else:
+        launcher.kill()
+    (jobs.folder / "hold").unlink()
+    shutil.rmtree(jobs.folder / "a.zarr")
+    assert re.search("was not changed while this job ran.*--unchanged", refusal_of(jobs, ["resume", "job"]))
+    assert printed(jobs, ["resume", "job", "--unchanged"]) == "was held\n"
+
+
+def refusals_on_nodes(jobs, *options):
+    nodes = [jobs.spawn([BLOCKWORK, "resume", name, *options], jobs.folder / name) for name in "ab"]
+    assert [node.wait() for node in nodes] == [2, 2], [node.stderr for node in nodes]
+    return [node.stderr for node in nodes]
+
+
+def test_nor_if_another_of_the_jobs_inputs_is_written_again_meanwhile(jobs):
+    write(jobs, 'ones("a.nc"), ones("b.zarr")\nprint(held("hold", ["a.nc", bw.open("b.zarr", "ones")]))')
+    kill_in_last_job(jobs, start_nodes(jobs))
+    about = (chunk := next(one for one in jobs.folder.glob("b.zarr/ones/**/*0") if one.is_file())).stat()
+    chunk.write_bytes(chunk.read_bytes()[:-1] + b"?")
+    os.utime(chunk, ns=(about.st_atime_ns, about.st_mtime_ns))
+    for refusal in refusals_on_nodes(jobs):
+        assert "another program, plan, arguments, input" in refusal
+
+
+@pytest.mark.parametrize("reader, change", [
+    ("path", "cell"), ("path", "scale"), ("zarr", "cell"), ("zarr", "scale"), ("not-rereadable", "cell"),
+    ("joined", "cell"), ("result", "cell")])
+def test_the_users_word_does_not_cover_its_cells_or_what_decodes_them(jobs, reader, change):
+    write(jobs, f"{DATED}write = dated\n{READERS[reader]}")
+    advice = stop(jobs, start(jobs))
+    (jobs.folder / change).touch()
+    assert "another program, plan, arguments, input" in refusal_of(jobs, [*advice, "--unchanged"])
+
+
+# Each block reads a file of its own, so each of two machines has noted only one.
+SUM_OF_SHARES = """
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda block: int(pathlib.Path(f"shares/{block.id}").read_text()))
+total = job.merge(int, lambda a, b: a + b)
+total = job.run().get(total)
+"""
+
+
+def start_on_shares(jobs, rest, *shared):
+    write(jobs, SUM_OF_SHARES + rest)
+    (jobs.folder / "shares").mkdir()
+    for block in "01":
+        (jobs.folder / "shares" / block).write_text("1")
+    return start_nodes(jobs, *shared)
+
+
+def machine_that_has_not_read(jobs, path):
+    name, = (name for name in "ab" if path.encode() not in (jobs.folder / name / "noted-dependencies").read_bytes())
+    return name
+
+
+def assert_refused_alone(jobs, path):
+    name = machine_that_has_not_read(jobs, path)
+    node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+    assert node.wait() == 2 and f"{path} has changed" in node.stderr, node.stdout + node.stderr
+
+
+def test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_file(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").write_text("2")
+    assert_refused_alone(jobs, "shares/1")
+    (jobs.folder / "shares/1").write_text("1")
+    assert printed(jobs, ["resume", machine_that_has_not_read(jobs, "shares/1")]) == "2\n"
+
+
+def test_so_it_is_by_machines_whose_stores_were_wiped(jobs):
+    def with_new_stores():
+        for name in "ab":
+            shutil.rmtree(jobs.folder / name)
+        nodes = [jobs.spawn(node.process.args, node.dir) for node in first]
+        return [(node.wait(), "factor has changed" in node.stderr) for node in nodes]
+
+    write(jobs, """
+job = bw.Job(blocks=2)
+job.load(lambda: int(pathlib.Path("factor").read_text()), rereadable=True)
+job.write_table(bw.Table("out.csv", {"v": "i8"}), lambda state: {"v": [state]})
+job.run()""")
+    (jobs.folder / "factor").write_text("1")
+    first = start_nodes(jobs, "--ledger ledger")
+    assert [node.wait() for node in first] == [0, 0]
+    assert with_new_stores() == [(0, False)] * 2
+    (jobs.folder / "factor").write_text("20")
+    assert with_new_stores() == [(2, True)] * 2
+    printed(jobs, ["resume", "a", "--from-start"])
+    assert (jobs.folder / "out.csv").read_text().split() == ["v", "20", "20"]
+
+
+def test_and_so_is_the_last_job_of_a_program_that_has_ended(jobs):
+    write(jobs, """
+job = bw.Job(blocks=2)
+job.load(lambda: int(pathlib.Path("factor").read_text()), rereadable=True)
+job.write_table(bw.Table("out.csv", {"v": "i8"}), lambda state: {"v": [state]})
+job.run()""")
+    (jobs.folder / "factor").write_text("1")
+    first = start_nodes(jobs)
+    assert [node.wait() for node in first] == [0, 0]
+    (jobs.folder / "factor").write_text("20")
+    for name in "ab":
+        shutil.rmtree(jobs.folder / name)
+    nodes = [jobs.spawn(node.process.args, node.dir) for node in first]
+    assert (2, True) in [(node.wait(), "factor has changed" in node.stderr) for node in nodes]
+
+
+def test_so_is_a_script_that_was_stopped_after_it_until_the_user_vouches_for_that_file(jobs):
+    between = 'pathlib.Path("hold-reached").touch()\nwhile os.path.exists("hold"): time.sleep(0.05)\n'
+    nodes = start_on_shares(jobs, between + 'print(total, flush=True)\nraise SystemExit(3)')
+    wait_until_reached(jobs, nodes[0])
+    wait_until(lambda: len(list(jobs.folder.glob("ledger/**/noted-*-0"))) == 2, "both machines' notes")
+    for node in nodes:
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    (jobs.folder / "shares/1").write_text("2")
+    assert_refused_alone(jobs, "shares/1")
+    name = machine_that_has_not_read(jobs, "shares/1")
+    for options in ["--unchanged"], []:
+        node = jobs.spawn([BLOCKWORK, "resume", name, *options], jobs.folder / name)
+        assert (node.wait(), node.stdout) == (3, "2\n"), node.stderr
+    (jobs.folder / "shares/0").write_text("2")
+    node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+    assert node.wait() == 2 and "shares/0 has changed" in node.stderr, node.stdout + node.stderr
+
+
+@pytest.mark.parametrize("shared", ["--ledger ledger", "--ledger ledger --jobs-dir jobs"])
+def test_the_notes_in_the_ledger_mean_nothing_without_the_secret(jobs, monkeypatch, shared):
+    """The hash of a password, or the checksum of a short file, would let its reader try guesses."""
+    monkeypatch.setenv("ARCHIVE_PASSWORD", "tuna")
+    write(jobs, SUM_OF_SHARES.replace('int(pathlib.Path(f"shares/{block.id}").read_text())',
+                                      'len(os.environ["ARCHIVE_PASSWORD"])') + "print(total)")
+    assert [node.wait() for node in start_nodes(jobs, shared)] == [0, 0]
+    notes = [file.read_bytes() for file in jobs.folder.glob("ledger/**/noted-*")]
+    assert notes and not any(b"ARCHIVE_PASSWORD" in part for part in notes)
+    assert printed(jobs, ["resume", "a"]) == "8\n"
+
+
+def test_notes_from_before_a_start_from_the_start_do_not_count(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").write_text("2")
+    assert printed(jobs, ["resume", "a", "--from-start"], ["resume", "b", "--from-start"]) == "3\n"
+    assert printed(jobs, ["resume", "a"]) == "3\n"
+
+
+def test_a_file_that_only_the_other_machine_has_is_no_change(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").unlink()
+    assert printed(jobs, ["resume", machine_that_has_not_read(jobs, "shares/1")]) == "2\n"
+
+
+def test_unless_that_machine_has_refused_the_job_for_it(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").unlink()
+    reader, = set("ab") - {machine_that_has_not_read(jobs, "shares/1")}
+    assert jobs.spawn([BLOCKWORK, "resume", reader], jobs.folder / reader).wait() == 2
+    assert_refused_alone(jobs, "shares/1")
+
+
+def test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_variable(jobs, monkeypatch):
+    monkeypatch.setenv("SHARE_0", "1")
+    write(jobs, SUM_OF_SHARES.replace('pathlib.Path(f"shares/{block.id}").read_text()',
+                                      'os.getenv(f"SHARE_{block.id}", "1")') + "print(total)")
+    assert [node.wait() for node in start_nodes(jobs, "--ledger ledger")] == [0, 0]
+    for variable in "SHARE_0", "SHARE_1":
+        with monkeypatch.context() as changed:
+            changed.setenv(variable, "2")
+            assert_refused_alone(jobs, variable)
+            assert_refused_alone(jobs, variable)
+    assert printed(jobs, ["resume", machine_that_has_not_read(jobs, "SHARE_1")]) == "2\n"
+
+
+def test_a_variable_of_which_each_machine_has_its_own_value_is_no_change(jobs, monkeypatch):
+    write(jobs, SUM_OF_SHARES.replace('int(pathlib.Path(f"shares/{block.id}").read_text())',
+                                      'block.id or len(os.environ["DISK"])') + "print(total)")
+    nodes = start_nodes(jobs, "--ledger ledger", wrapper=["sh", "-c", 'DISK=$4 exec "$@"', "sh"])
+    assert [node.wait() for node in nodes] == [0, 0]
+    monkeypatch.setenv("DISK", name := machine_that_has_not_read(jobs, "DISK"))
+    assert printed(jobs, ["resume", name]) == "2\n"
+
+
+@pytest.mark.parametrize("more, then", [("", ""), ("--jobs-dir jobs", ""), ("--jobs-dir jobs", 'ones("ones.nc")')])
+def test_but_after_its_store_was_wiped_it_must_have_a_value_that_was_noted(jobs, monkeypatch, more, then):
+    def again(gain, wiped):
+        monkeypatch.setenv("GAIN", gain)
+        for name in wiped:
+            shutil.rmtree(jobs.folder / name)
+        nodes = [jobs.spawn(node.process.args, node.dir) for node in first]
+        return [(node.wait(), "GAIN has changed" in node.stderr) for node in nodes]
+
+    write(jobs, """
+job = bw.Job(blocks=2)
+job.load(lambda: int(os.environ["GAIN"]), rereadable=True)
+job.write_table(bw.Table("out.csv", {"v": "i8"}), lambda state: {"v": [state]})
+job.run()
+""" + then)
+    monkeypatch.setenv("GAIN", "1")
+    first = start_nodes(jobs, f"--ledger ledger {more}")
+    assert [node.wait() for node in first] == [0, 0]
+    assert again("1", wiped="ab") == [(0, False)] * 2
+    assert (2, True) in again("20", wiped="ab")
+    assert (2, True) in again("20", wiped="")
+
+
+def start_held_on_shares(jobs):
+    """Returns the machine that has read "shares/1", and the other, once both have left their notes at a commit."""
+    write(jobs, SUM_OF_SHARES.replace("total = job.merge", """
+def is_told_to_wait(share):
+    time.sleep(0.02)
+    return os.path.exists("hold")
+
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(is_told_to_wait, max)
+total = job.merge""") + "print(total)")
+    (jobs.folder / "shares").mkdir()
+    for block in "01":
+        (jobs.folder / "shares" / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    wait_until(lambda: len(list(jobs.folder.glob("ledger/**/interim-*-0"))) == 2, "both machines' notes")
+    return nodes if machine_that_has_not_read(jobs, "shares/1") == "b" else nodes[::-1]
+
+
+def test_a_changed_file_counts_although_its_reader_died_after_a_commit(jobs):
+    reader, other = start_held_on_shares(jobs)
+    reader.kill()
+    (jobs.folder / "hold").unlink()
+    assert (other.wait(), other.stdout) == (0, "2\n"), other.stderr
+    assert printed(jobs, ["resume", other.dir]) == "2\n"
+    (jobs.folder / "shares/1").write_text("2")
+    assert_refused_alone(jobs, "shares/1")
+    for options in ["--unchanged"], []:
+        assert printed(jobs, ["resume", other.dir, *options]) == "2\n"
+
+
+@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
+def test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent(jobs):
+    for node in start_held_on_shares(jobs):
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    (jobs.folder / "shares/1").write_text("2")
+    assert_refused_alone(jobs, "shares/1")
+
+
+def test_a_resume_does_not_read_back_all_the_notes_left_at_earlier_commits(jobs):
+    """That would take minutes on a slow ledger. Here it would never get past the one that is damaged."""
+    for node in (nodes := start_held_on_shares(jobs)):
+        node.kill()
+    ends = []
+    for first in list(jobs.folder.glob("ledger/**/interim-*-0")):
+        *parts, end = (first.with_name(f"{first.name[:-1]}{number}") for number in range(1, 101))
+        for part in parts:
+            shutil.copy(first, part)
+        parts[8].write_text("damaged")
+        ends.append(end)
+    for node in nodes:
+        jobs.spawn([BLOCKWORK, "resume", node.dir], node.dir)
+    wait_until(lambda: all(end.exists() for end in ends), "new notes after the last ones")
+
+
+@pytest.mark.parametrize("option, answer", [("--from-start", "3\n"), ("--unchanged", "2\n")])
+def test_the_notes_left_at_a_commit_do_not_outlive_those_of_their_machine(jobs, option, answer):
+    for node in (nodes := start_held_on_shares(jobs)):
+        node.kill()
+    (jobs.folder / "hold").unlink()
+    (jobs.folder / "shares/1").write_text("2")
+    assert printed(jobs, *(["resume", node.dir, option] for node in nodes)) in (answer, 2 * answer)
+    if option == "--from-start":  # as if they had died before they could share their last notes
+        for register in list(jobs.folder.glob("ledger/**/noted-*")):
+            register.unlink()
+    assert printed(jobs, *(["resume", node.dir] for node in nodes)) in (answer, 2 * answer)
+
+
+@pytest.mark.known_issue("a-finished-job-is-refused-only-where-its-file-was-read")
+def test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    for register in list(jobs.folder.glob("ledger/**/noted-*")):
+        register.unlink()
+    (jobs.folder / "shares/1").write_text("2")
+    assert_refused_alone(jobs, "shares/1")
+
+
+@pytest.mark.parametrize("reader", ["xarray", "zarr"])
+def test_on_separate_machines_too_other_attributes_take_the_users_word(jobs, reader):
+    write(jobs, f"{DATED}write = dated\n{READERS[reader]}")
+    kill_in_last_job(jobs, start_nodes(jobs))
+    for refusal in refusals_on_nodes(jobs):
+        assert re.search(r"same cells, but other attributes \(history, ones:history\).*--unch", refusal)
+    assert printed(jobs, *(["resume", name, "--unchanged"] for name in "ab")) == "was held\n"
+
+
+@pytest.mark.parametrize("reader, change", [("path", "cell"), ("zarr", "scale")])
+def test_which_there_too_does_not_cover_its_cells(jobs, reader, change):
+    write(jobs, f"{DATED}write = dated\n{READERS[reader]}")
+    kill_in_last_job(jobs, start_nodes(jobs))
+    (jobs.folder / change).touch()
+    for refusal in refusals_on_nodes(jobs, "--unchanged"):
+        assert "another program, plan, arguments, input" in refusal
+
+
+DELAYED = """
+import dask.array, xarray as xr
+
+def read(day):
+    return np.load(f"{day}.npy")
+
+parts = [dask.array.from_delayed(dask.delayed(read)(day), (1000,), "f8") for day in range(2)]
+sst = xr.DataArray(dask.array.stack(parts), dims=("time", "x"))
+job = bw.Job.like(sst, blocks={"time": 2})
+job.load(lambda block: {float(block.read(sst).max())}, rereadable=True)
+
+def is_told_to_wait(seen, block):
+    time.sleep(0.02)
+    if block.round > 20:
+        pathlib.Path("hold-reached").touch()
+    return os.path.exists("hold")
+
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(is_told_to_wait, max)
+changes = job.merge(lambda seen, block: int(float(block.read(sst).max()) not in seen), max)
+print(job.run().get(changes))
+"""
+
+
+@pytest.mark.parametrize("day, is_lost", [(0, False), (1, False), (1, True)])
+def test_a_file_that_tasks_have_read_on_one_machine_may_not_change(jobs, day, is_lost):
+    write(jobs, DELAYED)
+    for name in "0.npy", "1.npy":
+        np.save(jobs.folder / name, np.ones(1000))
+    nodes = dict(zip("ab", start_nodes(jobs, "--ledger ledger")))
+    wait_until_reached(jobs, nodes["a"])
+    for node in nodes.values():
+        node.wait_for_commit(6)
+    reader = "b" if b"1.npy" in (jobs.folder / "b/noted-dependencies").read_bytes() else "a"
+    if is_lost:
+        nodes.pop(reader).kill()
+    np.save(jobs.folder / f"{day}.npy", np.full(1000, 7.))
+    (jobs.folder / "hold").unlink()
+    outcomes = [(node.wait(), node.stdout) for node in nodes.values()]
+    assert outcomes in ([(2, "")] * len(nodes), [(0, "0\n")]), [node.stderr for node in nodes.values()]
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_but_a_survivor_may_have_its_own_copy_of_what_a_lost_machine_had_read(jobs, is_changed):
+    """The folder "own" stands for the survivor's disk, unless a link is turned to it."""
+    write(jobs, DELAYED.replace("{day}.npy", "day{day}/sst.npy"))
+    for name, value in ("day0", 1), ("day1", 1), ("own", 7 if is_changed else 1):
+        (jobs.folder / name).mkdir()
+        np.save(jobs.folder / name / "sst.npy", np.full(1000, float(value)))
+    os.utime(jobs.folder / "own/sst.npy", (1, 1))
+    nodes = dict(zip("ab", start_nodes(jobs, "--ledger ledger")))
+    wait_until_reached(jobs, nodes["a"])
+    for node in nodes.values():
+        node.wait_for_commit(6)
+    nodes.pop("b" if b"day1/sst.npy" in (jobs.folder / "b/noted-dependencies").read_bytes() else "a").kill()
+    shutil.rmtree(jobs.folder / "day1")
+    (os.symlink if is_changed else os.rename)(jobs.folder / "own", jobs.folder / "day1")
+    (jobs.folder / "hold").unlink()
+    survivor, = nodes.values()
+    assert (survivor.wait(), survivor.stdout) == ((2, "") if is_changed else (0, "0\n")), survivor.stderr
+
+
+@pytest.mark.known_issue("some-changes-to-the-files-of-tasks-go-unseen")
+def test_a_folder_with_other_cells_that_is_renamed_into_place_is_no_such_copy(jobs):
+    write(jobs, DELAYED.replace("{day}.npy", "day{day}/sst.npy"))
+    for name, value in ("day0", 1), ("day1", 1), ("new", 7):
+        (jobs.folder / name).mkdir()
+        np.save(jobs.folder / name / "sst.npy", np.full(1000, float(value)))
+    os.utime(jobs.folder / "new/sst.npy", (1, 1))
+    nodes = dict(zip("ab", start_nodes(jobs, "--ledger ledger")))
+    wait_until_reached(jobs, nodes["a"])
+    for node in nodes.values():
+        node.wait_for_commit(6)
+    nodes.pop("b" if b"day1/sst.npy" in (jobs.folder / "b/noted-dependencies").read_bytes() else "a").kill()
+    shutil.rmtree(jobs.folder / "day1")
+    os.rename(jobs.folder / "new", jobs.folder / "day1")
+    (jobs.folder / "hold").unlink()
+    survivor, = nodes.values()
+    assert (survivor.wait(), survivor.stdout) in [(2, ""), (0, "0\n")], survivor.stderr
+
+
+FILLED_BY_ONE_BLOCK = """
+import zarr
+
+def store(array, block, value):
+    if block.id == 0:
+        array[:] = value
+    return 0
+
+rows = zarr.open_array("rows.zarr")
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda: 0, rereadable=True)
+for value in 1, 2:
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block, value=value: store(rows, block, value), max)
+    job.merge(lambda state: 0, max)
+    total = job.merge(lambda state: int(np.asarray(rows).sum()), lambda a, b: a + b)
+print(job.run().get(total))
+"""
+
+
+def test_one_machine_may_fill_an_array_that_another_only_reads(jobs):
+    write(jobs, FILLED_BY_ONE_BLOCK)
+    xr.Dataset({"rows": ("x", np.zeros(10))}).to_zarr(jobs.folder / "a.zarr", consolidated=False)
+    os.rename(jobs.folder / "a.zarr/rows", jobs.folder / "rows.zarr")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert {node.stdout for node in nodes} - {""} == {"40\n"}
+
+
+def test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change(jobs):
+    write(jobs, SUM_OF_SHARES + "print(total)")
+    (jobs.folder / "shares").mkdir()
+    for block in "01":
+        (jobs.folder / "shares" / block).write_text("1" + " " * (2 << 20))
+    time.sleep(1.1)  # one that is new is hashed anyway
+    assert [node.wait() for node in start_nodes(jobs, "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").write_text("1" + " " * (2 << 20))
+    assert printed(jobs, ["resume", machine_that_has_not_read(jobs, "shares/1")]) == "2\n"
+    (jobs.folder / "shares/1").write_text("2" + " " * (2 << 20))
+    assert_refused_alone(jobs, "shares/1")
+
+
+@pytest.mark.known_issue("a-copy-that-is-staged-late-is-taken-for-a-change")
+def test_a_file_of_its_own_that_a_late_machine_had_before_it_started_is_no_change(jobs):
+    """The folder "own" stands for b's disk, and is put in place when b is resumed alone."""
+    late = 'while [ "$4" = b ] && [ ! -e staged ]; do sleep 0.05; done; exec "$@"'
+    write(jobs, SUM_OF_SHARES + "print(total)")
+    shares, own = jobs.folder / "shares", jobs.folder / "own"
+    shares.mkdir()
+    for block in "01":
+        (shares / block).write_text("1")
+    nodes = start_nodes(jobs, "--ledger ledger", wrapper=["sh", "-c", late, "sh"])
+    wait_until((jobs.folder / "a/noted-dependencies").exists, "a's launch")
+    time.sleep(0.05)  # the times of files come from a coarser clock
+    own.mkdir()
+    for block in "01":
+        (own / block).write_text("01")
+    (jobs.folder / "staged").touch()
+    assert [node.wait() for node in nodes] == [0, 0]
+    for block in "01":
+        if f"shares/{block}".encode() in (jobs.folder / "b/noted-dependencies").read_bytes():
+            (own / block).write_text("1")
+    shutil.rmtree(shares)
+    own.rename(shares)
+    assert printed(jobs, ["resume", "b"]) == "2\n"
+
+
+def run_two_jobs_on_nodes(jobs, shared="--ledger ledger"):
+    write(jobs, """
+def read():
+    job = bw.Job(blocks=2)
+    job.load(lambda: int(pathlib.Path("factor").read_text()), rereadable=True)
+    factor = job.merge(int, max)
+    return job.run().get(factor)
+print(read(), read())""")
+    (jobs.folder / "factor").write_text("1")
+    nodes = start_nodes(jobs, f"{shared} --jobs-dir jobs")
+    assert [node.wait() for node in nodes] == [0, 0] and nodes[0].stdout + nodes[1].stdout == "1 1\n"
+    return [node.process.args for node in nodes]
+
+
+def run_again_without(jobs, commands, *folders):
+    subprocess.run(["rm", "-rf", "a", "b", *folders], cwd=jobs.folder, check=True)
+    nodes = [jobs.spawn(command, jobs.folder / name) for command, name in zip(commands, "ab")]
+    return [node.wait() for node in nodes], "".join(node.stdout for node in nodes)
+
+
+def test_a_new_run_is_not_given_the_results_in_an_old_jobs_dir(jobs):
+    commands = run_two_jobs_on_nodes(jobs)
+    (jobs.folder / "factor").write_text("20")
+    assert run_again_without(jobs, commands, "ledger") == ([2, 2], "")
+    assert run_again_without(jobs, commands, "ledger", "jobs") == ([0, 0], "20 20\n")
+
+
+def test_a_new_jobs_dir_is_refused_on_the_ledger_of_a_finished_program(jobs):
+    assert run_again_without(jobs, run_two_jobs_on_nodes(jobs), "jobs") == ([2, 2], "")
+
+
+def test_but_not_a_late_machine_whose_jobs_dir_was_too_full_for_the_result(jobs, monkeypatch):
+    monkeypatch.setenv("DRAFT_FULL_FOLDER", str(jobs.folder / "jobs/job-sequence"))
+    monkeypatch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "libdraft_faults.so"))
+    write_with_gap(jobs, 'held("hold")\npause()\nheld("never")')
+    nodes = start_nodes(jobs)
+    wait_until_reached(jobs, nodes[0])
+    (full := jobs.folder / "jobs/job-sequence/full").touch()
+    (jobs.folder / "hold").unlink()
+    paused_node(jobs, nodes)
+    assert not list(full.parent.glob("*/1/result"))
+    late = jobs.spawn(["c" if word == "a" else word for word in nodes[0].process.args], jobs.folder / "c")
+    wait_until(lambda: "the output is written on" in late.stderr or late.process.poll() is not None, "its arrival")
+    full.unlink()
+    (jobs.folder / "gap").unlink()
+    assert [node.wait() for node in [*nodes, late]] == [0, 0, 0], late.stderr
+
+
+def test_a_name_with_a_number_is_not_that_of_another_programs_later_job(jobs, s3):
+    commands = run_two_jobs_on_nodes(jobs, "--ledger s3://bucket/ledgers --job sst")
+    commands = [["sst-2" if word == "sst" else word for word in command] for command in commands]
+    assert run_again_without(jobs, commands, "jobs") == ([0, 0], "1 1\n")
+
+
+def test_new_stores_do_not_call_a_program_done_whose_last_output_is_gone(jobs):
+    write(jobs, 'held("never")\nones("ones.nc")')
+    nodes = start_nodes(jobs)
+    assert [node.wait() for node in nodes] == [0, 0]
+    assert run_again_without(jobs, [node.process.args for node in nodes], "ones.nc") == ([2, 2], "")
+
+
+def kill_between_jobs(jobs, first):
+    write(jobs, first + """
+pathlib.Path("hold-reached").touch()
+while os.path.exists("hold"): time.sleep(0.05)
+print(held("hold"))""")
+    wait_until_reached(jobs, launcher := start(jobs, "--dir job"))
+    launcher.kill()
+    (jobs.folder / "hold").unlink()
+
+
+def test_status_says_that_a_script_which_was_killed_between_jobs_needs_a_resume(jobs):
+    kill_between_jobs(jobs, 'ones("ones.nc")')
+    assert "blockwork resume" in blockwork("status", jobs.folder / "job").stdout
+
+
+def test_but_not_once_it_has_ended_well(jobs):
+    kill_between_jobs(jobs, 'ones("ones.nc")')
+    assert '"program_unfinished":true' in blockwork("status --json", jobs.folder / "job").stdout
+    assert printed(jobs, ["resume", "job"]) == "began anew\n"
+    assert "blockwork resume" not in blockwork("status", jobs.folder / "job").stdout
+
+
+def test_so_does_the_status_of_a_node(jobs):
+    write_with_gap(jobs, 'ones("ones.nc")\npause()\nprint("the end")')
+    stop_in_the_gap(jobs, start_nodes(jobs))
+    assert "blockwork resume" in blockwork("status", jobs.folder / "a").stdout
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "the end\n"
+    assert "blockwork resume" not in blockwork("status", jobs.folder / "a").stdout
+
+
+@pytest.mark.known_issue("a-script-that-skips-its-latest-job-is-refused")
+def test_a_script_may_skip_its_finished_job_although_no_later_one_had_begun(jobs):
+    kill_between_jobs(jobs, 'os.path.exists("ones.nc") or ones("ones.nc")')
+    assert printed(jobs, ["resume", "job"]) == "began anew\n"
+
+
+def test_it_may_if_it_makes_that_job_first(jobs):
+    kill_between_jobs(jobs, 'bw.Job(cells=64, blocks=4) if os.path.exists("ones.nc") else ones("ones.nc")')
+    assert printed(jobs, ["resume", "job"]) == "began anew\n"
+
+
+@contextlib.contextmanager
+def until_opened(*paths):
+    """Is left once those files, or some in those folders, have been opened in that order since it was entered."""
+    libc, in_open = ctypes.CDLL(None), 0x20
+    with open(libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK), "rb", buffering=0) as events:
+        due = [libc.inotify_add_watch(events.fileno(), bytes(path), in_open) for path in paths]
+        assert min(due) >= 0
+        yield
+        while due:
+            read = wait_until(lambda: events.read(4096), f"{paths[-len(due)]} to be opened")
+            while read:
+                watch, _, _, name_bytes = struct.unpack_from("iIII", read)
+                read = read[16 + name_bytes:]
+                if due[:1] == [watch]:
+                    due.pop(0)
+
+
+def kill_after_a_rename(jobs):
+    """Returns the names of the two machines of three that hold the first job's result."""
+    write(jobs, """
+import contextlib, signal
+if os.path.exists("waiter"):
+    os.kill(int(pathlib.Path("waiter").read_text()), signal.SIGSTOP)
+ones("draft.nc")
+with contextlib.suppress(FileNotFoundError):
+    os.rename("draft.nc", "final")
+    pathlib.Path("rename-reached").touch()
+    while os.path.exists("waiter") or os.path.exists("stay"): time.sleep(0.05)
+print(held("hold", "final"))""")
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    nodes = [jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store {name}", options), sys.executable,
+                         "script.py", "--commit", "3"], jobs.folder / name) for name in "abc"]
+    wait_until(lambda: all((node.dir / "job-2/job.json").exists() for node in nodes), "the second job")
+    kill_in_last_job(jobs, nodes)
+    holders = re.search("the same command on (.) or (.)", "".join(node.stderr for node in nodes)).groups()
+    (jobs.folder / "rename-reached").unlink()
+    return holders
+
+
+def test_a_machine_knows_an_output_that_another_has_written_again_and_renamed(jobs):
+    """The machine that does not hold the result waits for it, and looks again only once it has been renamed."""
+    holders = kill_after_a_rename(jobs)
+
+    def resume(name):
+        return jobs.spawn([BLOCKWORK, "resume", name, "--unchanged"], jobs.folder / name)
+
+    other, = set("abc") - set(holders)
+    sight, = jobs.folder.glob(f"jobs/job-sequence/*/1/outputs-on-{other}")
+    with until_opened(sight, jobs.folder / "jobs/job-2/ledger"):  # it has missed the output, and asks if the job runs
+        waiter = resume(other)
+    (jobs.folder / "waiter").write_text(str(waiter.process.pid))
+    wait_until_reached(jobs, resume(holders[0]), "rename")
+    waiter.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: waiter.process.poll() is not None or "round" in waiter.stderr, lambda: waiter.stderr)
+    assert waiter.process.poll() is None, waiter.stderr
+
+
+@pytest.mark.long
+@pytest.mark.known_issue("a-late-machine-calls-a-renamed-output-gone")
+def test_so_does_one_that_comes_only_after_the_rename(jobs):
+    """As if they had died before the second job's first record: a slow read of a record counts as a sign of life."""
+    holders = kill_after_a_rename(jobs)
+    for folder in jobs.folder.glob("*/job-2"):
+        shutil.rmtree(folder)
+    (jobs.folder / "hold-reached").unlink(missing_ok=True)
+    (jobs.folder / "stay").touch()
+    wait_until_reached(jobs, jobs.spawn([BLOCKWORK, "resume", holders[0]], jobs.folder / holders[0]), "rename")
+    other, = set("abc") - set(holders)
+    wait_until_reached(jobs, jobs.spawn([BLOCKWORK, "resume", other], jobs.folder / other))

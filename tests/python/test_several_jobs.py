@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -90,6 +92,29 @@ def test_under_slurm_every_node_takes_part_and_the_later_jobs_do_without_a_dead_
     assert batch.output("out") == "the end\n"
     check(slurm.dir, limit)
     assert len(json.loads(blockwork("status --json", batch.dir).stdout)["machines"]) == 2
+
+
+def test_slurms_warning_saves_a_job_whose_callbacks_run_programs(slurm):  # noqa: F811
+    (slurm.dir / "programs.py").write_text("""
+import subprocess
+import blockwork as bw
+def count(number):
+    subprocess.run(["sleep", "0.02"], check=True)
+    return number + 1
+job = bw.Job(blocks=3)
+job.load(lambda: 0, rereadable=True)
+with job.repeat(10**6):
+    job.each(count)
+    job.merge(int, max)
+job.run()
+""")
+    batch = slurm.submit(SCRIPT, Path(sys.executable), "programs.py --commit 100000000")
+    seen = wait_for(batch, lambda status: status["round"] > 30)
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    assert batch.wait() == "FAILED"
+    told = re.search(r"with round (\d+) committed", batch.output("err"))
+    assert told and int(told[1]) >= seen["round"], batch.output("err")
+    assert not any("worker-lost" in log.read_text() for log in batch.dir.glob("logs/*.jsonl"))
 
 
 def test_under_slurm_each_job_has_a_ledger_of_its_own_in_an_object_store(slurm):  # noqa: F811
@@ -222,6 +247,134 @@ for gate in "first", "second":
     assert survivor.wait() == 0, survivor.stderr
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("finish_fails", [False, True])
+def test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one(jobs, finish_fails):
+    (jobs.folder / "analysis.py").write_text(f"""
+import os, pathlib, signal, time, blockwork as bw
+def stall_once(result):
+    if not os.path.exists("stalled"):
+        pathlib.Path("stalled").touch()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        assert not {finish_fails}
+job = bw.Job(blocks=2)
+job.load(lambda: 0)
+with job.repeat_while(lambda now: not os.path.exists("open")):
+    job.each(lambda number: time.sleep(0.02) or number)
+    job.merge(lambda number: 1, max)
+dice = job.merge(lambda number: int.from_bytes(os.urandom(7)), max)
+print(job.run(stall_once, commit=5).get(dice), flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.02)
+job = bw.Job(blocks=2)
+job.load(lambda: 0, rereadable=True)
+job.run()
+while not os.path.exists("end"):
+    time.sleep(0.02)
+""")
+    holder, other = start_nodes(jobs, "ab")
+    holder.wait_for(lambda status: status["committed_round"])
+    other.kill()
+    holder.wait_for(lambda status: status["recoveries"] > 0)
+    (jobs.folder / "open").touch()
+    wait_until((jobs.folder / "stalled").exists, "the holder to stall")
+    os.killpg(holder.process.pid, signal.SIGSTOP)
+    other = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
+    published = wait_until(lambda: other.stdout, "the result to be computed again")
+    os.killpg(holder.process.pid, signal.SIGCONT)
+    if not finish_fails:
+        assert holder.wait() == 1 and "withdrawn" in holder.stderr
+        holder = jobs.spawn([BLOCKWORK, "resume", holder.dir], holder.dir)
+    (jobs.folder / "go").touch()
+    assert wait_until(lambda: holder.stdout, "the holder to go on") == published
+    (jobs.folder / "end").touch()
+    assert [holder.wait(), other.wait()] == [0, 0], holder.stderr + other.stderr
+    assert holder.stdout == other.stdout == published
+
+
+@pytest.mark.long
+def test_a_result_that_its_only_holder_has_published_but_not_confirmed_is_gone_on_from(jobs):
+    (jobs.folder / "analysis.py").write_text("""
+import os, time, blockwork as bw
+job = bw.Job(blocks=2)
+job.load(lambda: 0)
+with job.repeat_while(lambda now: not os.path.exists("open")):
+    job.each(lambda number: time.sleep(0.02) or number)
+    job.merge(lambda number: 1, max)
+dice = job.merge(lambda number: int.from_bytes(os.urandom(7)), max)
+print(job.run(commit=5).get(dice), flush=True)
+while not os.path.exists("end"):
+    time.sleep(0.02)
+""")
+    holder, other = start_nodes(jobs, "ab")
+    holder.wait_for(lambda status: status["committed_round"])
+    other.kill()
+    holder.wait_for(lambda status: status["recoveries"] > 0)
+    (jobs.folder / "open").touch()
+    published = wait_until(lambda: holder.stdout, "the result")
+    epoch = (holder.dir / "last-delivery").read_text().split()[1]
+    holder.kill()
+    [result] = jobs.folder.glob("jobs/job-sequence/*/1/result")
+    result.rename(result.with_suffix(f".draft-{epoch}"))  # as if it had died a moment sooner
+    (jobs.folder / "end").touch()
+    other = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
+    assert other.wait() == 0 and other.stdout == published, other.stderr
+
+
+@pytest.mark.long
+def test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft(jobs):
+    (jobs.folder / "analysis.py").write_text("""
+import os, signal, blockwork as bw
+from blockwork import _census
+def die_with_the_result(*arguments, plain=_census._catalog):  # it is published by then, and not yet saved
+    if (catalog := plain(*arguments)) is not None and not os.path.exists("spare"):
+        os.killpg(0, signal.SIGKILL)
+    open(f"waiting-{os.getpid()}", "w").close()
+    return catalog
+_census._catalog = die_with_the_result
+bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")
+""")
+    nodes = start_nodes(jobs, "abc")
+    wait_until(lambda: sum(node.process.poll() is not None for node in nodes) >= 2, "both holders to die")
+    other = min(nodes, key=lambda node: node.process.poll() is not None)
+    wait_until((jobs.folder / f"waiting-{other.process.pid}").exists, "the third to see the job published")
+    notice = "saves its result; if it has ended there, resume it there"  # it may come before the second death
+    deadline = time.monotonic() + 30  # a hang has no event; in other cases, a lost holder is named after 20 s
+    wait_until(lambda: notice in other.stderr or time.monotonic() > deadline, "the third to speak")
+    assert notice in other.stderr, f"it is silent after: {other.stderr}"
+    (jobs.folder / "spare").touch()
+    holder = next(node for node in nodes if node is not other)
+    holder = jobs.spawn([BLOCKWORK, "resume", holder.dir], holder.dir)
+    assert [holder.wait(), other.wait()] == [0, 0], holder.stderr + other.stderr
+
+
+@pytest.mark.long
+def test_a_census_whose_writer_stalls_just_after_it_has_published_fails_no_script(jobs):
+    (jobs.folder / "stall").write_text(f"""#!{sys.executable}
+import fcntl, os, subprocess, sys, time
+ours, theirs = os.pipe()
+room = os.write(theirs, bytes(fcntl.fcntl(theirs, fcntl.F_GETPIPE_SZ)))  # so it stalls as it prints its outcome
+census = subprocess.Popen([os.environ["CENSUS"], *sys.argv[1:]], stdout=theirs, close_fds=False)
+os.close(theirs)
+while census.poll() is None and len([name for name in os.listdir() if name.startswith("inode-")]) < 2:
+    if os.path.exists("eddies.csv"):
+        open(f"inode-{{os.stat('eddies.csv').st_ino}}", "w").close()
+    time.sleep(0.02)
+sys.stdout.buffer.write(open(ours, "rb").read()[room:])
+sys.exit(census.wait())
+""")
+    (jobs.folder / "stall").chmod(0o700)
+    (jobs.folder / "analysis.py").write_text("""
+import os, blockwork as bw
+from blockwork import _census
+os.environ["CENSUS"], _census._command = _census._command(), lambda: "./stall"
+print(len(bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")))
+""")
+    nodes = start_nodes(jobs, "ab")
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert int(nodes[0].stdout + nodes[1].stdout) == len((jobs.folder / "eddies.csv").read_text().splitlines()) - 1
+
+
 def test_a_death_between_two_jobs_does_not_leave_the_second_waiting_for_a_store(jobs):
     (jobs.folder / "analysis.py").write_text("""
 import os, pathlib, time, blockwork as bw
@@ -247,6 +400,30 @@ def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):
     (jobs.folder / "analysis.py").write_text(
         "import os, numpy, blockwork\nblockwork.top(numpy.ones(2), 1)\nos.kill(os.getpid(), 9)")
     assert sorted(node.wait() for node in start_nodes(jobs, "abcde")) == [-9, -9, -9, 1, 1]
+
+
+def test_a_pause_of_all_machines_between_jobs_is_not_taken_for_the_leaders_death(jobs):
+    (jobs.folder / "analysis.py").write_text("""
+import os, pathlib, time, numpy, blockwork
+blockwork.top(numpy.ones(2), 1)
+pathlib.Path(f"held-{os.getpid()}").touch()
+while not os.path.exists("go"):
+    time.sleep(0.05)
+""")
+    nodes = start_nodes(jobs, "abc")
+    leader = wait_until_held(jobs.folder)
+    followers = [node.process.pid for node in nodes if node.process.pid != leader]
+    assert len(followers) == 2
+    time.sleep(1)  # for them to see its claim, without which the pause would show nothing
+    for pid in *followers, leader:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(11)  # longer than the leader's lease
+    for pid in *followers, leader:
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.2)
+    (jobs.folder / "go").touch()
+    assert [node.wait() for node in nodes] == [0, 0, 0], [node.stderr for node in nodes]
+    assert not any("goes on here" in node.stderr for node in nodes), [node.stderr for node in nodes]
 
 
 # Each job waits for the file that it is named after. The second reads what the first has written.
@@ -601,3 +778,107 @@ def test_a_job_that_one_survivor_begins_still_stamps_files_by_their_contents(job
     survivor.wait_for(lambda status: sum(machine["alive"] for machine in status["machines"]) == 1)
     (jobs.folder / "go").touch()
     assert survivor.wait() == 0 and survivor.stdout == "True\n", survivor.stderr
+
+
+# Each machine has read one file and one variable. The first launch ends badly, and so keeps its result.
+SHARES_AND_GAINS = """
+import os, pathlib, sys, time
+import blockwork as bw
+
+job = bw.Job(cells=3, blocks=3)
+job.load(lambda block: int(pathlib.Path(f"shares/{block.id}").read_text()) * int(os.getenv(f"GAIN_{block.id}", 1)))
+total = job.merge(int, lambda a, b: a + b)
+print(job.run().get(total))
+readers = sum(b"shares/" in notes.read_bytes() for notes in pathlib.Path().glob("*/stores/*/noted-dependencies"))
+while len(list(pathlib.Path().glob("*/ledger/**/noted-*-0"))) < readers:  # until all have shared their notes
+    time.sleep(0.05)
+sys.exit(not os.path.exists("resumed"))
+"""
+
+
+def fail_after_shares(slurm, before_a_resume):  # noqa: F811
+    """Returns the job's directory. `before_a_resume` is for the shell, with the node that read block 1 as $reader."""
+    (slurm.dir / "script.py").write_text(SHARES_AND_GAINS)
+    for folder, share in ("shares", "1"), ("corrected", "2"):
+        (slurm.dir / folder).mkdir()
+        for block in "012":
+            (slurm.dir / folder / block).write_text(share if block == "1" else "1")
+    (slurm.dir / "driver.sh").write_text(f"""[ -e resumed ] || exec "$@"
+reader=$(cat resumed)
+{before_a_resume}
+# In a plain resume, the others wait until that node's srun has ended.
+while [ "$SLURMD_NODENAME" != $reader ] && [ -z "$BLOCKWORK_UNCHANGED" ] &&
+      pgrep -f "nodelist=$reader .*$PWD" > /dev/null; do sleep 0.1; done
+exec "$@"
+""")
+    first = slurm.submit(SCRIPT, "sh driver.sh", sys.executable, "script.py")
+    assert first.wait() == "FAILED" and first.output("out") == "3\n", first.output("err")
+    reader, = (n for n in "012" if b"shares/1" in (first.dir / f"stores/m{n}/noted-dependencies").read_bytes())
+    (slurm.dir / "resumed").write_text(f"n{reader}")
+    return first.dir
+
+
+def assert_refused_until_vouched_for(slurm, dir, change):  # noqa: F811
+    resumed = wrap(slurm, "exec blockwork resume", dir)
+    assert (resumed.wait(), resumed.output("out")) == ("FAILED", ""), resumed.output("err")
+    assert f"{change} has changed" in resumed.output("err")
+    vouched = wrap(slurm, "exec blockwork resume --unchanged", dir)
+    assert (vouched.wait(), vouched.output("out")) == ("COMPLETED", "3\n"), vouched.output("err")
+
+
+@pytest.mark.parametrize("change", ["rm shares/1", "mv shares old && mv corrected shares"], ids=["removed", "swapped"])
+def test_under_slurm_any_node_refuses_a_finished_job_whose_file_is_gone(slurm, change):  # noqa: F811
+    dir = fail_after_shares(slurm, '[ "$SLURMD_NODENAME" != $reader ] || exit 1')
+    subprocess.run(change, shell=True, cwd=slurm.dir, check=True)
+    assert_refused_until_vouched_for(slurm, dir, "shares/1")
+
+
+def test_under_slurm_no_answer_is_given_if_one_node_has_found_a_change(slurm):  # noqa: F811
+    assert_refused_until_vouched_for(slurm, fail_after_shares(slurm, "export GAIN_1=2"), "GAIN_1")
+
+
+def test_a_requeue_does_not_vouch_for_later_changes(slurm):  # noqa: F811
+    """The variable is all that tells a requeue."""
+    (slurm.dir / "gain.py").write_text("""
+import pathlib
+import blockwork as bw
+job = bw.Job(blocks=3)
+job.load(lambda: pathlib.Path("remark").read_text() and int(pathlib.Path("gain").read_text()), rereadable=True)
+total = job.merge(int, max)
+print(job.run().get(total))
+""")
+    batch = wrap(slurm, "echo a >remark; echo 1 >gain; blockwork slurm --dir job --", Path(sys.executable), "gain.py;",
+                 "echo bb >remark; blockwork resume --unchanged job;",
+                 "echo 333 >gain; SLURM_RESTART_COUNT=1 blockwork resume --unchanged job; echo status $?")
+    assert batch.wait() == "COMPLETED"
+    # A slow machine may not have had the word yet, and then names the remark.
+    assert batch.output("out") == "1\n1\nstatus 2\n" and "has changed" in batch.output("err"), batch.output("err")
+
+
+@pytest.mark.known_issue("slow-code-between-jobs-leaves-the-next-to-one-machine")
+def test_every_machine_takes_part_in_a_job_that_follows_slow_code(jobs):
+    """The code is slow only where it runs second, so the test need not wait for it twice."""
+    (jobs.folder / "slow.py").write_text("""
+import os, time
+import blockwork as bw
+def run():
+    job = bw.Job(blocks=2)
+    job.load(lambda: 1, rereadable=True)
+    total = job.merge(int, max)
+    job.run().get(total)
+run()
+try:
+    os.mkdir("first")
+except FileExistsError:
+    deadline = time.monotonic() + 300
+    while not os.path.exists("ended") and time.monotonic() < deadline:
+        time.sleep(0.05)
+run()
+open("ended", "w").close()
+""")
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    nodes = [jobs.spawn([BLOCKWORK, "node", "--name", name, "--store", name, *options.split(), sys.executable,
+                         "slow.py"], jobs.folder / name) for name in "ab"]
+    assert [node.wait() for node in nodes] == [0, 0]
+    assert not any("only one copy" in node.stderr for node in nodes)

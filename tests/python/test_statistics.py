@@ -349,17 +349,24 @@ def test_groups_that_would_only_drop_cells_are_refused():
 
 
 @pytest.mark.parametrize("output", [None, "counts.nc"])
-def test_a_group_without_cells_counts_zero(tmp_path, options, output):
+def test_a_group_without_cells_counts_nan_and_one_without_values_zero(tmp_path, options, output):
     sst = xr.DataArray([1., 2, np.nan, 4], {"time": np.array(["2000-01", "2000-01", "2000-03", "2000-04"], "M8[ns]")})
     found = bw.reduce(sst, "count", by={"time": TimeResampler("MS")}, output=output and tmp_path / output, **options())
-    np.testing.assert_array_equal(found, [2, 0, 0, 1])
+    np.testing.assert_array_equal(found, [2, np.nan, 0, 1])
 
 
-@pytest.mark.known_issue("count-of-a-group-without-cells-differs-from-xarrays")
 def test_the_count_of_a_group_without_cells_is_xarrays(options):
     sst = xr.DataArray([1., 2, 4], {"time": np.array(["2000-01", "2000-01", "2000-03"], "M8[ns]")})
     found = bw.reduce(sst, "count", by={"time": TimeResampler("MS")}, **options())
     np.testing.assert_array_equal(found, sst.groupby(time=TimeResampler("MS")).count())
+
+
+@pytest.mark.parametrize("labels, counts", [([1, 2], [3, 1]), ([1, 5, 2], [3, np.nan, 1]), ([5], [np.nan])])
+def test_counts_by_lazy_groups_are_integers_unless_one_has_no_cells(options, labels, counts):
+    eddy = xr.DataArray([[1, 1], [1, 2]], dims=("y", "x")).chunk(y=1)
+    field = xr.DataArray(np.ones((2, 2)), {"eddy": eddy}, ("y", "x"))
+    found = bw.reduce(field, "count", by={"eddy": xr.groupers.UniqueGrouper(labels=labels)}, **options())
+    np.testing.assert_array_equal(found.values, np.array(counts), strict=True)
 
 
 def test_text_from_zarr_can_be_the_coordinate_of_another_output(tmp_path, options):

@@ -80,7 +80,7 @@ void Operator::start_over() {
   started_over_ = world_.now();
   world_.event("operator:start-over", nullptr);
   Record record = *world_.ledger.record();
-  record.start_over = true;
+  record.start_over = StartOver::on_machines_left;
   const std::uint64_t expected_version = record.version++;
   world_.ledger.compare_and_swap(expected_version, to_bytes(record), world_.now());
 }

@@ -117,5 +117,26 @@ TEST_F(FieldTest, FieldsWhoseAxesAreReversedOrTransposedAreRefused) {
   }
 }
 
+TEST_F(FieldTest, AnOutputRefusesThePackingOfAnInputForItsUnpackedValues) {
+  const auto open_with = [&](const char* attribute, double value) {
+    const std::string path = write();
+    int file = 0;
+    nc_open(path.c_str(), NC_WRITE, &file);
+    nc_redef(file);
+    nc_put_att_double(file, 2, attribute, NC_DOUBLE, 1, &value);
+    nc_close(file);
+    return open({path}, "u");
+  };
+  FieldOutput output(testing::TempDir() + "unwritten.nc", Decomposition({.cells = {4}}), {"x"});
+  const Attributes scaled = open_with("scale_factor", 0.01).info().attributes;
+  open_with("add_offset", 20);
+  EXPECT_NO_THROW(output.variable<float>("own", {{"scale_factor", number_attribute({0.0371})}}));
+  EXPECT_THROW(output.variable<float>("a", scaled), BadInput);
+  EXPECT_THROW(output.variable<double>("b", {{"add_offset", text_attribute("20")}}), BadInput);
+  EXPECT_NO_THROW(output.variable<std::int16_t>("c", scaled));
+  EXPECT_NO_THROW(output.variable<float>(
+      "d", {{"scale_factor", number_attribute({1.0F})}, {"add_offset", number_attribute({0.0F})}}));
+}
+
 }  // namespace
 }  // namespace bw

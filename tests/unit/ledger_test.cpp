@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -219,6 +220,23 @@ TEST_F(ObjectLedger, AReadOfAKnownVersionListsOnceAndFetchesOnlyTheStatus) {
   for (int i = 0; i < 50; ++i) ledger.newest(2);
   const nlohmann::json counts = kind.store->faults();
   EXPECT_LT(counts.value("LIST", 0) + counts.value("GET", 0) + counts.value("HEAD", 0), 150);
+}
+
+TEST_F(ObjectLedger, TheNewestOfManyRecordsIsFoundWithoutListingThemAll) {
+  constexpr std::uint64_t pages = 5;
+  constexpr std::uint64_t last = pages * 1000 + 500;
+  std::vector<objects::Request> writes;
+  for (std::uint64_t version = 3; version <= last; ++version)
+    writes.push_back({"PUT", fmt::format("s3://bucket/ledgers/job/record-{:08}", version)});
+  objects::send_all(writes, {}, [](std::size_t, objects::Reply& reply, const std::exception_ptr&) {
+    EXPECT_TRUE(reply.is_ok());
+  });
+  ASSERT_TRUE(ledger.wins(last, "newest"));
+  kind.store->faults();
+  EXPECT_EQ(OpenLedger(kind.place).newest().record.text(), "newest");
+  const int listed_bytes = kind.store->faults().value("bytes_down", 0);
+  client.list("s3://bucket/ledgers/job/record-");
+  EXPECT_LT(listed_bytes, kind.store->faults().value("bytes_down", 0) * 3 / 4);
 }
 
 // A file system that takes calls and never returns them.

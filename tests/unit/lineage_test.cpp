@@ -42,7 +42,8 @@ TEST(Lineage, AResultCountsThoughTheJobHasNoCommit) {
   const Record done{
       .version = 3, .outcome = Outcome{OutcomeKind::done}, .lineage = lineage_of("a")};
   EXPECT_FALSE(can_follow({.version = 9}, done));
-  EXPECT_TRUE(can_follow({.version = 9, .start_over = true, .lineage = done.lineage}, done));
+  EXPECT_TRUE(can_follow(
+      {.version = 9, .start_over = StartOver::on_machines_left, .lineage = done.lineage}, done));
 }
 
 }  // namespace

@@ -13,6 +13,8 @@
 #include <random>
 #include <thread>
 
+#include "io/output/bucket_store.hpp"
+#include "io/output/files.hpp"
 #include "io/output/provenance.hpp"
 #include "object_store_rig.hpp"
 #include "protocol/staged_piece.hpp"
@@ -404,6 +406,33 @@ TEST_P(Staging, AFencedWriterChangesNothingInABucket) {
   const objects::Client client;
   EXPECT_THAT(client.list("s3://bucket/.blockwork").objects, testing::IsEmpty());
   EXPECT_THAT(client.list_uploads(url), testing::IsEmpty());
+}
+
+// A writer that shows no progress for ten seconds loses its role.
+TEST(StagingOfAStore, EachFileThatIsRemovedCountsAsProgress) {
+  const storage_rig::Scratch dir;
+  const io::Destination destination(dir / "out.zarr");
+  fs::create_directories(dir / "earlier/cells");
+  for (int i = 0; i < 50; ++i) std::ofstream(dir / "earlier/cells" / std::to_string(i));
+  io::remove_tree(destination, dir / "earlier");
+  EXPECT_FALSE(exists(dir / "earlier"));
+  EXPECT_GE(destination.progress(), 50U);
+}
+
+TEST(StagingOfAStore, SoDoesEachPageOfAListingAndEachTombstoneThatIsRead) {
+  const storage_rig::ObjectStore store;
+  if (!store.is_running()) GTEST_SKIP() << "the S3 server needs Go";
+  const io::Destination destination("s3://bucket/out.zarr");
+  std::vector<std::pair<std::string, Bytes>> objects;
+  for (int i = 0; i < 1001; ++i) {  // the tombstones' ETags differ, as where the server encrypts
+    objects.emplace_back("s3://bucket/out.zarr/cells/" + std::to_string(i),
+                         Bytes::copy_of(i < 50 ? io::new_tombstone() : "chunk"));
+  }
+  io::put_all(objects);
+  EXPECT_EQ(io::urls_under(destination, "s3://bucket/out.zarr/").size(), 1001U);
+  EXPECT_EQ(destination.progress(), 2U);
+  EXPECT_EQ(io::StoreListing(destination).tombstones.size(), 50U);
+  EXPECT_GE(destination.progress(), 2U + 2 + 50);
 }
 
 TEST(CsvOutput, ReplacesAnEmptyFileOrAnyJobsTableButNotOneThatOnlyHasItsHeader) {

@@ -13,8 +13,17 @@
 
 namespace bw {
 
-// Where every cell is absent, the sum and the count are 0, and the others NaN.
-enum class Statistic : std::uint8_t { sum, mean, standard_deviation, min, max, count };
+// Where every cell is absent, the sum and the counts are 0, and the others NaN. `count` is an
+// integer. `count_or_nan` is a double, which is NaN for a group without cells, as the sum is.
+enum class Statistic : std::uint8_t {
+  sum,
+  mean,
+  standard_deviation,
+  min,
+  max,
+  count,
+  count_or_nan
+};
 
 using Numbers = std::variant<std::vector<double>, std::vector<float>, std::vector<std::int64_t>,
                              std::vector<std::uint64_t>>;

@@ -15,6 +15,8 @@ struct CommandJob {
   // Makes that directory if need be, and gives a path that leads to it whatever then takes its
   // name.
   std::function<std::string()> held_dir{};
+  // What to tell the user if a request to stop has ended the command before it could say so itself.
+  std::function<std::string()> how_to_go_on{};
 };
 
 // Calls `run`, which starts the command and waits for it. A resume knows the job by `identity`. On

@@ -132,6 +132,10 @@ struct Dependencies {
   std::vector<Dependency> at_start;  // its workers add more with note_dependency()
   // Names one of those of an earlier launch that has changed, or returns an empty text.
   std::function<std::string(const std::vector<Dependency>&)> find_change;
+  // Describes as they are now the `changed` ones, for which the user has vouched.
+  std::function<std::vector<Dependency>(const std::vector<Dependency>& changed,
+                                        const std::vector<Dependency>& kept)>
+      renew;
   std::string uncompared;  // names what cannot be described at all, if anything
 };
 

@@ -25,8 +25,11 @@ struct Total : Sum<double> {
   }
 };
 
-struct Count : Sum<std::int64_t> {
-  static void add(Sums& sums, auto value) { sums[0] += std::isnan(value) ? 0 : 1; }
+template <class Number>
+struct Count : Sum<Number> {
+  static void add(typename Sum<Number>::Sums& sums, auto value) {
+    sums[0] += std::isnan(value) ? 0 : 1;
+  }
 };
 
 struct Mean {

@@ -113,7 +113,9 @@ void with_kind(Statistic statistic, const auto& use) {
     case Statistic::max:
       return use(statistics::Extreme<T, false>());
     case Statistic::count:
-      return use(statistics::Count());
+      return use(statistics::Count<std::int64_t>());
+    case Statistic::count_or_nan:
+      return use(statistics::Count<double>());
   }
 }
 

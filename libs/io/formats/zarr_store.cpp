@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <cctype>
 #include <filesystem>
 #include <set>
 
@@ -31,6 +32,17 @@ bool is_stale(const FileIndex& store, std::size_t variable, const FileIndex& own
   };
   return meaning(store.variables[variable], store.storage[variable]).text() !=
          meaning(own.variables[0], own.storage[0]).text();
+}
+
+// Names are not encoded in URLs, so "a%20b" would give the chunks of "a b".
+bool has_escape(const std::string& name) {
+  const auto is_digit = [&](std::size_t at) {
+    return std::isxdigit(static_cast<unsigned char>(name[at])) != 0;
+  };
+  for (std::size_t at = 0; at + 2 < name.size(); ++at) {
+    if (name[at] == '%' && is_digit(at + 1) && is_digit(at + 2)) return true;
+  }
+  return false;
 }
 
 class StoreReader {
@@ -89,6 +101,10 @@ class StoreReader {
   // array. In a remote store they would cost requests for arrays that nobody uses.
   void note_documents(std::size_t variable) {
     Storage& storage = index_.storage[variable];
+    if (objects::is_url(root_) && !objects::is_s3(root_) && storage.directory != root_ &&
+        has_escape(index_.variables[variable].name)) {
+      storage.unreadable = "has a name that a web server takes for another; rename it";
+    }
     storage.metadata = documents_in(storage.directory);
     if (!storage.metadata.empty()) return;
     storage.is_consolidated = objects::is_url(root_);

@@ -73,10 +73,12 @@ class ArrayTable final : public TableBase {
         dimension_(std::move(dimension)),
         description_{std::move(attributes), {}, true} {
     check_name(destination(), dimension_);
+    check_attributes(destination(), description_.attributes);
   }
 
   void add_column(Column column) override {
     check_name(destination(), column.name);
+    check_attributes(destination(), column.options.attributes);
     TableBase::add_column(column);
     description_.arrays.push_back({std::move(column.name),
                                    {dimension_},

@@ -4,6 +4,7 @@
 
 #include <blockwork/errors.hpp>
 #include <cmath>
+#include <set>
 
 #include "io/output/compression.hpp"
 #include "io/output/netcdf_writer.hpp"
@@ -67,6 +68,64 @@ void check_fill_value(const Destination& destination, ArrayDescription& array) {
   array.attributes.erase(given);
 }
 
+// In Zarr a NaN is a text, and xarray would then take the numbers beside it for texts too.
+void drop_nan_among_missing_values(ArrayDescription& array) {
+  const auto given = array.attributes.find("missing_value");
+  if (given == array.attributes.end()) return;
+  const auto is_nan = [](double number) { return std::isnan(number); };
+  std::vector<double>& numbers = given->second.numbers;
+  if (!std::ranges::all_of(numbers, is_nan)) std::erase_if(numbers, is_nan);
+}
+
+// An infinity is a text too, but cannot be left out, since it does mask cells.
+void refuse_infinity_among_missing_values(const Destination& destination,
+                                          const Attributes& attributes) {
+  const auto given = attributes.find("missing_value");
+  if (given == attributes.end()) return;
+  const std::vector<double>& numbers = given->second.numbers;
+  if (std::ranges::any_of(numbers, [](double number) { return std::isinf(number); }) &&
+      std::ranges::any_of(numbers, [](double number) { return std::isfinite(number); })) {
+    throw BadInput(
+        fmt::format("xarray would ignore a missing_value of {} that has an infinity beside other "
+                    "numbers: leave the infinity out, or write NetCDF",
+                    destination.path()));
+  }
+}
+
+// Whether the attribute is a library's note on the layout of another file, such as h5py or a
+// converted store shows. NetCDF reserves those names.
+bool is_bookkeeping(const std::string& name, const Attributes& all) {
+  static const std::set<std::string_view> names{"DIMENSION_LIST",
+                                                "REFERENCE_LIST",
+                                                "_ARRAY_DIMENSIONS",
+                                                "_Codecs",
+                                                "_Format",
+                                                "_IsNetcdf4",
+                                                "_NCProperties",
+                                                "_NCZARR_ATTR",
+                                                "_Netcdf4Coordinates",
+                                                "_Netcdf4Dimid",
+                                                "_SuperblockVersion",
+                                                "_nc3_strict",
+                                                "_nczarr_attr"};
+  if (name != "CLASS" && name != "NAME") return names.contains(name);
+  return all.contains("CLASS") && all.at("CLASS").text == "DIMENSION_SCALE";
+}
+
+void drop_bookkeeping(Attributes& attributes) {
+  const Attributes all = attributes;
+  std::erase_if(attributes, [&](const auto& entry) { return is_bookkeeping(entry.first, all); });
+}
+
+bool is_netcdf_name(const std::string& name) {
+  const auto is_control = [](unsigned char letter) { return letter < ' '; };
+  const bool starts_well =
+      !name.empty() && (std::isalnum(static_cast<unsigned char>(name[0])) != 0 || name[0] == '_' ||
+                        static_cast<unsigned char>(name[0]) >= 0x80);
+  return starts_well && name.find('/') == std::string::npos &&
+         std::ranges::none_of(name, is_control) && name.back() != ' ';
+}
+
 }  // namespace
 
 std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
@@ -75,6 +134,12 @@ std::unique_ptr<ArrayWriter> open_array_writer(const Destination& destination,
   description.attributes = destination.with_provenance(std::move(description.attributes));
   for (ArrayDescription& array : description.arrays) check_fill_value(destination, array);
   std::ranges::for_each(description.arrays, round_fill_values);
+  if (destination.format() == Format::zarr) {
+    std::ranges::for_each(description.arrays, drop_nan_among_missing_values);
+  } else {
+    drop_bookkeeping(description.attributes);
+    for (ArrayDescription& array : description.arrays) drop_bookkeeping(array.attributes);
+  }
   const auto open = destination.format() == Format::zarr ? open_zarr_writer : open_netcdf_writer;
   return open(destination, attempt, std::move(description));
 }
@@ -88,18 +153,24 @@ Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> valu
 }
 
 void check_name(const Destination& destination, const std::string& name) {
-  const auto is_control = [](unsigned char letter) { return letter < ' '; };
-  const bool starts_well =
-      !name.empty() && (std::isalnum(static_cast<unsigned char>(name[0])) != 0 || name[0] == '_' ||
-                        static_cast<unsigned char>(name[0]) >= 0x80);
-  if (starts_well && name.find('/') == std::string::npos && name.size() <= 200 &&
-      std::ranges::none_of(name, is_control) && name.back() != ' ' && name != "zarr.json") {
-    return;
-  }
+  if (is_netcdf_name(name) && name.size() <= 200 && name != "zarr.json") return;
   throw BadInput(
       fmt::format("'{}' cannot name a variable or a dimension of {}: begin with a "
                   "letter, and use no slash",
                   name, destination.path()));
+}
+
+void check_attributes(const Destination& destination, const Attributes& attributes) {
+  if (destination.format() == Format::zarr)
+    refuse_infinity_among_missing_values(destination, attributes);
+  if (destination.format() != Format::netcdf) return;
+  for (const auto& [name, value] : attributes) {
+    const bool is_reserved = name == "CLASS" || name == "NAME";
+    if (is_bookkeeping(name, attributes) || (is_netcdf_name(name) && !is_reserved)) continue;
+    throw BadInput(
+        fmt::format("NetCDF allows no attribute named '{}' in {}: rename it, or write Zarr", name,
+                    destination.path()));
+  }
 }
 
 void check_type(const Destination& destination, const std::string& name, ElementType type) {

@@ -51,6 +51,7 @@ Bytes encode_chunk(Format format, bool is_table, std::span<const std::byte> valu
 
 // These throw BadInput if the format cannot hold such a thing.
 void check_name(const Destination& destination, const std::string& name);
+void check_attributes(const Destination& destination, const Attributes& attributes);
 void check_type(const Destination& destination, const std::string& name, ElementType type);
 
 }  // namespace bw::io

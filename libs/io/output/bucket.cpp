@@ -57,9 +57,16 @@ void remove_if_unchanged(std::span<const objects::Object> versions) {
   send(requests);
 }
 
-std::vector<std::string> urls_under(const std::string& prefix) {
+std::vector<objects::Object> objects_under(const Destination& destination,
+                                           const std::string& prefix) {
+  return objects::Client()
+      .list(prefix, {.after_page = [&] { destination.count_progress(); }})
+      .objects;
+}
+
+std::vector<std::string> urls_under(const Destination& destination, const std::string& prefix) {
   std::vector<std::string> urls;
-  for (objects::Object& object : objects::Client().list(prefix).objects) {
+  for (objects::Object& object : objects_under(destination, prefix)) {
     urls.push_back(std::move(object.url));
   }
   return urls;
@@ -67,7 +74,7 @@ std::vector<std::string> urls_under(const std::string& prefix) {
 
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
   const objects::Client client;
-  std::vector<std::string> urls = urls_under(attempt_prefix);
+  std::vector<std::string> urls = urls_under(destination, attempt_prefix);
   std::erase(urls, attempt_prefix + alive_name);
   for (const std::string& url : urls) {
     if (!url.substr(attempt_prefix.size()).starts_with(upload_prefix)) continue;

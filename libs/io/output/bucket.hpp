@@ -24,7 +24,10 @@ void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);
 void remove_all(std::span<const std::string> urls);
 void remove_if_unchanged(std::span<const objects::Object> versions);  // by their ETags
 
-std::vector<std::string> urls_under(const std::string& prefix);
+// A large store takes longer to list than a writer may stall, so each page counts as progress.
+std::vector<objects::Object> objects_under(const Destination& destination,
+                                           const std::string& prefix);
+std::vector<std::string> urls_under(const Destination& destination, const std::string& prefix);
 
 // Deletes the objects of an attempt, apart from `alive`, and aborts its uploads.
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix);

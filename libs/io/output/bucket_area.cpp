@@ -59,7 +59,7 @@ class BucketArea final : public StagingArea {
 
   void leave(bool is_over) noexcept override try {
     if (!is_over) return;
-    remove_all(urls_under(root() + "markers/"));
+    remove_all(urls_under(destination_, root() + "markers/"));
     if (destination_.format() != Format::zarr) return;
     // A writer that had stalled may have made it after another had published. But if anything has
     // been left in the store, the claim must stay to explain that.
@@ -154,7 +154,7 @@ class BucketArea final : public StagingArea {
 
   std::vector<std::string> files_under(const std::string& prefix) const {
     std::vector<std::string> files =
-        asking_the_store(destination_, [&] { return urls_under(root() + prefix); });
+        asking_the_store(destination_, [&] { return urls_under(destination_, root() + prefix); });
     for (std::string& file : files) file.erase(0, root().size());
     return files;
   }

@@ -9,7 +9,7 @@ namespace bw::io {
 
 BucketDraft::~BucketDraft() {
   if (!local_.empty()) {
-    remove_tree(local_);
+    remove_tree(destination_, local_);
     ::rmdir(local_folder_.c_str());
   }
   try {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+#include <set>
+
 #include "base/threads.hpp"
 
 namespace bw::io {
@@ -22,6 +25,32 @@ bool is_foreign_chunk(std::string_view key) {
 bool names_bare_keys(std::string root) {
   std::erase_if(root, [](char letter) { return letter == ' ' || letter == '\n'; });
   return root.find(R"("chunk_key_encoding":{"name":"v2")") != std::string::npos;
+}
+
+bool is_text_of_tombstone(const std::string& text) {
+  return text.starts_with(tombstone_start) || text == lasting_tombstone();
+}
+
+// Says by their ETags which objects of a tombstone's size are tombstones, and leaves out those that
+// have changed since the listing. On a server that encrypts, every copy has an ETag of its own.
+std::map<std::string, bool> find_tombstones(const Destination& destination,
+                                            const std::vector<objects::Object>& listed) {
+  const std::int64_t tombstone_bytes = std::ssize(new_tombstone());
+  std::set<std::string> etags;
+  std::vector<std::string> urls;
+  for (const objects::Object& object : listed) {
+    if (object.bytes == tombstone_bytes && etags.insert(object.etag).second)
+      urls.push_back(object.url);
+  }
+  std::mutex mutex;
+  std::map<std::string, bool> is_tombstone;
+  in_parallel(urls.size(), requests_at_once, [&](std::size_t i) {
+    const std::optional<objects::Contents> found = objects::Client().get(urls[i]);
+    destination.count_progress();
+    const std::lock_guard lock(mutex);
+    if (found) is_tombstone[found->object.etag] = is_text_of_tombstone(found->bytes);
+  });
+  return is_tombstone;
 }
 
 }  // namespace
@@ -51,6 +80,12 @@ Claim Claim::of(const std::string& text) {
 
 std::string new_tombstone() { return fmt::format("{}{}\n", tombstone_start, random_word()); }
 
+// Listings know tombstones by their size.
+std::string lasting_tombstone() {
+  return fmt::format("{:\t<{}}", R"({"zarr_format":3,"node_type":"group"})",
+                     new_tombstone().size());
+}
+
 // A writer's claim is there before its first object and after its last, so it is asked for on both
 // sides of the listing.
 StoreListing::StoreListing(const Destination& destination) : destination_(destination) {
@@ -58,8 +93,9 @@ StoreListing::StoreListing(const Destination& destination) : destination_(destin
   const std::string prefix = destination.path() + "/";
   claim = client.get(prefix + Claim::key);
   const std::int64_t tombstone_bytes = std::ssize(new_tombstone());
-  std::map<std::string, bool> is_tombstone;  // by ETag
-  for (objects::Object& object : client.list(prefix).objects) {
+  std::vector<objects::Object> listed = objects_under(destination, prefix);
+  std::map<std::string, bool> is_tombstone = find_tombstones(destination, listed);
+  for (objects::Object& object : listed) {
     const std::string key = object.url.substr(prefix.size());
     const bool is_folder = object.bytes == 0 && object.url.ends_with('/');
     if (key == Claim::key || is_folder || is_litter(key)) continue;
@@ -67,7 +103,8 @@ StoreListing::StoreListing(const Destination& destination) : destination_(destin
       const std::optional<objects::Contents> contents = client.get(object.url);
       if (!contents) continue;
       object = contents->object;
-      is_tombstone[object.etag] = contents->bytes.starts_with(tombstone_start);
+      is_tombstone[object.etag] = is_text_of_tombstone(contents->bytes);
+      destination.count_progress();
     }
     const bool is_dead = object.bytes == tombstone_bytes && is_tombstone[object.etag];
     (is_dead ? tombstones : objects).emplace(key, std::move(object));
@@ -96,7 +133,7 @@ std::string objection_to_claim(const std::optional<objects::Contents>& claim,
   // The claim is only data, and must not send us to any other place.
   const std::string beside = area.substr(0, area.rfind('/', area.size() - 2)) + "/.blockwork-";
   if (attempt.starts_with(area) || !attempt.starts_with(beside)) return "";
-  if (urls_under(attempt).empty()) return "";
+  if (objects::Client().list(attempt, {.max_pages = 1}).objects.empty()) return "";
   return "another job has begun to publish it; let that job finish or resume it, or else remove " +
          attempt;
 }

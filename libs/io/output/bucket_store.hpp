@@ -42,6 +42,9 @@ std::string objection_to_claim(const std::optional<objects::Contents>& claim,
 // copies a tombstone of its own over it, and deletes the object if it is still that.
 std::string new_tombstone();
 
+// The tombstone of an array's metadata where it has to stay: an empty group, which readers pass by.
+std::string lasting_tombstone();
+
 class StoreListing {
  public:
   explicit StoreListing(const Destination& destination);

@@ -41,6 +41,9 @@ class Destination {
   // That of the Occupant which this job has published, once it has.
   const std::string& stamp() const { return stamp_; }
   void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
+  // That of the draft which was sealed last, if it keeps its stamp when it is published.
+  const std::string& stamp_of_draft() const { return stamp_of_draft_; }
+  void set_stamp_of_draft(std::string stamp) const { stamp_of_draft_ = std::move(stamp); }
 
   // Adds the provenance to the attributes of a whole file.
   Attributes with_provenance(Attributes attributes) const;
@@ -61,6 +64,7 @@ class Destination {
   OutputContext context_;
   std::unique_ptr<StagingArea> area_;
   mutable std::string stamp_;
+  mutable std::string stamp_of_draft_;
   mutable std::atomic<std::uint64_t> progress_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/arithmetic.hpp"
+#include "io/input_packings.hpp"
 #include "io/output/compression.hpp"
 #include "io/output/field_file.hpp"
 #include "io/output/sparse_chunk.hpp"
@@ -183,6 +184,16 @@ void FieldOutput::along_loop(const std::string& dimension, std::int64_t iteratio
 
 void FieldOutput::variable(const std::string& name, std::optional<ElementType> type,
                            Attributes attributes) {
+  // A Variable unpacks what it reads as float or double, but its info() is the file's header.
+  VariableInfo given;
+  given.attributes = attributes;
+  if (type && type->kind == ElementType::Kind::real && io::has_packing_of_an_input(given)) {
+    throw BadInput(fmt::format(
+        "{} in {} holds real numbers, which readers would unpack again by an input's scale_factor "
+        "and "
+        "add_offset: write the unpacked values, and leave out those, _FillValue and valid_range",
+        name, file_->path()));
+  }
   file_->add_variable({name, type, std::move(attributes)});
 }
 

@@ -23,6 +23,7 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
     throw BadInput(fmt::format("the field {} {}", path, why));
   };
   if (destination_.format() == Format::csv) refuse("must be NetCDF (.nc) or Zarr (.zarr)");
+  check_attributes(destination_, attributes_);
   if (std::ssize(dimensions_) != cells_.size()) {
     refuse(fmt::format("needs a name for each of the grid's {} axes", cells_.size()));
   }
@@ -73,6 +74,7 @@ std::int64_t FieldFile::record_of(const Block& block) const {
 
 void FieldFile::add_variable(Variable variable) {
   check_new_name(variable.name);
+  check_attributes(destination_, variable.attributes);
   if (in_file(0, cells_).size() > 1 && std::ranges::count(dimensions_, variable.name) > 0) {
     throw BadInput(fmt::format("{} is a dimension of {}: give the variable another name",
                                variable.name, path()));
@@ -83,6 +85,7 @@ void FieldFile::add_variable(Variable variable) {
 
 void FieldFile::add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of) {
   check_new_name(coordinate.name);
+  check_attributes(destination_, coordinate.attributes);
   check_type(destination_, coordinate.name, coordinate.type);
   for (const std::string& name : coordinate.dimensions) {
     if (!name.empty() && name == records_.dimension) {

@@ -146,9 +146,25 @@ std::vector<std::string> names_in(const fs::path& dir, std::error_code& error) {
   return names;
 }
 
-// It stops at the first surprise, such as a file that another launcher has just removed, so it is
+namespace {
+
+// It goes by descriptors, so that no folder can be swapped for a link meanwhile.
+void remove_files(const Destination& destination, int parent, const char* name) {
+  if (::unlinkat(parent, name, 0) == 0) return destination.count_progress();
+  const Fd folder(::openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!folder) return;
+  for (const std::string& entry : names_in(fmt::format("/proc/self/fd/{}", folder.get()))) {
+    remove_files(destination, folder.get(), entry.c_str());
+  }
+}
+
+}  // namespace
+
+// On a file server a store's chunks take minutes, so they go first, and count as progress. The rest
+// stops at the first surprise, such as a file that another launcher has just removed, so it is
 // repeated.
-void remove_tree(const fs::path& path) {
+void remove_tree(const Destination& destination, const fs::path& path) {
+  remove_files(destination, AT_FDCWD, path.c_str());
   constexpr int max_tries = 100;
   for (int tries = 0; tries < max_tries; ++tries) {
     std::error_code error;

@@ -68,8 +68,8 @@ Bytes read_range(const Destination& destination, const fs::path& file, std::uint
 std::optional<Bytes> read_from(const Fd& file, std::uint64_t offset, std::uint64_t size);
 std::vector<std::string> names_in(const fs::path& dir, std::error_code& error);
 std::vector<std::string> names_in(const fs::path& dir);
-bool is_same_file(const fs::path& one, const fs::path& other);  // follows no link
-void remove_tree(const fs::path& path);                         // follows no link
+bool is_same_file(const fs::path& one, const fs::path& other);           // follows no link
+void remove_tree(const Destination& destination, const fs::path& path);  // follows no link
 
 // Gives a file or folder that name, unless it is taken. A file may keep its old name as well. On
 // failure errno says why.

@@ -175,7 +175,7 @@ class FolderArea final : public StagingArea {
 
   void erase(const std::string& fenced) noexcept override {
     if (is_own() && release_attempt(destination_, root() / fenced, target_)) {
-      remove_tree(root() / fenced);
+      remove_tree(destination_, root() / fenced);
     }
   }
 

@@ -50,7 +50,7 @@ class FolderDraft final : public Draft {
 
   ~FolderDraft() override {
     if (!withdraw_draft(folder_) || !release_attempt(destination_, folder_, target_)) return;
-    for (const std::string& name : names_in(folder_)) remove_tree(folder_ / name);
+    for (const std::string& name : names_in(folder_)) remove_tree(destination_, folder_ / name);
   }
 
   const fs::path& path() override { return output_; }
@@ -78,6 +78,7 @@ class FolderDraft final : public Draft {
 
   void seal() override {
     if (stamp_.empty()) stamp_ = complete();
+    destination_.set_stamp_of_draft(stamp_);
     replacement_.check();
     if (OutputListing(destination_, output_).stamp() == stamp_) return;
     destination_.fail(output_.native() +
@@ -281,7 +282,8 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
                   .is_intact = std::bind_front(&OutputListing::is_intact, listing),
                   .stamp = listing->stamp(),
                   .version = listing->version(),
-                  .is_lent = is_lent(target, owner, listing->stamp())};
+                  .is_lent = is_lent(target, owner, listing->stamp()),
+                  .recorded_seal = std::bind_front(&OutputListing::recorded_seal, listing)};
 }
 
 }  // namespace bw::io

@@ -144,6 +144,16 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
          std::ranges::any_of(labels, [&](auto& label) { return label.starts_with(in_hex(*seal)); });
 }
 
+std::string OutputListing::recorded_seal() const {
+  if (is_store()) {
+    std::string root = text_of_root();
+    const std::optional<Hash> seal = take_seal(root);
+    return seal && is_complete_ ? in_hex(*seal) : "";
+  }
+  const std::vector<std::string> labels = labels_of(destination_, output_);
+  return labels.size() == 1 ? labels[0].substr(0, labels[0].find('-')) : "";
+}
+
 void OutputListing::seal() const {
   const std::optional<Hash> seal = seal_of_contents();
   if (!seal) destination_.fail("it cannot be read back; to write it again: blockwork resume");

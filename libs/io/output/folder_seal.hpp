@@ -23,6 +23,7 @@ class OutputListing {
   std::string version() const;
 
   bool is_intact(Scrutiny scrutiny) const;
+  std::string recorded_seal() const;  // empty unless it has just one
 
   // Seals a draft, and syncs the seal. A label that needs a file is left beside the draft.
   void seal() const;

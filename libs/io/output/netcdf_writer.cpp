@@ -12,6 +12,7 @@
 
 #include "io/output/compression.hpp"
 #include "io/output/files.hpp"
+#include "io/output/netcdf_hashes.hpp"
 
 namespace bw::io {
 namespace {
@@ -49,6 +50,12 @@ void avoid_endless_netcdf_settings() {
   }
 }
 
+detail::OutputHashes hash_output(const std::string& path) {
+  avoid_endless_netcdf_settings();
+  return hash_netcdf(path, libraries_mutex);
+}
+[[maybe_unused]] const bool hashes_outputs = (detail::set_netcdf_hasher(hash_output), true);
+
 // Writes the header and the coordinates.
 class Layout {
  public:
@@ -61,17 +68,23 @@ class Layout {
     if (file_ >= 0) nc_close(file_);
   }
 
-  void write(const DatasetDescription& dataset) {
+  // Returns the names that the library has given the arrays, which are in Unicode's composed form.
+  std::vector<std::string> write(const DatasetDescription& dataset) {
     describe(NC_GLOBAL, dataset.attributes, NC_NAT);
     std::vector<int> variables;
     for (const ArrayDescription& array : dataset.arrays) {
       variables.push_back(define(array, dataset.is_table));
     }
     check(nc_enddef(file_));
+    std::vector<std::string> names;
     for (std::size_t i = 0; i < variables.size(); ++i) {
+      std::array<char, NC_MAX_NAME + 1> name{};
+      check(nc_inq_varname(file_, variables[i], name.data()));
+      names.emplace_back(name.data());
       if (dataset.arrays[i].chunk.empty()) put_values(variables[i], dataset.arrays[i]);
     }
     check(nc_close(std::exchange(file_, -1)));
+    return names;
   }
 
  private:
@@ -183,7 +196,7 @@ class NetcdfWriter final : public ArrayWriter {
     reserve(bytes);
     // The library would call a lack of descriptors "Permission denied".
     destination_.check(!!Fd(::fcntl(handle_.fd(), F_DUPFD_CLOEXEC, 0)));
-    Layout(destination_, draft_->path()).write(description_);
+    names_ = Layout(destination_, draft_->path()).write(description_);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // each thread would print its own errors
     open();
     lengths_.resize(arrays_.size());
@@ -250,8 +263,11 @@ class NetcdfWriter final : public ArrayWriter {
 
   void open() {
     file_ = checked(H5Fopen(draft_->path().c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
-    for (const ArrayDescription& array : description_.arrays) {
-      arrays_.push_back(checked(H5Dopen2(file_, array.name.c_str(), H5P_DEFAULT)));
+    for (const std::string& name : names_) {
+      // NetCDF stores a variable so if it has the name of a dimension, and is not its coordinate.
+      const std::string aside = "_nc4_non_coord_" + name;
+      const bool is_aside = H5Lexists(file_, aside.c_str(), H5P_DEFAULT) > 0;
+      arrays_.push_back(checked(H5Dopen2(file_, (is_aside ? aside : name).c_str(), H5P_DEFAULT)));
     }
   }
 
@@ -306,6 +322,7 @@ class NetcdfWriter final : public ArrayWriter {
   const OpenFile handle_;
   std::optional<DraftWatch> watch_;  // once the NetCDF library has closed the file
   hid_t file_ = -1;
+  std::vector<std::string> names_;  // of the arrays
   std::vector<hid_t> arrays_;
   std::vector<hsize_t> lengths_;  // of a table's columns
   std::vector<Chunk> chunks_;     // that have been written

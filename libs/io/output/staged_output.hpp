@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/errors.hpp>
 
 #include "io/output/piece.hpp"
@@ -24,7 +25,7 @@ struct OutputSummary {
 
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
 template <class Interface>
-class StagedOutput : public Interface {
+class StagedOutput : public Interface, public detail::Sealed {
  public:
   explicit StagedOutput(const std::string& path) : destination_(path) {
     if (destination_.format() != Format::other) return;
@@ -88,6 +89,16 @@ class StagedOutput : public Interface {
     const std::optional<Occupant> occupant = destination_.area().occupant();
     const std::string stamp = occupant ? occupant->stamp : "";
     return !stamp.empty() && stamp == from_bytes<OutputSummary>(summary).stamp;
+  }
+
+  std::string recorded_seal() const final {
+    const std::optional<Occupant> occupant = destination_.area().occupant();
+    return occupant && occupant->recorded_seal ? occupant->recorded_seal() : "";
+  }
+
+  Bytes summary_of_draft() const final {
+    const std::string& stamp = destination_.stamp_of_draft();
+    return stamp.empty() ? Bytes() : to_bytes(OutputSummary{row_count_, stamp, false});
   }
 
   bool is_occupied() const final {

@@ -38,6 +38,7 @@ struct Occupant {
   std::string version{};  // is_intact() gives the same answer for as long as this is the same
   // A `finish` was given it, so a change may be its work or the user's.
   bool is_lent = false;
+  std::function<std::string()> recorded_seal{};  // in a folder; see detail::Sealed
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it

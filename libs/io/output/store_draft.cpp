@@ -289,19 +289,22 @@ class StoreDraft final : public BucketDraft {
     }
     bury(earlier);
     std::vector<objects::Object> tombstones;
+    std::vector<std::string> of_arrays;
     for (const auto& [key, object] : found.tombstones) {
       if (keys_of_chunk(key).value_or(found.keys) == found.keys) tombstones.push_back(object);
+      if (is_metadata(key)) of_arrays.push_back(key);
     }
-    remove(tombstones);
+    if (!remove(tombstones)) bury(of_arrays, lasting_tombstone());
     empty_attempt(destination_, attempt_);
     remove_if_unchanged({&claim_, 1});
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
   }
 
   // The tombstone's source goes at once, so that no late copy of it lands on the new store.
-  std::vector<objects::Object> bury(const std::vector<std::string>& keys) {
+  std::vector<objects::Object> bury(const std::vector<std::string>& keys,
+                                    const std::string& text = new_tombstone()) {
     if (keys.empty()) return {};
-    const Part tombstone = gather({Bytes::copy_of(new_tombstone())});
+    const Part tombstone = gather({Bytes::copy_of(text)});
     check_alive();
     std::vector<objects::Object> buried(keys.size());
     in_parallel(keys.size(), requests_at_once, [&](std::size_t i) {
@@ -313,18 +316,19 @@ class StoreDraft final : public BucketDraft {
     return buried;
   }
 
-  // With a server that ignores the condition of a delete, tombstones stay. No reader looks there.
-  void remove(const std::vector<objects::Object>& tombstones) {
-    if (tombstones.empty()) return;
+  // With a server that ignores the condition of a delete, tombstones stay, and this is false.
+  bool remove(const std::vector<objects::Object>& tombstones) {
+    if (tombstones.empty()) return true;
     const objects::Object probe{area_ + gather({Bytes::copy_of("probe")}).file, 0,
                                 fmt::format("\"{}\"", in_hex({}))};
     remove_if_unchanged({&probe, 1});
-    if (!client_.head(probe.url)) return;
+    if (!client_.head(probe.url)) return false;
     for (std::size_t first = 0; first < tombstones.size(); first += 16 * requests_at_once) {
       const std::size_t count = std::min(16 * requests_at_once, tombstones.size() - first);
       remove_if_unchanged(std::span(tombstones).subspan(first, count));
       destination_.count_progress();
     }
+    return true;
   }
 
   Files files_;     // as they were given, with the chunks in the attempt; guarded by `mutex_`

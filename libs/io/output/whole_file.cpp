@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/io/whole_file.hpp>
 
@@ -50,6 +51,7 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
     throw;
   }
   clean_up();
+  if (detail::publisher_role()) detail::note_written_by_job(destination_->path());
 }
 
 }  // namespace bw

@@ -5,6 +5,7 @@
 #include <fnmatch.h>
 
 #include <blockwork/io/dataset.hpp>
+#include <cctype>
 #include <map>
 #include <set>
 
@@ -30,6 +31,25 @@ struct Names {
   std::set<std::string> linked_as_folders;
 };
 
+// Servers differ in which letters of a link they escape.
+std::string unescaped(const std::string& link) {
+  const auto is_digit = [&](std::size_t at) {
+    return at < link.size() && std::isxdigit(static_cast<unsigned char>(link[at])) != 0;
+  };
+  std::string name;
+  for (std::size_t at = 0; at < link.size(); ++at) {
+    const bool is_escape = link[at] == '%' && is_digit(at + 1) && is_digit(at + 2);
+    name +=
+        is_escape ? static_cast<char>(std::stoi(link.substr(at + 1, 2), nullptr, 16)) : link[at];
+    if (is_escape) at += 2;
+  }
+  return name;
+}
+
+bool matches(const std::string& pattern, const std::string& name) {
+  return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD | FNM_NOESCAPE) == 0;
+}
+
 // A folder to which its parent's page links must have a page too, or its files would be left out.
 Names links_of(const std::string& folder, bool is_linked) {
   const std::optional<objects::Contents> found = objects::Client().get(folder);
@@ -47,7 +67,9 @@ Names links_of(const std::string& folder, bool is_linked) {
     }
     const bool is_folder = link.ends_with('/');
     if (is_folder) link.pop_back();
-    if (link.empty() || link == ".." || link.find_first_of("/?#:") != none) continue;
+    if (link.empty() || link == ".." || link.find_first_of("/?#") != none) continue;
+    // Other colons are in names, as of files that are named by their time.
+    if (link.starts_with("mailto:") || link.starts_with("javascript:")) continue;
     names.all.insert(link);
     if (is_folder) names.linked_as_folders.insert(link);
   }
@@ -80,7 +102,7 @@ std::vector<std::string> matches_of(const std::string& url, std::size_t from, bo
       names_in(folder, pattern.substr(0, wildcard - begin), is_linked && begin == from + 1);
   std::vector<std::string> names(listed.all.begin(), listed.all.end());
   std::erase_if(names, [&](const std::string& name) {
-    return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD | FNM_NOESCAPE) != 0;
+    return !matches(pattern, name) && (objects::is_s3(url) || !matches(pattern, unescaped(name)));
   });
   std::vector<std::vector<std::string>> found(names.size());
   in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {

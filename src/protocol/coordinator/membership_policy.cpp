@@ -18,13 +18,27 @@ bool may_start(const ClusterSnapshot& cluster) {
          have_arrivals_ceased(cluster);
 }
 
+// Whether this may be the smaller side of a partition. Machines that are merely absent are no sign
+// of one: some machine must have shown itself, and be out of reach.
+bool may_be_outnumbered(const ClusterSnapshot& cluster) {
+  const auto& peers = cluster.detector.peers();
+  const std::size_t heard = cluster.detector.count_heard();
+  if (2 * heard >= cluster.settings.machines) return false;
+  return heard < peers.size() ||
+         std::ranges::any_of(cluster.record.outsiders,
+                             [&](const NodeInfo& node) { return !peers.contains(node.name); });
+}
+
 // Input that is not re-readable is safe in its source, and at risk from its loading until its
 // commit. So it is not loaded while that commit cannot be made. Once it has been loaded, nothing is
 // gained by waiting.
-bool could_not_save_input(const ClusterSnapshot& cluster, const View& first) {
+bool could_not_save_input(const ClusterSnapshot& cluster, const View& next) {
+  if (cluster.view.started() && cluster.record.start_over != StartOver::as_new_job) return false;
   if (cluster.plan.rereadable || cluster.settings.may_begin_alone()) return false;
-  return std::ranges::count_if(first.members, [&](const Member& member) {
-           return cluster.detector.peers().at(member.node.name).heartbeat->takes_replicas;
+  return std::ranges::count_if(next.members, [&](const Member& member) {
+           const auto& heartbeat = cluster.detector.peers().at(member.node.name).heartbeat;
+           return member.alive && heartbeat && heartbeat->takes_replicas &&
+                  !heartbeat->store.is_untried;
          }) < 2;
 }
 
@@ -120,7 +134,8 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
                                                     const Situation& situation) {
   if (cluster.total && !cluster.total->recovering) losses_in_replay_ = 0;
   awaits_second_store_ = false;
-  if (!cluster.view.started() && !may_start(cluster)) return std::nullopt;
+  if (!cluster.view.started() && (awaits_other_side(cluster) || !may_start(cluster)))
+    return std::nullopt;
   if (!cluster.absences.settled) return std::nullopt;
 
   EpochChange change(cluster.record);
@@ -130,7 +145,7 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
   HealthMonitor::evict_failing_machines(cluster, change);
   evict_out_of_room(cluster, change);
   admit_newcomers(cluster, situation, change);
-  if (!cluster.view.started() && could_not_save_input(cluster, change.view)) {
+  if (could_not_save_input(cluster, change.view)) {
     awaits_second_store_ = have_arrivals_ceased(cluster);
     return std::nullopt;
   }
@@ -147,6 +162,16 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
   if (is_checkpoint_stuck(cluster, situation.is_checkpoint_open))
     change.explain("the open checkpoint cannot be saved");
   return change;
+}
+
+// A short job could be over before the larger side had taken the role.
+bool MembershipPolicy::awaits_other_side(const ClusterSnapshot& cluster) {
+  if (!may_be_outnumbered(cluster)) {
+    outnumbered_since_.reset();
+    return false;
+  }
+  if (!outnumbered_since_) outnumbered_since_ = cluster.now;
+  return cluster.now - *outnumbered_since_ < cluster.settings.timeouts.wait_for_other_side();
 }
 
 // No checkpoint is committed until a replay has caught up, and each loss starts more blocks from

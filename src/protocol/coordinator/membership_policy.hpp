@@ -29,11 +29,12 @@ class MembershipPolicy {
   std::optional<EpochChange> assess(const ClusterSnapshot& cluster, const Situation& situation);
 
   const FullStores& full_stores() const { return full_stores_; }
-  // Whether the job has not started, for longer than machines take to arrive, because it could not
-  // save its input.
+  // Whether the job has not started, or started over, for longer than machines take to arrive,
+  // because it could not save its input.
   bool awaits_second_store() const { return awaits_second_store_; }
 
  private:
+  bool awaits_other_side(const ClusterSnapshot& cluster);
   void evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change);
   void evict_full_stores(const ClusterSnapshot& cluster, Round slowest, EpochChange& change);
   bool is_checkpoint_stuck(const ClusterSnapshot& cluster, bool is_open) const;
@@ -44,6 +45,7 @@ class MembershipPolicy {
   FullStores full_stores_;
   std::set<MachineId> refusing_replicas_;  // so that each refusal is counted once
   bool awaits_second_store_ = false;
+  std::optional<Time> outnumbered_since_;
   Time generation_began_at_;
   // The losses since the job last ran with no replay under way, and the time of the first.
   int losses_in_replay_ = 0;

@@ -117,7 +117,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   Record next = cluster.record;
   next.generation = next.generation + 1;
   next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
-  next.start_over = false;
+  next.start_over = StartOver::not_asked;
   next.outsiders.clear();
   next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
   if (cluster.view.started() && (!lost.empty() || evicts_a_sound_machine(cluster, change))) {

@@ -7,6 +7,15 @@ constexpr std::size_t probe_bytes = 4096;
 
 }  // namespace
 
+void DiskHealth::try_at_start(std::function<void()> done) {
+  is_untried_ = true;
+  probe([this, done = std::move(done)](bool passed) {
+    is_untried_ = false;
+    if (!passed) on_write_failed();
+    done();
+  });
+}
+
 void DiskHealth::on_write_failed() {
   if (state_ != State::writable) return;
   context_.host.note(Event::store_failing, "cannot write to " + context_.self.store);
@@ -35,6 +44,14 @@ void DiskHealth::schedule_probe() {
 void DiskHealth::tick() {
   if (state_ != State::failed || context_.host_time < probe_at_) return;
   state_ = State::probing;
+  probe([this](bool passed) {
+    state_ = State::writable;
+    if (!passed) schedule_probe();
+    on_probed_();
+  });
+}
+
+void DiskHealth::probe(std::function<void(bool)> done) {
   const Bytes blob = make_probe();
   // They are asked for together, since a job may be paused for as long as a slow disk is probed.
   const auto is_durable = std::make_shared<bool>();
@@ -43,10 +60,8 @@ void DiskHealth::tick() {
     on_sync(synced);
     *is_durable = *is_durable && synced;
   });
-  store_.get(hash_of(blob), [this, is_durable](const std::optional<Bytes>& read) {
-    state_ = State::writable;
-    if (!*is_durable || !read) schedule_probe();
-    on_probed_();
+  store_.get(hash_of(blob), [is_durable, done = std::move(done)](const std::optional<Bytes>& read) {
+    done(*is_durable && read);
   });
 }
 

@@ -1,7 +1,5 @@
 #include "protocol/node/leader_election.hpp"
 
-#include <cmath>
-
 namespace bw {
 namespace {
 
@@ -53,7 +51,7 @@ bool LeaderElection::is_successor() const { return rank_ < successors; }
 void LeaderElection::on_new_coordinator(bool is_another_machine) {
   if (is_another_machine) ++takeovers_in_a_row_;
   coordinator_since_ = heard_at_ = effective_at_ = context_.now;
-  is_paused_ = is_unheard_ = broken_ = false;
+  is_paused_ = is_unheard_ = broken_ = has_heard_coordinator_ = false;
   holders_at_.reset();
   polled_at_.clear();
 }
@@ -66,6 +64,7 @@ void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
       context_.now - coordinator_since_ > context_.timeouts().wait_for_members())
     takeovers_in_a_row_ = 0;
   heard_at_ = context_.now;
+  has_heard_coordinator_ = true;
   if (!reply.ledger_unreachable && !is_unheard_) effective_at_ = context_.now;
   lacked_replicas_ = is_paused_ = reply.is_paused;
   broken_ = false;
@@ -102,8 +101,9 @@ void LeaderElection::watch_coordinator() {
   const Duration absence = context_.now - effective_at_;
   // Those before this node get time to act. This keeps a thousand from coming to the ledger at
   // once, and still lets the last of them try within seconds.
-  const Duration wait =
-      std::chrono::round<Duration>(2 * Timeouts::status_interval * std::sqrt(rank_));
+  const Duration wait = Timeouts::turn_of(rank_);
+  if (!ledger_.record().view->started() && time_since_heard() > Timeouts::report_absence + wait)
+    report_absence(wait);
   const Duration timeout =
       broken_ && is_successor
           ? context_.congestion().scaled_for_congestion(context_.timeouts().after_break())
@@ -135,6 +135,30 @@ Duration LeaderElection::extra_patience() const {
   return back_off(min_stall, doublings) - min_stall;
 }
 
+// Before the start, the coordinator has no other way to tell a machine that is cut off from one
+// that is not there. It gives the first kind time to challenge it.
+void LeaderElection::report_absence(Duration wait) {
+  if (is_outsider()) return;
+  ledger_.refresh(Timeouts::ledger_read_interval + wait);
+  const CoordinatorStatus& status = ledger_.coordinator_status();
+  if (status.sequence > 0 && 2 * status.heard < context_.settings.machines) make_address_known();
+}
+
+bool LeaderElection::is_here(const NodeInfo& node) const {
+  return node.name == context_.self.name && node.address == context_.self.address;
+}
+
+bool LeaderElection::is_outsider() const {
+  return std::ranges::any_of(ledger_.record().outsiders,
+                             [&](const NodeInfo& node) { return is_here(node); });
+}
+
+bool LeaderElection::is_coordinator_in_minority() const {
+  const std::size_t machines =
+      std::max<std::size_t>(context_.settings.machines, ledger_.record().view->members.size());
+  return 2 * std::size_t{ledger_.coordinator_status().heard} < machines;
+}
+
 // The coordinator is alive, and this node does not hear it. The larger side gets the role, unless
 // only the other has what the job needs.
 void LeaderElection::challenge_other_side(Duration wait) {
@@ -142,21 +166,18 @@ void LeaderElection::challenge_other_side(Duration wait) {
   const CoordinatorStatus& status = ledger_.coordinator_status();
   if (status.sequence == 0) return;
   const bool is_paused = !status.missing.empty();
-  const auto is_here = [&](const NodeInfo& node) {
-    return node.name == context_.self.name && node.address == context_.self.address;
-  };
-  const bool is_outsider = std::ranges::any_of(record.outsiders, is_here);
+  const bool is_first_contact = time_since_heard() <= context_.timeouts().first_contact() + wait;
+  if (!record.view->started() && is_first_contact) return;
   // All of the sample may have died, so any other member may have to add itself too.
   const bool is_known =
-      is_outsider ||
-      (is_in_sample_ && std::ranges::any_of(record.view->members, is_here, &Member::node));
-  const std::size_t machines =
-      std::max<std::size_t>(context_.settings.machines, record.view->members.size());
+      is_outsider() ||
+      (is_in_sample_ && std::ranges::any_of(record.view->members, [&](const Member& member) {
+         return is_here(member.node);
+       }));
   const bool needs_others = is_paused || status.awaits_second_store;
-  if (!is_known && (needs_others || 2 * std::size_t{status.heard} < machines) &&
-      time_since_heard() > context_.timeouts().first_contact() + wait)
+  if (!is_known && (needs_others || is_coordinator_in_minority()) && !is_first_contact)
     return make_address_known();
-  if (!is_in_sample_ && !is_outsider) return;
+  if (!is_in_sample_ && !is_outsider()) return;
   if (is_side_larger() && (is_paused || !lacked_replicas_ || has_side_every_replica()))
     return take_over(Event::takeover_with_votes, "this side of a partition is the larger");
   if (is_paused) take_over_for_replicas(has_side_every_replica());
@@ -174,17 +195,25 @@ void LeaderElection::make_address_known() {
 }
 
 // Both sides of a partition count in the same way, so the smaller side cannot take the role back.
-// In a large job each counts its part of the same sample of the members.
+// In a large job each counts its part of the same sample of the members. That is an estimate, which
+// must not overturn a count, or the role would go back and forth. A coordinator that this node has
+// never heard may have won by a count, so it must lose by one, if the outsiders can outnumber it.
+// The first in a row is excepted: a count would come too late if it only succeeded one that died.
 bool LeaderElection::is_side_larger() {
   const Record& record = ledger_.record();
   const CoordinatorStatus& status = ledger_.coordinator_status();
   std::vector<const NodeInfo*> voters;
   for (const Member* member : record.view->sample()) voters.push_back(&latest(*member));
-  if (record.view->members.empty()) voters.push_back(&record.view->coordinator);
   const auto outnumber = [&](std::size_t others) {
-    return 2 * others < voters.size() && count_who_miss_coordinator(voters) > others;
+    // Before the start the record lists nobody on the coordinator's side.
+    const std::size_t listed = record.view->members.empty() ? 0 : others;
+    return listed + others < voters.size() && count_who_miss_coordinator(voters) > others;
   };
-  if (voters.size() < record.view->members.size() && outnumber(status.reached)) return true;
+  const bool may_estimate =
+      is_coordinator_in_minority() &&
+      (has_heard_coordinator_ || takeovers_in_a_row_ <= 1 || status.heard >= max_outsiders);
+  if (may_estimate && voters.size() < record.view->members.size() && outnumber(status.reached))
+    return true;
   for (const NodeInfo& outsider : record.outsiders) {
     if (std::ranges::count(voters, &outsider) == 0) voters.push_back(&outsider);
   }
@@ -198,10 +227,10 @@ bool LeaderElection::has_side_every_replica() {
   // settle the question, so that a small side does not dial all of a large job.
   std::size_t lacking = 0;
   const auto look_for = [&](const Shard& shard) {
-    const auto is_here = [&](MachineId holder) {
+    const auto is_on_side = [&](MachineId holder) {
       return count_who_miss_coordinator({&latest(record.view->member(holder))}) > 0;
     };
-    if (lacking < max_holders_polled && std::ranges::none_of(shard.holders, is_here)) ++lacking;
+    if (lacking < max_holders_polled && std::ranges::none_of(shard.holders, is_on_side)) ++lacking;
   };
   if (record.commit->output.manifest != Hash()) look_for(record.commit->output);
   std::ranges::for_each(record.commit->shards, look_for);

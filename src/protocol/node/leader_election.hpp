@@ -45,6 +45,10 @@ class LeaderElection {
   void watch_coordinator();
   Duration extra_patience() const;
   void challenge_other_side(Duration wait);
+  void report_absence(Duration wait);
+  bool is_here(const NodeInfo& node) const;
+  bool is_outsider() const;
+  bool is_coordinator_in_minority() const;
   void make_address_known();
   bool is_side_larger();
   bool has_side_every_replica();
@@ -64,7 +68,8 @@ class LeaderElection {
   Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
   bool is_paused_ = false;
-  bool is_unheard_ = false;       // the coordinator's replies say that it does not hear this node
+  bool is_unheard_ = false;  // the coordinator's replies say that it does not hear this node
+  bool has_heard_coordinator_ = false;
   bool lacked_replicas_ = false;  // so said the last coordinator that this node has heard
   std::uint32_t takeovers_in_a_row_ = 0;
   Time coordinator_since_{};

@@ -22,17 +22,30 @@ Onlooker::Status Onlooker::look(Time now) {
     if (entry.is_done && Publisher::note_of(entry).epoch >= epoch_) publication_ = entry;
   }
   if (publication_) return Status::published;
-  if (Publisher::is_void(lease_, epoch_)) return Status::void_result;
+  if (why_void()) return Status::void_result;
 
   // A long gap means that this machine was stopped, and perhaps the holders with it.
-  silent_for_ += std::min(now - looked_at_.value_or(now), Timeouts::role_stall_timeout / 2);
+  const Duration gap = std::min(now - looked_at_.value_or(now), Timeouts::role_stall_timeout / 2);
+  silent_for_ += gap;
   looked_at_ = now;
-  if (answer != RoleLease::Answer::unanswered) {
+  const bool is_answered = answer != RoleLease::Answer::unanswered;
+  if (std::exchange(was_answered_, is_answered) && is_answered) surely_silent_for_ += gap;
+  if (is_answered) {
     has_waited_ = true;
     const std::optional<Bytes> sign = registers_.glance(name_of_presence(run_));
-    if (sign && std::exchange(sign_of_life_, *sign) != *sign) silent_for_ = {};
+    if (sign && std::exchange(sign_of_life_, *sign) != *sign) silent_for_ = surely_silent_for_ = {};
   }
   return silent_for_ < Timeouts::holders_timeout ? Status::waiting : Status::abandoned;
+}
+
+// The entry follows those that look() has seen, or is not made at all. So nothing has been
+// published, and a holder that wakes finds its claim gone. The claim of a later epoch is not ours
+// to end.
+bool Onlooker::give_up_on_holder(Time now) {
+  const std::vector<RoleLease::Entry>& entries = lease_.entries();
+  if (!entries.empty() && Publisher::note_of(entries.back()).epoch > epoch_) return false;
+  lease_.try_take(now, to_bytes(Publisher::Note{epoch_, {}, Publisher::Finding::holder_lost}));
+  return true;
 }
 
 bool Onlooker::sees(const Outputs& outputs) const {

@@ -25,6 +25,13 @@ class Onlooker {
   // Reads the ledger once. A publication after a later start of the job counts too.
   Status look(Time now);
 
+  // Whether the holders could have been heard. They cannot while the ledger does not answer.
+  bool is_sure_of_silence() const { return surely_silent_for_ >= Timeouts::holders_timeout; }
+  // Tries to declare an abandoned result void, so that it is computed again from the last commit.
+  // The next look() tells what came of that. Returns false if the job has been run again already.
+  bool give_up_on_holder(Time now);
+  std::optional<Publisher::Finding> why_void() const { return Publisher::why_void(lease_, epoch_); }
+
   // These three are for when it is published.
   const std::string& machine() const { return publication_->machine; }
   bool was_published_before() const { return !has_waited_; }  // the first answer of the ledger
@@ -39,6 +46,8 @@ class Onlooker {
   bool has_waited_ = false;
   Bytes sign_of_life_;
   Duration silent_for_{};
+  Duration surely_silent_for_{};  // the part of that in which the ledger answered
+  bool was_answered_ = false;
   std::optional<Time> looked_at_;
 };
 

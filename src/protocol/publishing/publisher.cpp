@@ -22,11 +22,12 @@ RoleLease::Role Publisher::role_in(RunId run) {
   return {fmt::format("publisher-{:016x}", run.value)};
 }
 
-bool Publisher::is_void(const RoleLease& lease, Epoch epoch) {
-  return std::ranges::any_of(lease.entries(), [&](const RoleLease::Entry& entry) {
+std::optional<Publisher::Finding> Publisher::why_void(const RoleLease& lease, Epoch epoch) {
+  for (const RoleLease::Entry& entry : lease.entries()) {
     const Note note = note_of(entry);
-    return note.epoch == epoch && note.finding == Finding::void_result;
-  });
+    if (note.epoch == epoch && note.finding >= Finding::void_result) return note.finding;
+  }
+  return std::nullopt;
 }
 
 Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registers& registers,
@@ -62,7 +63,7 @@ Publisher::Status Publisher::look() {
   if (!refresh()) return Status::unanswered;
   const Epoch latest = lease_.entries().empty() ? Epoch() : note_of(lease_.entries().back()).epoch;
   if (latest > job_.epoch) return Status::started_again;
-  if (is_void(lease_, job_.epoch)) return Status::void_result;
+  if (why_void()) return Status::void_result;
   if (loss_reported_at_ && lease_.is_held() &&
       host_.now() - *loss_reported_at_ < Timeouts::holders_timeout)
     return Status::waiting;

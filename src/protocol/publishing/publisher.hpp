@@ -9,7 +9,8 @@
 // job is published, no earlier attempt can take effect any more.
 //
 // If a staged piece is lost, the result may be declared void instead, by an entry in the same
-// chain. So a result is either published or computed again, and every machine learns which.
+// chain. It may be too if its only holder is gone (onlooker.hpp). So a result is either published
+// or computed again, and every machine learns which.
 
 #include <exception>
 
@@ -70,7 +71,12 @@ class Publisher {
     void_result,    // it will never be published, and the job must run again
   };
 
-  enum class Finding : std::uint8_t { none, piece_lost, void_result };
+  enum class Finding : std::uint8_t {
+    none,
+    piece_lost,
+    void_result,  // for a lost piece, which the commit may cover too
+    holder_lost,  // the result is void as well, but the commit is sound
+  };
 
   struct Note {
     Epoch epoch;
@@ -79,7 +85,9 @@ class Publisher {
   };
 
   static Note note_of(const RoleLease::Entry& entry) { return from_bytes<Note>(entry.note); }
-  static bool is_void(const RoleLease& lease, Epoch epoch);  // the result of that epoch
+  // Why the result of that epoch is void, if it is.
+  static std::optional<Finding> why_void(const RoleLease& lease, Epoch epoch);
+  std::optional<Finding> why_void() const { return why_void(lease_, job_.epoch); }
   // Epochs begin again in each run, and registers may outlast the records beside them.
   static RoleLease::Role role_in(RunId run);
 

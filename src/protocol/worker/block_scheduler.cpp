@@ -17,6 +17,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   catching_up_.clear();
   loaded_ = RankQueue(blocks_.size());
   unloaded_.clear();
+  far_ahead_.clear();
   waiting_for_turn_.clear();
   has_turn_ = nullptr;
   parked_.clear();
@@ -44,6 +45,10 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
     (block.is_catching_up ? catching_up_ : unloaded_).push_back(&block);
   } else if (is_urgent) {
     urgent_.push_back(&block);
+  } else if (!unloaded_.empty() && block.round >= blocks_.slowest() + rounds_in_band) {
+    // A block that never waits would keep the others from being loaded, and so the job from being
+    // saved. They too may run that far at one go, which spares those that spill many trips to disk.
+    far_ahead_.push_back(&block);
   } else {
     const bool is_in_step = block.round < in_step_until_ ||
                             (checkpoint_expected_at_ && block.round >= *checkpoint_expected_at_ &&
@@ -75,11 +80,19 @@ LocalBlock* BlockScheduler::next() {
   } else if (!unloaded_.empty()) {
     block = unloaded_.front();
     unloaded_.pop_front();
+    if (unloaded_.empty()) wake_far_ahead();
   } else {
     has_turn_ = block = waiting_for_turn_.extract(waiting_for_turn_.begin()).value().second;
   }
   block->queued = false;
   return block;
+}
+
+void BlockScheduler::wake_far_ahead() {
+  for (LocalBlock* block : std::exchange(far_ahead_, {})) {
+    block->queued = false;
+    wake(*block);
+  }
 }
 
 void BlockScheduler::keep_in_step(Round round) {

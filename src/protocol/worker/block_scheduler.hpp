@@ -18,7 +18,7 @@ namespace bw {
 // 3. Loaded blocks, since others may be waiting for them. The lowest in Morton order goes first.
 //    That takes a corner of the grid through several rounds while it is in the cache, and takes
 //    neighboring workers through the same corner together. See journal/worker-speed.md.
-// 4. The other blocks that are not loaded yet.
+// 4. The other blocks that are not loaded yet. A block that is far ahead waits for all of them.
 // 5. Blocks that wait in take_turn().
 class BlockScheduler {
  public:
@@ -57,6 +57,7 @@ class BlockScheduler {
 
  private:
   void enqueue(LocalBlock& block, bool is_urgent);
+  void wake_far_ahead();
 
   BlockTable& blocks_;
   std::vector<LocalBlock*> by_rank_;
@@ -64,6 +65,7 @@ class BlockScheduler {
   std::deque<LocalBlock*> catching_up_;
   RankQueue loaded_;
   std::deque<LocalBlock*> unloaded_;
+  std::vector<LocalBlock*> far_ahead_;  // empty if `unloaded_` is
   std::set<std::pair<std::uint32_t, LocalBlock*>> waiting_for_turn_;
   const LocalBlock* has_turn_ = nullptr;
   std::vector<LocalBlock*> parked_;

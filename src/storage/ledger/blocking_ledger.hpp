@@ -16,6 +16,10 @@ class BlockingLedger {
                                              const Bytes& record) = 0;
   virtual void write_status(const Bytes& coordinator_status) = 0;
 
+  // Makes one small request, and waits for it even if a round trip takes Timeouts::max_rtt. Returns
+  // whether it was answered. No other call may be under way.
+  virtual bool ping() { return read(0).has_value(); }
+
   // Says that nobody waits for an answer any more, so calls may return early. It is called from any
   // thread.
   virtual void abandon() {}
@@ -37,9 +41,12 @@ void check_object_store(const LedgerPlace& place);
 std::optional<bool> is_earlier_etcd_ledger(const LedgerPlace& place);
 std::optional<bool> is_earlier_object_ledger(const LedgerPlace& place);
 
+class RoundTripGauge;
+
 // Turns a BlockingLedger into a Ledger. It runs the calls on threads, and completes one that
-// outlasts `deadline` as unanswered.
+// outlasts `deadline` as unanswered. That grows with a slow ledger: see round_trip.hpp.
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
-                                       Clock::duration deadline, Post post);
+                                       Clock::duration deadline, Post post,
+                                       std::shared_ptr<RoundTripGauge> gauge = nullptr);
 
 }  // namespace bw::storage

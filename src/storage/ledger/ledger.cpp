@@ -1,6 +1,7 @@
 #include <atomic>
 
 #include "storage/ledger/blocking_ledger.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw {
 namespace storage {
@@ -23,9 +24,11 @@ struct Call {
 
 class ThreadedLedger final : public Ledger {
  public:
-  ThreadedLedger(std::shared_ptr<BlockingLedger> ledger, Clock::duration deadline, Post post)
+  ThreadedLedger(std::shared_ptr<BlockingLedger> ledger, Clock::duration deadline, Post post,
+                 std::shared_ptr<RoundTripGauge> gauge)
       : ledger_(std::move(ledger)),
         deadline_(deadline),
+        gauge_(std::move(gauge)),
         guarded_post_(std::make_shared<GuardedPost>(std::move(post))) {}
 
   ~ThreadedLedger() override {
@@ -34,8 +37,10 @@ class ThreadedLedger final : public Ledger {
   }
 
   void read(std::uint64_t known_version, std::function<void(std::optional<Entry>)> done) override {
-    call(reads_, std::move(done), {},
-         [ledger = ledger_, known_version] { return ledger->read(known_version); });
+    call(reads_, std::move(done), {}, [ledger = ledger_, gauge = gauge_, known_version] {
+      const auto read = [&] { return ledger->read(known_version); };
+      return gauge ? gauge->time(read) : read();
+    });
   }
 
   void compare_and_swap(std::uint64_t expected_version, Bytes record,
@@ -67,11 +72,16 @@ class ThreadedLedger final : public Ledger {
         if (!call->completed) call->complete(work());
       });
     }
-    deadlines_.run([call, unanswered] { call->complete(unanswered); }, Clock::now() + deadline_);
+    const auto give_up = [call, unanswered, gauge = gauge_] {
+      if (gauge && !call->completed) gauge->measure();
+      call->complete(unanswered);
+    };
+    deadlines_.run(give_up, Clock::now() + scaled_for_ledger(deadline_));
   }
 
   std::shared_ptr<BlockingLedger> ledger_;
   Clock::duration deadline_;
+  std::shared_ptr<RoundTripGauge> gauge_;
   std::shared_ptr<GuardedPost> guarded_post_;
   IoThread reads_, swaps_, statuses_, deadlines_;
 };
@@ -79,8 +89,10 @@ class ThreadedLedger final : public Ledger {
 }  // namespace
 
 std::unique_ptr<Ledger> with_deadlines(std::shared_ptr<BlockingLedger> ledger,
-                                       Clock::duration deadline, Post post) {
-  return std::make_unique<ThreadedLedger>(std::move(ledger), deadline, std::move(post));
+                                       Clock::duration deadline, Post post,
+                                       std::shared_ptr<RoundTripGauge> gauge) {
+  return std::make_unique<ThreadedLedger>(std::move(ledger), deadline, std::move(post),
+                                          std::move(gauge));
 }
 
 std::shared_ptr<BlockingLedger> blocking_ledger(const LedgerPlace& place, OnRefusal on_refusal) {
@@ -99,7 +111,7 @@ void check_ledger(const LedgerPlace& place) {
 std::unique_ptr<Ledger> open_ledger(const LedgerPlace& place, Post post, OnRefusal on_refusal) {
   using namespace storage;
   return with_deadlines(blocking_ledger(place, std::move(on_refusal)), Timeouts::ledger_call,
-                        std::move(post));
+                        std::move(post), std::make_shared<RoundTripGauge>(place));
 }
 
 }  // namespace bw

@@ -14,12 +14,16 @@
 #include "storage/ledger/blocking_ledger.hpp"
 #include "storage/ledger/checked_value.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw::storage {
 namespace {
 
 constexpr std::string_view record_prefix = "record-";
-constexpr std::chrono::milliseconds patience{Timeouts::ledger_call / 1ms};
+
+std::chrono::milliseconds patience() {
+  return std::chrono::ceil<std::chrono::milliseconds>(scaled_for_ledger(Timeouts::ledger_call));
+}
 
 std::string folder_of(const LedgerPlace& place) {
   const std::string& url = place.endpoints.front();
@@ -64,14 +68,14 @@ class ObjectLedger final : public BlockingLedger {
       const std::uint64_t version = find_newest(known_version);
       Bytes record;
       if (version != known_version && version != 0) {
-        const Bytes found = get(client_, url_of(version), version).value_or(Bytes());
+        const Bytes found = get(client(), url_of(version), version).value_or(Bytes());
         if (found.empty()) return std::nullopt;
         record = from_bytes<Proposal>(found).record;
         // A third slow request would miss the call's deadline, and the record would be thrown away.
-        if (Clock::now() - began_at > patience / 2) return Ledger::Entry{version, record, {}};
+        if (Clock::now() - began_at > patience() / 2) return Ledger::Entry{version, record, {}};
       }
       return Ledger::Entry{version, record,
-                           get(client_, status_url_, status_version).value_or(Bytes())};
+                           get(client(), status_url_, status_version).value_or(Bytes())};
     };
     return if_answered(call, on_refusal_);
   }
@@ -84,8 +88,8 @@ class ObjectLedger final : public BlockingLedger {
     const std::optional<Bytes> winner = if_answered(
         [&]() -> std::optional<Bytes> {
           // A version is made only if the one before it exists.
-          if (expected_version > 0 && !client_.head(url_of(expected_version))) return Bytes();
-          return create(client_, url_of(version), version, ours);
+          if (expected_version > 0 && !client().head(url_of(expected_version))) return Bytes();
+          return create(client(), url_of(version), version, ours);
         },
         on_refusal_);
     if (!winner) return Ledger::CasResult::unknown;
@@ -95,7 +99,16 @@ class ObjectLedger final : public BlockingLedger {
 
   void write_status(const Bytes& coordinator_status) override {
     const Bytes checked = wrap_checked(status_version, coordinator_status);
-    if_answered([&] { return client_.put(status_url_, checked.text()); });
+    if_answered([&] { return client().put(status_url_, checked.text()); });
+  }
+
+  // A request that is marked as slow is not repeated for being late. There is no such object.
+  bool ping() override try {
+    objects::send_one({.method = "HEAD", .url = folder_ + "ping", .is_slow = true},
+                      {std::chrono::milliseconds(Timeouts::max_rtt / 1ms), &is_abandoned_});
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
   }
 
   void abandon() override { is_abandoned_ = true; }
@@ -106,6 +119,8 @@ class ObjectLedger final : public BlockingLedger {
     std::uint64_t token = 0;
     Bytes record;
   };
+
+  objects::Client client() const { return objects::Client({patience(), &is_abandoned_}); }
 
   std::string url_of(std::uint64_t version) const {
     return folder_ + numbered_name(record_prefix, version);
@@ -119,16 +134,41 @@ class ObjectLedger final : public BlockingLedger {
     return newest != 0 ? newest : newest_after(0);
   }
 
+  // A long job leaves more records than could be listed, so all but the last page are skipped.
   std::uint64_t newest_after(std::uint64_t version) {
+    const std::string prefix = folder_ + std::string(record_prefix);
+    objects::Listing listing = client().list(prefix, {.after = url_of(version), .max_pages = 1});
+    if (!listing.is_complete) {
+      const std::uint64_t recent = find_recent(std::max(version + 1, newest_in(listing)));
+      listing = client().list(prefix, {.after = url_of(recent - 1)});
+    }
+    const std::uint64_t newest = newest_in(listing);
+    note(newest);
+    return newest;
+  }
+
+  std::uint64_t newest_in(const objects::Listing& listing) const {
     std::uint64_t newest = 0;
-    const objects::Listing listing =
-        client_.list(folder_ + std::string(record_prefix), {.after = url_of(version)});
     for (const objects::Object& object : listing.objects) {
       const std::string name = object.url.substr(folder_.size());
       newest = std::max(newest, number_in(name, record_prefix).value_or(0));
     }
-    note(newest);
     return newest;
+  }
+
+  // Versions have no gaps, so an exponential search comes within a page of the newest. A call that
+  // fails on the way leaves the next what it has found.
+  std::uint64_t find_recent(std::uint64_t version) {
+    constexpr std::uint64_t page_records = 1000;
+    const auto try_to_skip = [&](std::uint64_t records) {
+      if (!client().head(url_of(version + records))) return false;
+      note(version += records);
+      return true;
+    };
+    std::uint64_t stride = page_records;
+    while (try_to_skip(stride)) stride *= 2;
+    while ((stride /= 2) >= page_records) try_to_skip(stride);
+    return version;
   }
 
   void note(std::uint64_t version) {
@@ -141,29 +181,29 @@ class ObjectLedger final : public BlockingLedger {
   const std::string status_url_ = folder_ + "coordinator-status";
   const OnRefusal on_refusal_;
   std::atomic<bool> is_abandoned_ = false;
-  const objects::Client client_{{patience, &is_abandoned_}};
   std::atomic<std::uint64_t> seen_version_ = 0;
 };
 
 class ObjectRegisters final : public Registers {
  public:
   explicit ObjectRegisters(const LedgerPlace& place)
-      : folder_(folder_of(place) + place.key + "/registers/") {}
+      : folder_(folder_of(place) + place.key + "/registers/"), gauge_(place) {}
 
   std::optional<Bytes> read(const std::string& name) override {
-    return if_answered([&] { return get(client_, folder_ + name, version); });
+    return gauge_.time(
+        [&] { return if_answered([&] { return get(client(), folder_ + name, version); }); });
   }
 
   std::optional<Bytes> propose(const std::string& name, const Bytes& value, Durable) override {
     // Most machines find the register written already, and a store limits the writes to one object.
     std::optional<Bytes> found = read(name);
     if (!found || !found->empty()) return found;
-    return if_answered([&] { return create(client_, folder_ + name, version, value); });
+    return if_answered([&] { return create(client(), folder_ + name, version, value); });
   }
 
   void overwrite(const std::string& name, const Bytes& value) override {
     const Bytes checked = wrap_checked(version, value);
-    if_answered([&] { return client_.put(folder_ + name + ".latest", checked.text()); });
+    if_answered([&] { return client().put(folder_ + name + ".latest", checked.text()); });
   }
 
   std::optional<Bytes> glance(const std::string& name) override {
@@ -171,10 +211,14 @@ class ObjectRegisters final : public Registers {
     return found && !found->empty() ? found : std::nullopt;
   }
 
+  Duration scaled(Duration limit) const override { return scaled_for_ledger(limit); }
+
  private:
+  static objects::Client client() { return objects::Client({patience()}); }
+
   static constexpr std::uint64_t version = 1;
   const std::string folder_;
-  const objects::Client client_{{patience}};
+  RoundTripGauge gauge_;
 };
 
 }  // namespace
@@ -204,7 +248,7 @@ void check_object_store(const LedgerPlace& place) {
 
 std::optional<bool> is_earlier_object_ledger(const LedgerPlace& place) {
   return if_answered([&]() -> std::optional<bool> {
-    const objects::Client client{{patience}};
+    const objects::Client client{{patience()}};
     const std::string folder = folder_of(place) + place.key + "/";
     auto found = client.get(folder + numbered_name(record_prefix, 1));
     if (!found) found = client.get(folder + "registers/resources-0");

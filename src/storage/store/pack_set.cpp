@@ -14,7 +14,8 @@ namespace bw::storage {
 
 PackSet::PackSet(Path dir, std::uint64_t full_pack_bytes)
     : dir_(std::move(dir)), full_pack_bytes_(full_pack_bytes) {
-  if (claim_directory()) return;
+  // On a full disk each write tries again, as it does after the store has been deleted.
+  if (claim_directory() || errno == ENOSPC || errno == EDQUOT) return;
   if (errno == EBUSY) {
     throw BadInput(fmt::format("another process is using the store {}: end it, or choose another",
                                dir_.native()));

@@ -47,8 +47,9 @@ class Liveness : public Checker {
   }
 
   void on_second() override {
-    const std::optional<Time> calm = truth_.person.calm_since();
+    std::optional<Time> calm = truth_.person.calm_since();
     if (!calm) return;
+    calm = std::max(*calm, searched_at_);
     expect(world_.now() < *calm + allowance(truth_.history.size()),
            "the job has not ended long after the last fault");
     expect(world_.now() < std::max(*calm, advanced_at_) + allowance(1),
@@ -59,6 +60,22 @@ class Liveness : public Checker {
     if (is_new_commit(before, after) &&
         after.commit->round > std::exchange(committed_, after.commit->round))
       advanced_at_ = world_.now();
+    if (before != nullptr && is_new_search(*before, after)) searched_at_ = world_.now();
+  }
+
+  // Only the operator can help a job that has lost a shard, and waits for an unbroken pause. A node
+  // may break it once for each coordinator, to look for the shard on its own side of a partition.
+  bool is_new_search(const Record& before, const Record& after) {
+    const NodeInstanceId from = before.view->coordinator.instance;
+    const NodeInstanceId to = after.view->coordinator.instance;
+    const auto is_lost = [&](const Shard& shard) {
+      return std::ranges::none_of(world_.machines, [&](const Machine& machine) {
+        return machine.disk.readable(shard.manifest);
+      });
+    };
+    return from != to && after.commit && world_.network.count_partitions() > 0 &&
+           std::ranges::all_of(world_.machines, &Machine::up) &&
+           std::ranges::any_of(after.commit->shards, is_lost) && searches_.emplace(from, to).second;
   }
 
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
@@ -67,6 +84,8 @@ class Liveness : public Checker {
     advanced_at_ = world_.now();
   }
 
+  std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
+  Time searched_at_{};
   Round committed_{};
   Round furthest_{};
   Time advanced_at_{};  // when either of those last rose

@@ -248,21 +248,165 @@ TEST(Progress, TheMachinesThatAreLeftOutvoteACoordinatorThoughAllOfTheSampleHave
 }
 
 // The job waits for a sixth machine, which never comes, when its coordinator dies. With this
-// failure timeout, a successor that is cut off has always begun before the others challenge it.
+// failure timeout, a successor that is cut off stops waiting before the others may challenge it.
 TEST(Progress, AMachineThatIsCutOffBeforeTheStartDoesNotDoTheJobAlone) {
-  known_issue("a-machine-that-is-cut-off-before-the-start-begins-alone", [] {
+  Scenario scenario = plain_job(5);
+  scenario.settings.machines = 6;
+  scenario.settings.timeouts.failure = 10s;
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  expect_end_within(
+      5min, scenario,
+      [](const Record& record, EventCounts&) { EXPECT_EQ(record.view->count_alive(), 3); },
+      [](World& world) {
+        world.timeline.after(1s, [&world] { cut(world, {"m1"}, {"m0", "m2", "m3", "m4"}); });
+        world.timeline.after(3s, [&world] { world.machine_named("m0").kill(); });
+      });
+}
+
+// The coordinator has heard none of the other side, or has lost them shortly before it would begin.
+TEST(Progress, NorDoTwoMachinesThatAreCutOffFromThree) {
+  for (const Duration cut_at : {0s, 7s}) {
     Scenario scenario = plain_job(5);
     scenario.settings.machines = 6;
-    scenario.settings.timeouts.failure = 10s;
     scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
     expect_end_within(
         5min, scenario,
         [](const Record& record, EventCounts&) { EXPECT_EQ(record.view->count_alive(), 3); },
-        [](World& world) {
-          world.timeline.after(1s, [&world] { cut(world, {"m1"}, {"m0", "m2", "m3", "m4"}); });
-          world.timeline.after(3s, [&world] { world.machine_named("m0").kill(); });
+        [cut_at](World& world) {
+          world.timeline.after(cut_at, [&world] { cut(world, {"m0", "m1"}, {"m2", "m3", "m4"}); });
         });
+  }
+}
+
+TEST(Progress, TheSmallerSideDoesNotTakeTheRoleWithMoreOfTheSample) {
+  for (const int machines : {27, 35}) {
+    Scenario scenario = plain_job(machines);
+    scenario.job_time = 30s;
+    scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+    const auto split = [](World& world) {
+      const View& view = *world.ledger.record()->view;
+      std::set<std::string> smaller, larger{view.coordinator.name};
+      for (const Member* member : view.sample()) {
+        if (smaller.size() < 12 && !larger.contains(member->node.name))
+          smaller.insert(member->node.name);
+      }
+      for (const Member& member : view.members) {
+        if (smaller.contains(member.node.name) || larger.contains(member.node.name)) continue;
+        (smaller.size() < view.members.size() / 2 ? smaller : larger).insert(member.node.name);
+      }
+      cut(world, smaller, larger);
+    };
+    expect_end_within(
+        10min, scenario,
+        [machines](const Record& record, EventCounts& events) {
+          EXPECT_EQ(events["takeover-with-votes"], 0);
+          EXPECT_EQ(record.view->count_alive(), machines / 2 + 1);
+        },
+        [&](World& world) { world.timeline.after(500ms, [&] { split(world); }); });
+  }
+}
+
+struct Side {
+  std::size_t machines;
+  std::size_t of_sample;
+};
+
+// The coordinator and its first successor are on the first side.
+void cut_into(World& world, const std::vector<Side>& sizes) {
+  const View& view = *world.ledger.record()->view;
+  std::vector<std::set<std::string>> sides(sizes.size());
+  std::set<std::string> placed;
+  const auto place = [&](const NodeInfo& node, std::size_t side, std::size_t limit) {
+    if (sides[side].size() < limit && placed.insert(node.name).second)
+      sides[side].insert(node.name);
+  };
+  place(view.coordinator, 0, 1);
+  for (std::size_t side = 0; side < sides.size(); ++side) {
+    for (const Member* member : view.sample()) place(member->node, side, sizes[side].of_sample);
+  }
+  for (std::size_t side = 0; side < sides.size(); ++side) {
+    for (const Member& member : view.members) place(member.node, side, sizes[side].machines);
+    for (std::size_t other = 0; other < side; ++other) cut(world, sides[side], sides[other]);
+  }
+}
+
+RunResult run_with_split(std::size_t machines, const std::function<void(World&)>& split,
+                         const std::function<void(const Record&)>& check = {}) {
+  Scenario scenario = plain_job(machines);
+  scenario.seed = 1;
+  scenario.job_time = 30s;
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.after(500ms, [&] { split(world); });
+  world.timeline.after(150s, [&] { world.fail({"story", "time is up"}); });
+  RunResult result = run.finish();
+  if (check) check(*world.ledger.record());
+  return result;
+}
+
+TEST(Progress, TheRoleComesToRestAmongThreeLargeSides) {
+  known_issue("the-role-keeps-moving-among-three-large-sides", [] {
+    RunResult result = run_with_split(48, [](World& world) {
+      cut_into(world, {{18, 5}, {20, 4}, {10, 7}});
+    });
+    EXPECT_LE(result.events["takeover-with-votes"], 4);
   });
+}
+
+TEST(Progress, TheLargerSideGoesOnThoughTheCoordinatorDiesAtTheCut) {
+  const auto split = [](World& world) {
+    cut_into(world, {{9, 4}, {11, 11}});
+    world.machine_named(world.ledger.record()->view->coordinator.name).kill();
+  };
+  run_with_split(20, split,
+                 [](const Record& record) { EXPECT_EQ(record.view->count_alive(), 11); });
+}
+
+TEST(Progress, TheLargerSideGoesOnThoughItHasLessOfTheSample) {
+  known_issue("the-smaller-side-keeps-the-role-in-a-large-job", [] {
+    const auto split = [](World& world) { cut_into(world, {{13, 10}, {14, 6}}); };
+    run_with_split(27, split,
+                   [](const Record& record) { EXPECT_EQ(record.view->count_alive(), 14); });
+  });
+}
+
+void expect_no_violation(std::uint64_t seed) {
+  const RunResult result = sim::Run(draw_scenario(seed), false).finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+}
+
+// Datagrams are blocked, and a member that cannot read the ledger has missed a record.
+TEST(Progress, ANewCoordinatorUpdatesAMemberThatOnlyAnswersProbes) {
+  for (const std::uint64_t seed : {30054793, 30455133}) {
+    known_issue("a-member-that-only-answers-probes-is-awaited-for-ever",
+                [=] { expect_no_violation(seed); });
+  }
+}
+
+// m4 is cut off from the new coordinator alone, and the old one relays its heartbeats.
+TEST(Progress, AMemberThatGetsRepliesButNoRecordCatchesUp) {
+  known_issue("a-member-gets-replies-but-never-the-record", [] { expect_no_violation(30935453); });
+}
+
+// Both replicas of two shards are lost, in a partition of two against two.
+TEST(Progress, TheSearchForALostShardComesToAnEnd) {
+  RunResult result = sim::Run(draw_scenario(30550901), false).finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_LE(result.events["takeover-with-votes"], 8);
+}
+
+TEST(Progress, MachinesThatAreOnlyAbsentDoNotDelayTheStartAnyFurther) {
+  Scenario scenario = plain_job(2);
+  scenario.settings.machines = 6;
+  scenario.settings.timeouts.failure = 10s;
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  expect_end_within(
+      5min, scenario, [](const Record&, EventCounts&) {},
+      [](World& world) {
+        world.timeline.after(12s,
+                             [&world] { EXPECT_TRUE(world.ledger.record()->view->started()); });
+      });
 }
 
 }  // namespace

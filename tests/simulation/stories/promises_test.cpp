@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
+#include "protocol/coordinator/capacity.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -112,6 +114,48 @@ TEST(Promise, AJobFinishesThoughItsCoordinatorRestartsEveryEightSeconds) {
   expect_progress_under([](World& world, int /*nth*/) -> Machine& {
     return world.machine_named(world.ledger.record()->view->coordinator.name);
   });
+}
+
+struct Succession : Observer {
+  void on_record(const Record* before, const Record& after) override {
+    if (before == nullptr || !successor.empty()) return;
+    if (before->view->coordinator.name != after.view->coordinator.name)
+      successor = after.view->coordinator.name;
+  }
+
+  std::string standby, successor;
+};
+
+// The coordinator dies, and the standby is paused for that long from the same moment.
+Succession succession_after(Duration pause) {
+  Scenario scenario = one_block_each(210, long_job, 10s);  // enough machines for a standby
+  scenario.settings.timeouts = Timeouts::for_job(210);
+  scenario.settings.save_bytes_per_second = 1e-3;  // with no commit, no loss can pause the job
+  scenario.faults = {exemption};
+  Succession seen;
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.add_observer(seen);
+  world.timeline.at(Time() + 5s, nullptr, [&] {
+    const Record& record = *world.ledger.record();
+    seen.standby = record.view->member(find_standby(*record.view, record.health).value()).node.name;
+    if (pause > 0s) world.timeline.after(pause, world.machine_named(seen.standby).pause());
+    world.machine_named(record.view->coordinator.name).lose_power();
+  });
+  finish(run);
+  EXPECT_FALSE(seen.successor.empty());
+  return seen;
+}
+
+TEST(Promise, TheStandbyTakesTheCoordinatorsRole) {
+  const Succession seen = succession_after(0s);
+  EXPECT_EQ(seen.successor, seen.standby);
+}
+
+TEST(Promise, SoDoesAStandbyThatIsPausedForAMoment) {
+  const Succession seen = succession_after(1s);
+  known_issue("a-paused-standby-loses-the-role-to-the-next-in-line",
+              [&] { EXPECT_EQ(seen.successor, seen.standby); });
 }
 
 TEST(Promise, AutoCommitsEveryTenMinutesWhateverItCosts) {

@@ -143,6 +143,45 @@ TEST_F(LostPiece, AResultThatWasPublishedIsNeverVoid) {
   EXPECT_THROW(late.run(), JobFailed);
 }
 
+TEST(Publishing, AHolderThatWasGivenUpOnCannotRecordItsResult) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash("ash", false, registers, is_saved);
+  Onlooker birch(RunId(), Epoch(2), registers);
+  ash.finish = [&] {
+    birch.look({});
+    EXPECT_TRUE(birch.give_up_on_holder({}));
+  };
+  EXPECT_EQ(ash.run(), Status::void_result);
+  EXPECT_EQ(birch.look({}), Onlooker::Status::void_result);
+  EXPECT_EQ(birch.why_void(), Publisher::Finding::holder_lost);
+}
+
+TEST(Publishing, NorIsAResultGivenUpThatWasRecordedMeanwhile) {
+  FakeRegisters registers;
+  bool is_saved = false;
+  Holder ash("ash", false, registers, is_saved);
+  Onlooker birch(RunId(), Epoch(2), registers);
+  ash.finish = [&] { birch.look({}); };
+  EXPECT_EQ(ash.run(), Status::published);
+  birch.give_up_on_holder({});
+  EXPECT_EQ(birch.look({}), Onlooker::Status::published);
+}
+
+TEST(Publishing, AHolderIsNotGivenUpOnForTheSilenceOfTheLedger) {
+  FakeRegisters registers;
+  Onlooker birch(RunId(), Epoch(2), registers);
+  Time now{};
+  for (const bool answers : {false, true}) {
+    registers.answers = answers;
+    for (const Time end = now + Timeouts::holders_timeout; now <= end; now += 1s) {
+      EXPECT_FALSE(birch.is_sure_of_silence());
+      birch.look(now);
+    }
+  }
+  EXPECT_TRUE(birch.is_sure_of_silence());
+}
+
 TEST(Publishing, ASlowFinishKeepsItsRole) {
   FakeRegisters registers;
   bool is_saved = false;

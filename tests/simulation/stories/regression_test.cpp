@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -251,6 +252,25 @@ TEST(Story, ALaterCheckpointRepairsADamagedReplica) {
   const Scenario scenario = draw_scenario(167108);
   EXPECT_FALSE(sim::Run(scenario, false).finish().violation);
   EXPECT_GT(run_seeds(scenario, 200)["replica-damaged"], 0);
+}
+
+void expect_no_violation(std::uint64_t seed) {
+  const RunResult outcome = sim::Run(draw_scenario(seed), false).finish();
+  EXPECT_FALSE(outcome.violation) << "seed " << seed << ": " << outcome.violation->text;
+}
+
+// In both, a disk loses a piece, and the next generation begins while that disk is being probed.
+TEST(Story, ADiskThatHasLostAPieceStillTakesTheResult) {
+  for (const std::uint64_t seed : {30380755, 30425011}) {
+    known_issue("a-collected-probe-makes-a-sound-disk-look-failed",
+                [&] { expect_no_violation(seed); });
+  }
+}
+
+// One holder of the commit dies, and the other is wiped, so no recovery can make its pieces again.
+TEST(Story, ASecondHolderGetsThePiecesThatTheirMakerHasLost) {
+  known_issue("a-second-holder-asks-only-the-maker-for-a-lost-piece",
+              [] { expect_no_violation(30163651); });
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.

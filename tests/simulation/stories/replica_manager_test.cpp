@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "known_issue.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
 #include "protocol/node/output_replica.hpp"
 
@@ -28,6 +29,7 @@ struct Surroundings : NodeHost, Store {
   }
   void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
     pending.emplace_back([=, this]() mutable {
+      blobs_read += hashes.size();
       std::erase_if(hashes, [&](Hash hash) { return disk.contains(hash); });
       done(hashes);
     });
@@ -68,6 +70,7 @@ struct Surroundings : NodeHost, Store {
   }
 
   Blobs disk;
+  std::size_t blobs_read = 0;           // by `lacking`
   std::vector<Hash> lost_in_next_sync;  // which then fails
   Blobs elsewhere;
   std::deque<std::function<void()>> pending;
@@ -88,6 +91,58 @@ Hash add_shard(Blobs& blobs, const std::vector<Bytes>& states) {
   for (const Bytes& state : states) blobs.emplace(hash_of(state), state);
   const Bytes manifest = to_bytes(manifest_of(states));
   return blobs.emplace(hash_of(manifest), manifest).first->first;
+}
+
+// The disk reads a blob of 512 kB in a second, and so needs twice its timeout for the shard.
+TEST(Story, ADiskThatReadsALargeShardIsNotTakenToHang) {
+  for (const bool is_whole : {true, false}) {
+    std::vector<Bytes> states(64);
+    for (std::size_t i = 0; i < states.size(); ++i) states[i] = to_bytes(std::vector(64 << 10, i));
+    const detail::Plan plan{Grid{.blocks = 64}};
+    Surroundings host;
+    const Hash shard = add_shard(host.disk, states);
+    if (!is_whole) host.disk.erase(hash_of(states[3]));
+    NodeContext context{plan, {}, {.name = "m0"}, host};
+    ReplicaManager replica_manager{context, [] {}};
+    const auto view = std::make_shared<View>();
+    view->members.push_back({context.self});
+    Record record{.generation = Generation(2), .view = view};
+    record.commit = std::make_shared<Commit>(
+        Commit{.shards = {{shard, {{BlockId(0), BlockId(64)}}, {MachineId(0)}}}});
+    replica_manager.on_record(record);
+
+    for (; !host.pending.empty(); host.pending.pop_front()) {
+      host.pending.front()();
+      ASSERT_LT(1s * std::exchange(host.blobs_read, 0), context.timeouts().disk);
+    }
+    EXPECT_EQ(replica_manager.holds().contains(shard), is_whole);
+  }
+}
+
+// A lost piece has the disk probed, and begins a generation, whose garbage is then collected.
+TEST(Story, ACollectionOfGarbageDoesNotFailTheProbeOfADisk) {
+  struct Collecting : Surroundings {
+    std::uint64_t random() override { return 1; }
+    void keep_only(std::vector<Hash> hashes) override {
+      pending.emplace_back([=, this] {
+        std::erase_if(disk,
+                      [&](auto& blob) { return std::ranges::count(hashes, blob.first) == 0; });
+      });
+    }
+  } host;
+  const detail::Plan plan{Grid{.blocks = 1}};
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  ReplicaManager replica_manager{context, [] {}};
+  const auto view = std::make_shared<View>();
+  view->members.push_back({context.self});
+
+  replica_manager.on_piece_lost();
+  replica_manager.on_record({.generation = Generation(2), .view = view});
+  replica_manager.tick();
+  for (; !host.pending.empty(); host.pending.pop_front()) host.pending.front()();
+  ASSERT_TRUE(host.disk.empty());
+  known_issue("a-collected-probe-makes-a-sound-disk-look-failed",
+              [&] { EXPECT_FALSE(replica_manager.failing()); });
 }
 
 // The replica manager's replica of the commit lacks a state. A block that has not changed is saved

@@ -111,5 +111,17 @@ TEST_F(Lease, IsNotWaitedForByTheNextLauncherOfItsMachine) {
   EXPECT_FALSE(restarted.is_held());
 }
 
+// As when a supervisor starts a holder whose disk was wiped again and again.
+TEST_F(Lease, IsNotKeptForEverByAMachineWhoseLaunchersFailAtOnce) {
+  for (std::uint64_t process = 10; process < 100 && !birch.has_lapsed(now); ++process) {
+    RoleLease restarted(registers, {"role"}, "ash", process);
+    time_to_lapse(restarted, [&] { birch.refresh(now); });
+    if (process == 10 || !birch.has_lapsed(now)) restarted.try_take(now);
+    birch.refresh(now);
+    now += 1s;
+  }
+  EXPECT_TRUE(birch.has_lapsed(now));
+}
+
 }  // namespace
 }  // namespace bw

@@ -95,6 +95,40 @@ TEST(Story, AWorkerStopsSavingWhileItsNodeHasMuchToWrite) {
   EXPECT_LE(host.saved_bytes, 10 * megabyte);
 }
 
+// The coordinator asks for no checkpoint until the slowest block has advanced.
+TEST(Story, ABlockThatNeverWaitsDoesNotKeepTheOthersFromBeingLoaded) {
+  Listener host;
+  Round furthest;
+  Job<int> job(RunOptions{}, Grid{.blocks = 4});
+  job.load([](const Block&) { return 0; }, Rereadable{});
+  job.repeat(40000, [&] {
+    job.each([&](int&, const Block& block) {
+      host.time += std::chrono::milliseconds(20);
+      furthest = std::max(furthest, block.round());
+    });
+  });
+  Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
+  worker.on_node_message(
+      WorkerConfig{view_of_one_worker(IncarnationId(1), 4), Generation(1), std::nullopt, {}, {}});
+  while (furthest < Round(200) && worker.step(std::chrono::milliseconds(1))) worker.flush();
+  EXPECT_GE(host.progress.slowest.value(), Round(150));
+}
+
+// If the states do not fit in memory, each change from one block to another is a trip to the disk.
+TEST(Story, SuchBlocksStillRunManyRoundsAtATime) {
+  Listener host;
+  std::vector<BlockId> turns;
+  Job<int> job(RunOptions{}, Grid{.blocks = 8});
+  job.load([](const Block&) { return 0; }, Rereadable{});
+  job.repeat(24, [&] { job.each([&](int&, const Block& block) { turns.push_back(block.id()); }); });
+  Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
+  worker.on_node_message(
+      WorkerConfig{view_of_one_worker(IncarnationId(1), 8), Generation(1), std::nullopt, {}, {}});
+  while (worker.step(std::chrono::milliseconds(1))) worker.flush();
+  ASSERT_EQ(turns.size(), 8 * 24);
+  EXPECT_LE(std::unique(turns.begin(), turns.end()) - turns.begin(), 8 * 2);
+}
+
 // Four blocks that need nothing of each other, on one worker. Each callback takes two seconds.
 struct SlowCallbacks : testing::Test {
   SlowCallbacks() {
@@ -206,6 +240,35 @@ TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsMessagesHaveMatched) {
 TEST_F(RootRunsAgain, ASurvivorIsNotFinishedUntilItsBroadcastsHaveMatched) {
   job.when([](const PlanContext&) { return true; }, [&] { job.each([](int& state) { ++state; }); });
   expect_survivor_to_wait_for_the_replay();
+}
+
+// The survivor has an envelope of the next round, but never got the decision to go on.
+TEST_F(RootRunsAgain, AReplayThatEndsSoonerIsInvalid) {
+  bool has_time = true;
+  const Links ring(2, [](BlockId block) { return std::vector{BlockId(1 - block.value)}; });
+  job.when([&](const PlanContext&) { return has_time; },
+           [&] {
+             job.exchange<int>(
+                 ring, [](int&, Outbox<int>& outbox) { outbox.send(outbox.links().front(), 1); },
+                 [](int&, Inbox<int>&) {});
+           });
+  Listener host;
+  Worker survivor(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
+  for (const MachineId home : {MachineId(1), MachineId(2)}) {
+    Listener its_host;
+    Worker root(detail::plan_of(job), Settings{}, IncarnationId(home.value + 1), 0, its_host);
+    for (Worker* worker : {&survivor, &root})
+      worker->on_node_message(config(Epoch(home.value + 1), home));
+    run(survivor);
+    for (PeerMessage& message : std::exchange(host.sent, {})) root.on_peer_message(message);
+    run(root);
+    for (PeerMessage& message : its_host.sent) {
+      if (!has_time || !std::holds_alternative<ValueGiven>(message.body))
+        survivor.on_peer_message(message);
+    }
+    run(survivor);
+    EXPECT_EQ(host.progress.replay_invalid, !std::exchange(has_time, false));
+  }
 }
 
 // The reason goes into the ledger's record. If that outgrows what etcd takes, the job never ends.

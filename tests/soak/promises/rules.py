@@ -6,6 +6,9 @@ Each rule has its promises, what must hold of the facts, and false facts with wh
 import zlib
 from types import SimpleNamespace
 
+import definitions
+import numpy as np
+
 P = 2**31 - 1
 RULES = {}
 
@@ -54,6 +57,22 @@ def is_quarantined(it):
     (entry,) = it.listed
     return (entry["name"] == it.machine and "no good" in entry["reason"] and it.alive and not it.ran
             and it.newest_replica >= it.committed - 20 and 0 <= it.lasted - entry["seconds"] + 1 < 6)
+
+
+def steps_are_right(it):
+    return (set(it.statuses) == {0} and it.seen == definitions.steps_after(it.turns) and it.counted == [it.turns]
+            and it.first_draws == it.undisturbed_draws and it.distinct > 0.99)
+
+
+def calls_are_right(it):
+    def is_near(seen, wanted):
+        return np.allclose(seen, wanted, rtol=1e-9, atol=1e-9, equal_nan=True)
+
+    cells = definitions.field(it.seed)
+    return (set(it.statuses) == {0} and it.visits == [1] and it.tracks == definitions.tracks(cells)
+            and it.pairs == definitions.persistence(definitions.field(it.seed, levels=4))
+            and is_near(it.spread, cells.std(0)) and is_near(it.ends, definitions.positions(it.seed, 60))
+            and np.array_equal(it.ends, it.undisturbed_ends, equal_nan=True))
 
 
 rule("the answer", [], is_right, answers=[[[1, 0]] * 24], statuses=[1])
@@ -128,6 +147,45 @@ rule("a return to a later job", [51, 55], lambda it: set(it.statuses) == {0} and
 rule("input that cannot be read again", [29], lambda it: it.iterations <= 1, iterations=9)
 rule("an unreliable server", [91], lambda it: set(it.statuses) == {0} and all(it.same), same=[False], statuses=[1])
 rule("real files", [93], lambda it: it.statuses == [0, 0], statuses=[0, 1])
+
+# Of clauses.py.
+rule("other steps", [15, 17, 18, 21, 23, 107], steps_are_right, seen={}, turns=1, counted=[0, 9], first_draws=[0] * 12,
+     distinct=0.5, statuses=[1])
+rule("other calls", [18, 95, 97], calls_are_right, visits=[1, 2], tracks=[], pairs=[], spread=0, ends=0,
+     undisturbed_ends=0, statuses=[1])
+rule("stated times", [35, 36, 61, 73], lambda it: 10 <= it.start < 25 and max(it.evictions) < 4 + 2 and it.answers
+     and it.status < 2 + 1 and it.waited and it.first_iteration >= max(1, it.committed // 8),
+     start=2, evictions=[9], status=8, waited=False, first_iteration=0)
+rule("automatic commits", [33], lambda it: max(it.gaps) < 70, gaps=[130])
+rule("expired keys", [69], lambda it: it.waiting == 4 and "keys" in it.said and it.goes_on,
+     waiting=3, said="the ledger does not answer", goes_on=False)
+rule("a silent store at launch", [68], lambda it: it.status == 1 and 44 < it.seconds < 70, status=2, seconds=200)
+rule("a damaged spill", [23, 99], lambda it: it.status == 0 and it.recoveries > 0
+     and it.sum == sum(id + 6 for id in range(120)) * 3 << 18, sum=0, recoveries=0)
+rule("what has an output's name", [82, 125], lambda it: (it.before, it.during) == ([2] * 5, [1] * 5) and all(it.kept),
+     before=[1] * 5, during=[0] * 5, kept=[False])
+rule("what an output records", [84, 125], lambda it: it.modes == [0o644, 0o640] and len(set(it.attributes)) == 1
+     and it.cells == [cell / 7 for cell in range(60)] and not it.has_secret
+     and all(word in it.attributes[0] for word in ["clause_job.py", "depth", "blockwork_version", "blockwork_inputs"]),
+     modes=[0o600] * 2, attributes=["{}"], cells=[0.0], has_secret=True)
+rule("jobs of one script", [117], lambda it: (it.status, it.overridden, it.followed) == (0, [3, 3], 0) and it.failed,
+     overridden=[3, 1], followed=3)
+
+# Of named_tests.py.
+rule("a named test", [], lambda it: set(it.outcomes) == {"passed"}, outcomes=["passed", "skipped"])
+rule("an open bug", [], lambda it: False)
+
+# Of installing.py.
+rule("make demo", [134], lambda it: (it.status, it.catalogs, it.versions) == (0, 2, 1) and it.has_map
+     and not it.had_compiler and it.first_line.startswith("Installing these") and "g++" in it.installed
+     and set(it.installed) <= set(it.named) and "chromium" in it.named_for_tests and not it.installed_though_declined,
+     status=2, versions=2, had_compiler=True, named=["g++"], named_for_tests=[], installed_though_declined=["strace"])
+rule("builds that lack a part", [134], lambda it: it.status == 0 and not it.others
+     and {"test_etcd", "test_reading", "test_writing"} <= set(it.passed), status=1, others=["test_etcd"], passed=[])
+rule("the wheel", [134], lambda it: it.status == 0 and not it.others
+     and {"test_the_root_has_no_compiler_and_none_of_the_libraries", "test_the_census_survives_a_killed_machine"}
+     <= set(it.passed), status=1, others=["test_under_slurm"], passed=[])
+rule("make test", [134], lambda it: it.status == 0 and it.last_line.endswith("All passed."), status=2, last_line="")
 
 DOCTORS = [f"{name}, with false {key}" for name, (_, _, doctored) in RULES.items() for key in doctored]
 

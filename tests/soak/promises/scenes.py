@@ -620,7 +620,7 @@ def slurm(it):
     cluster.run("scontrol requeue", batch.id)
     it.require(lambda: batch.state() == "PENDING")
     began = time.time()
-    cluster.run("scontrol update", f"jobid={batch.id}", "starttime=now")
+    batch.start_again()
     it.require(lambda: it.calls(began) and sum(one["alive"] for one in status()["machines"]) == 3)
     first = min(call[4] for call in it.calls(began))
     commits = status()["commits"]
@@ -873,7 +873,7 @@ def model_grids(it):
             it.saw("real files", files=pattern, statuses=[run.status, reference.status])
 
 
-if __name__ == "__main__":
+def main():
     os.umask(0o077)
     os.environ["ETCDCTL_API"] = "3"
     stage, status = Stage(Path(sys.argv[1])), 1
@@ -883,3 +883,7 @@ if __name__ == "__main__":
     except Exception:
         sys.excepthook(*sys.exc_info())
     os._exit(status)
+
+
+if __name__ == "__main__":
+    main()

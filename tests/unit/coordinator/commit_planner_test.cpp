@@ -37,38 +37,38 @@ std::string advance(TestCluster& c) {
 }
 
 TEST(CommitPlanner, CommitsOnlyOnceEveryShardIsSavedAndHasTwoHolders) {
-  check_rows<std::string>({{"nobody has answered", {}, "asking"},
-                           {"one has not answered",
-                            [](TestCluster& c) {
-                              answer(c);
-                              c.heartbeats[1].progress.limit.reset();
-                            },
-                            "asking"},
-                           {"all have answered", answer, "saving"},
-                           {"all have saved", save, "m0<m2 m1<m3 m2<m0 m3<m1"},
-                           {"every shard has two holders", replicate, "commit 8"},
-                           {"one shard has one",
-                            [](TestCluster& c) {
-                              replicate(c);
-                              c.heartbeats[3].holds.erase(c.manifest_of(1));
-                            },
-                            "m3<m1"},
-                           {"one machine has not saved",
-                            [](TestCluster& c) {
-                              replicate(c);
-                              c.heartbeats[3].shards.reset();
-                            },
-                            "saving"},
-                           {"a machine is silent", [](TestCluster& c) { c.kill({3}); }, "none"},
-                           {"the operator asks to start again",
-                            [](TestCluster& c) { c.record.start_over = true; }, "none"},
-                           {"only one disk works",
-                            [](TestCluster& c) {
-                              for (const int machine : {1, 2, 3})
-                                c.heartbeats[machine].takes_replicas = false;
-                            },
-                            "never"}},
-                          advance);
+  check_rows<std::string>(
+      {{"nobody has answered", {}, "asking"},
+       {"one has not answered",
+        [](TestCluster& c) {
+          answer(c);
+          c.heartbeats[1].progress.limit.reset();
+        },
+        "asking"},
+       {"all have answered", answer, "saving"},
+       {"all have saved", save, "m0<m2 m1<m3 m2<m0 m3<m1"},
+       {"every shard has two holders", replicate, "commit 8"},
+       {"one shard has one",
+        [](TestCluster& c) {
+          replicate(c);
+          c.heartbeats[3].holds.erase(c.manifest_of(1));
+        },
+        "m3<m1"},
+       {"one machine has not saved",
+        [](TestCluster& c) {
+          replicate(c);
+          c.heartbeats[3].shards.reset();
+        },
+        "saving"},
+       {"a machine is silent", [](TestCluster& c) { c.kill({3}); }, "none"},
+       {"the operator asks to start again",
+        [](TestCluster& c) { c.record.start_over = StartOver::on_machines_left; }, "none"},
+       {"only one disk works",
+        [](TestCluster& c) {
+          for (const int machine : {1, 2, 3}) c.heartbeats[machine].takes_replicas = false;
+        },
+        "never"}},
+      advance);
 }
 
 TEST(CommitPlanner, DropsADistantCheckpointWhenTheJobIsAboutToBeStopped) {

@@ -60,9 +60,26 @@ TEST(MembershipPolicy, FindsEveryReasonForANewEpoch) {
         ""},
        {"an invalid replay", [](TestCluster& c) { c.heartbeats[3].progress.replay_invalid = true; },
         "rollback: the replay cannot be trusted"},
-       {"the operator's restart", [](TestCluster& c) { c.record.start_over = true; },
+       {"the operator's restart",
+        [](TestCluster& c) { c.record.start_over = StartOver::on_machines_left; },
         "rollback: the operator asked to start again"}},
       [](TestCluster& c) { return assess(c, false); });
+}
+
+TEST(MembershipPolicy, StartsOverAsANewJobOnlyWithTwoStoresThatHaveBeenTried) {
+  const auto ask = [](StartOver request, int tried) {
+    return [=](TestCluster& c) {
+      const_cast<detail::Plan&>(c.context.plan).rereadable.reset();
+      c.record.start_over = request;
+      for (int machine = tried; machine < 4; ++machine)
+        c.heartbeats[machine].store.is_untried = true;
+    };
+  };
+  const std::string begins = "rollback: the operator asked to start again";
+  check_rows<std::string>({{"one store", ask(StartOver::as_new_job, 1), "wait"},
+                           {"two stores", ask(StartOver::as_new_job, 2), begins},
+                           {"a restart on one", ask(StartOver::on_machines_left, 1), begins}},
+                          [](TestCluster& c) { return assess(c, false); });
 }
 
 TEST(MembershipPolicy, DropsACheckpointThatNoDiskCanSave) {

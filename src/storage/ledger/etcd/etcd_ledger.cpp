@@ -13,13 +13,14 @@
 #include "storage/ledger/checked_value.hpp"
 #include "storage/ledger/etcd/gateway.hpp"
 #include "storage/ledger/etcd/wire.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw::storage {
 namespace {
 
 // A call ends a little before the ledger's own deadline, so that there is time to return what it
 // has learned.
-constexpr Clock::duration call_time = Timeouts::ledger_call * 9 / 10;
+Clock::duration call_time() { return scaled_for_ledger(Timeouts::ledger_call) * 9 / 10; }
 
 // Whether both replies can belong to one history. Members that lost their disks can form a quorum
 // that has forgotten what it acknowledged.
@@ -52,7 +53,7 @@ class EtcdLedger final : public BlockingLedger {
         members_(place.endpoints.size()) {}
 
   std::optional<Ledger::Entry> read(std::uint64_t known_version) override {
-    const auto deadline = Clock::now() + call_time;
+    const auto deadline = Clock::now() + call_time();
     const EtcdReply earlier = latest();
     const std::string request = read_request(keys_, known_version);
     std::optional<EtcdReply> reply;
@@ -79,7 +80,7 @@ class EtcdLedger final : public BlockingLedger {
     const EtcdValue expected =
         expected_version == earlier.record.version ? earlier.record : EtcdValue{expected_version};
     const auto request = cas_request(keys_, expected, wrap_checked(expected_version + 1, record));
-    const auto answer = swaps_.call(transaction_path, request, Clock::now() + call_time);
+    const auto answer = swaps_.call(transaction_path, request, Clock::now() + call_time());
     if (!answer.body) return Ledger::CasResult::unknown;
     const auto reply = parse_reply(*answer.body);
     if (!reply || !accept(*reply, earlier)) {
@@ -94,8 +95,10 @@ class EtcdLedger final : public BlockingLedger {
   void write_status(const Bytes& coordinator_status) override {
     statuses_.call(transaction_path,
                    status_request(keys_, wrap_checked(status_version, coordinator_status)),
-                   Clock::now() + call_time);
+                   Clock::now() + call_time());
   }
+
+  bool ping() override { return reads_.ping(transaction_path, read_request(keys_, 0)); }
 
   void abandon() override {
     for (Gateway* gateway : {&reads_, &swaps_, &statuses_}) gateway->abandon();
@@ -144,7 +147,7 @@ std::optional<bool> is_earlier_etcd_ledger(const LedgerPlace& place) {
   Gateway gateway(place, Timeouts::first_etcd_read);
   for (const std::string& key : {place.key, place.key + "/registers/resources-0"}) {
     const auto answer =
-        gateway.call(transaction_path, read_request(EtcdKeys(key), 0), Clock::now() + call_time);
+        gateway.call(transaction_path, read_request(EtcdKeys(key), 0), Clock::now() + call_time());
     const std::optional<EtcdReply> reply = answer.body ? parse_reply(*answer.body) : std::nullopt;
     if (!reply) return std::nullopt;
     if (!reply->record.bytes.empty()) return is_of_earlier_version(reply->record.bytes);

@@ -6,6 +6,7 @@
 #include "storage/ledger/etcd/gateway.hpp"
 #include "storage/ledger/etcd/wire.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw::storage {
 namespace {
@@ -15,7 +16,8 @@ class EtcdRegisters final : public Registers {
   explicit EtcdRegisters(const LedgerPlace& place)
       : job_(place.key),
         prefix_(place.key + "/registers/"),
-        gateway_(place, Timeouts::ledger_call / 2) {}
+        gateway_(place, Timeouts::ledger_call / 2),
+        gauge_(place) {}
 
   std::optional<Bytes> read(const std::string& name) override {
     const std::optional<EtcdReply> reply = call(read_request(EtcdKeys(prefix_ + name), 0));
@@ -54,17 +56,21 @@ class EtcdRegisters final : public Registers {
     return unwrap_checked(reply->record.version, reply->record.bytes).value_or(Bytes());
   }
 
+  Duration scaled(Duration limit) const override { return scaled_for_ledger(limit); }
+
  private:
   std::optional<EtcdReply> call(const std::string& request) {
-    const auto answer =
-        gateway_.call(transaction_path, request, Clock::now() + Timeouts::ledger_call);
-    return answer.body ? parse_reply(*answer.body) : std::nullopt;
+    const Clock::time_point deadline = Clock::now() + scaled_for_ledger(Timeouts::ledger_call);
+    const std::optional<std::string> body =
+        gauge_.time([&] { return gateway_.call(transaction_path, request, deadline).body; });
+    return body ? parse_reply(*body) : std::nullopt;
   }
 
   static constexpr std::uint64_t version = 1;
   const EtcdKeys job_;
   const std::string prefix_;
   Gateway gateway_;
+  RoundTripGauge gauge_;
 };
 
 }  // namespace

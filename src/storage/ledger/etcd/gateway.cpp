@@ -10,6 +10,7 @@
 #include "base/held_folder.hpp"
 #include "base/require.hpp"
 #include "protocol/timeouts.hpp"
+#include "storage/ledger/round_trip.hpp"
 
 namespace bw::storage {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_reply_bytes = 64 << 20;
+constexpr int round_trips_per_try = 4;  // with a new connection, and its handshake
 
 std::size_t append_to(char* data, std::size_t /*one*/, std::size_t size, void* text) {
   auto& reply = *static_cast<std::string*>(text);
@@ -126,7 +128,8 @@ Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
   Answer answer;
   for (std::size_t tries = 1; !abandoned_ && Clock::now() < deadline; ++tries) {
     const auto start = Clock::now();
-    const Outcome outcome = attempt(path, request, std::min(deadline, start + timeout_));
+    const Clock::duration timeout = std::max(timeout_, round_trips_per_try * ledger_round_trip());
+    const Outcome outcome = attempt(path, request, std::min(deadline, start + timeout));
     if (outcome == Outcome::answered) {
       timeout_ =
           std::clamp(3 * (Clock::now() - start), Timeouts::min_etcd_try, Timeouts::max_etcd_try);
@@ -140,6 +143,13 @@ Gateway::Answer Gateway::call(std::string_view path, const std::string& request,
     if (tries % place_.endpoints.size() == 0) std::this_thread::sleep_for(Timeouts::etcd_retry);
   }
   return answer;
+}
+
+bool Gateway::ping(std::string_view path, const std::string& request) {
+  const Clock::time_point deadline = Clock::now() + round_trips_per_try * Timeouts::max_rtt;
+  if (attempt(path, request, deadline) == Outcome::answered) return true;
+  turn_to_next_member();
+  return false;
 }
 
 void Gateway::turn_to_next_member() { member_ = (member_ + 1) % place_.endpoints.size(); }

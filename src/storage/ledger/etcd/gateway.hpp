@@ -27,6 +27,9 @@ class Gateway {
   // that is safe to repeat.
   Answer call(std::string_view path, const std::string& request, Clock::time_point deadline);
 
+  // One try, with time for the slowest network. If it fails, the next goes to another member.
+  bool ping(std::string_view path, const std::string& request);
+
   void turn_to_next_member();
 
   // Ends the call that is under way, and makes all later ones fail. Any thread may call it.

@@ -1,0 +1,70 @@
+"""Compares the longitudes and latitudes of fields on a curvilinear grid, which have no index along its axes."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from ._census_copy import is_longitude_or_latitude
+from ._dimensions import is_time
+from ._errors import BadInput
+from ._retries import repeated
+
+_SAMPLED_ROWS = 4
+_MAX_STEPS_APART = 0.75  # the points of a staggered grid are half a step apart, and other cells at least one
+
+
+def _maps_of(field: Any) -> dict[Any, Any]:
+    """By their names and their axes. One that `open_mfdataset` has repeated along time counts once.
+
+    A section is no map, since it does not show the step across it, by half of which it may be staggered.
+    """
+    found = {}
+    for name, coordinate in getattr(field, "coords", {}).items():
+        variable = coordinate.variable
+        if variable.ndim >= 2 and variable.dtype.kind in "fiu" and is_longitude_or_latitude(name, variable):
+            axes = [dim for dim in variable.dims if not is_time(field, dim)][-2:]
+            if len(axes) == 2 and min(map(variable.sizes.get, axes)) >= 2 and variable.size > 0:
+                others = {dim: 0 for dim in variable.dims if dim not in axes}
+                found[name, frozenset(axes)] = variable[others] if others else variable
+    return found
+
+
+def _sample(variable: Any, dims: tuple) -> np.ndarray:
+    """A few pairs of neighbouring rows, since a whole map may be large. Models write 0, -1 or a fill value for tiles of
+    land, which shows as a number that changes along neither axis."""
+    plane = variable.transpose(*dims)
+    rows = {(2 * i + 1) * (len(plane) - 1) // (2 * _SAMPLED_ROWS) for i in range(_SAMPLED_ROWS)}
+    pairs = np.array([repeated(lambda: plane[row:row + 2].compute(scheduler="synchronous").values)
+                      for row in sorted(rows)], float)
+    corners = pairs[:, 0, :-1]
+    fills = corners[(corners == pairs[:, 1, :-1]) & (corners == pairs[:, 0, 1:])]
+    return np.where(np.isin(pairs, (0, -1, *np.unique(fills))) | (abs(pairs) > 1e15), np.nan, pairs)
+
+
+def _are_apart(a: Any, b: Any) -> bool:
+    """Whether most of their points belong to different cells. A seam or a pole may make a few seem to."""
+    if a is b or (a._data is b._data and a.dims == b.dims):
+        return False
+    ours, theirs = _sample(a, a.dims), _sample(b, a.dims)
+    wraps = not (abs(ours) > 720).any()
+
+    def distance(to: np.ndarray, start: np.ndarray) -> np.ndarray:
+        return abs((to - start + 180) % 360 - 180 if wraps else to - start)
+
+    here = ours[:, 0, :-1]
+    steps = distance(ours[:, 1, :-1], here) + distance(ours[:, 0, 1:], here)
+    excess = distance(theirs[:, 0, :-1], here) - _MAX_STEPS_APART * steps - 2.0 ** -22 * abs(here)
+    return np.count_nonzero(excess > 0) > np.count_nonzero(excess <= 0)
+
+
+def refuse_other_cells(fields: Mapping[str, Any]) -> None:
+    """Raises BadInput if two have different maps under one name. The keys are what the message calls the fields."""
+    first: dict[Any, tuple[str, Any]] = {}
+    for name, field in fields.items():
+        for key, own in _maps_of(field).items():
+            other, its_map = first.setdefault(key, (name, own))
+            if _are_apart(its_map, own):
+                raise BadInput(f"{name} and {other} have different coordinates in {key[0]}: select the same cells in "
+                               "the same order, or call .reset_coords(drop=True) on one to match their cells by "
+                               "position")
