@@ -135,6 +135,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [fingerprint](fingerprint.md) | The fingerprint covers all that Python's callbacks can reach, by a walk of our own. Also, which warnings became errors. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
+| [last-patches](last-patches.md) | Two small fixes of the protocol that came too late for the last audit, and are not in. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
 | [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
 
@@ -168,6 +169,7 @@ These pages record what reviewers found. They are not decisions.
 | [census-input](reviews/census-input.md) | What thousands of random files showed against the reference, and which files are now refused. |
 | [second-reading](reviews/second-reading.md) | A reading of the whole tree. The wrong answers lay around the protocol, and not in it. |
 | [interim-audit](reviews/interim-audit.md) | The new data path on 16 separate machines. It had three defects, one of them a wrong table, and short jobs were slower. |
+| [audit-on-separate-machines](reviews/audit-on-separate-machines.md) | The audit of ae0fd942 on 16 separate machines, from before the search for bugs. [The last audit](../docs/audit.md) replaces its verdicts. |
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
@@ -175,9 +177,13 @@ These pages record what reviewers found. They are not decisions.
 | [output-search](reviews/output-search.md) | A second search of the output side. Publishing held under faults, but 18 defects lay around it, most of them in paths that are used twice. |
 | [findings-of-commits](reviews/findings-of-commits.md) | What became of the findings about commits that had no reproducer, and which tests were replaced. |
 | [findings-of-output](reviews/findings-of-output.md) | What became of the findings about output that had no reproducer. |
+| [third-search-of-input](reviews/third-search-of-input.md) | A third search: checks in Python passed input that they did not recognise. |
 | findings of [identity](reviews/findings-of-identity.md), [input](reviews/findings-of-input.md), [progress](reviews/findings-of-progress.md) | Likewise, for those groups of bugs. |
 | fixes of [base](reviews/fixes-of-base.md), [commits](reviews/fixes-of-commits.md), [identity](reviews/fixes-of-identity.md), [input](reviews/fixes-of-input.md), [library](reviews/fixes-of-library.md), [output](reviews/fixes-of-output.md), [progress](reviews/fixes-of-progress.md), [scripts](reviews/fixes-of-scripts.md), [security](reviews/fixes-of-security.md) | What a tester tried against each group of fixes, and found. |
 | mends of [commits-progress-and-output](reviews/mends-of-commits-progress-and-output.md), [input-identity-and-security](reviews/mends-of-input-identity-and-security.md) | The same, for the fixes of what those testers had found. |
+| [third-search-of-identity](reviews/third-search-of-identity.md) | A counterexample for each guess in what a resume compares. 13 were wrong answers. |
+| [third-search-of-library](reviews/third-search-of-library.md) | A third search of the library: four wrong answers, and three refusals of sound input. |
+| [third-search-of-security](reviews/third-search-of-security.md) | A short third search of security: new notes in the ledger were not encrypted. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
 | [last-changed-tests](reviews/last-changed-tests.md) | The last changes to tests, read by someone else. Those of a slow `finish` reach less, and an edited output can still be lost. |
 | [tests-on-two-cores](reviews/tests-on-two-cores.md) | A search for tests that pass by luck. Three of the four that failed had found a bug. |
@@ -186,3 +192,6 @@ These pages record what reviewers found. They are not decisions.
 | [promises-on-the-merged-fixes](reviews/promises-on-the-merged-fixes.md) | The same, with all groups of fixes together. No answer was wrong, but the audit did not pass. |
 | [promises-second-check](reviews/promises-second-check.md) | The same again, with a scene for nearly every promise that had gone unchecked. No answer was computed wrongly, but 27 promises were broken. |
 | [promises-third-check](reviews/promises-third-check.md) | The same after the next fixes, with the audit and the first bugs' reproducers. No job under faults answered wrongly, but the audit did not pass, and 20 promises were broken. |
+| [promises-fourth-check](reviews/promises-fourth-check.md) | The same, with scenes for more clauses, and the installing. No job under faults answered wrongly, but four new bugs showed. |
+| [promises-fifth-check](reviews/promises-fifth-check.md) | The same, on the merged fixes. No job under faults answered wrongly, but one new bug showed, and 22 promises were broken. |
+| [promises-sixth-check](reviews/promises-sixth-check.md) | The same, with the audit and further loads. No job under faults answered wrongly, but four new bugs showed, and 26 promises were broken. |

@@ -3,7 +3,7 @@
 2027-01-04
 
 ## The problem
-[The audit](../docs/audit.md) runs a job of its own under faults. Every callback writes what it was given and what it returned to
+[The audit](reviews/audit-on-separate-machines.md) runs a job of its own under faults. Every callback writes what it was given and what it returned to
 a *history*, which is a file outside the system. A checker then compares those histories with the promises.
 
 The difficulty is that a callback may run many times, and after a rollback it may do something different. So a log of what the

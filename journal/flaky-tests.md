@@ -37,4 +37,4 @@ round size. Six runs then gave 272 to 276 MB.
 `test_a_machine_whose_disk_takes_no_spills_loses_its_blocks_to_one_that_has_room` failed once in a full run, and once in 160 repetitions. The sum was right, but
 the machine was never quarantined: its spills had failed, and it had then loaded all its blocks, beyond `--memory`. After a failed spill a worker is blocked, and
 rests from spilling for 250 ms. If memory sufficed for a moment, the block was lifted and the rest was not, so the worker neither spilled nor waited. Both now end
-together. The flaw is older than this round, although 160 repetitions at 8436f47 did not show it. The test is unchanged, and a unit test has that sequence.
+together. The flaw is an old one, although 160 repetitions at 8436f47 did not show it. The test is unchanged, and a unit test has that sequence.

@@ -70,4 +70,4 @@ Each gave a wrong answer with status 0, and now has a test in `test_joining.py` 
 Our first test for another region used the shifts along a row and a column that give the stagger. The random grids of `tests/soak/model_grids.py` showed
 that to be wrong in 2 of 100 trials: on thin, skewed cells a face lies many steps along the other axis. Distances now count in a cell's diagonal.
 
-Still open: coordinates of text are not compared, and a grid file is compared only with velocities that have 2-D coordinates of their own.
+At that time coordinates of text were not compared, and a grid file only with velocities that had 2-D coordinates of their own. [Text now is](../docs/datasets.md#when-files-differ), and so are [a grid file's 1-D axes](bugs/census-takes-the-grid-file-of-another-region.md).

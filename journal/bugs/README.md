@@ -5,14 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 442 bugs, 422 are fixed and 20 are open.
+Of 644 bugs, 605 are fixed and 39 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
-| [Input that is not re-readable is still loaded where it cannot be saved](input-is-still-loaded-where-it-cannot-be-saved.md) | broken promise | 3 | open |
 | [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
@@ -29,8 +28,12 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A job on a reused ledger exited with 0, and left the earlier job's catalog](reused-ledger-keeps-the-earlier-output.md) | wrong answer | 1 | fixed |
 | [A killed launcher's marker made a machine's own disk look shared](stale-marker-makes-a-disk-look-shared.md) | lost data | 1 | fixed |
 | [One death between two jobs stopped a script on two machines](a-death-between-two-jobs-stops-a-script.md) | hang | 2 | fixed |
+| [A holder that had been given up on woke, and removed staged pieces that the commit covered](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) | lost data | 2 | fixed |
+| [A sound disk that needed over 30 s to read one shard counted as hung](a-large-shard-looks-like-a-hung-disk.md) | broken promise | 2 | fixed |
 | [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
+| [A result that was lost before it was delivered stranded a commit that was still whole](a-lost-result-strands-a-whole-commit.md) | lost data | 2 | fixed |
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
+| [`--commit auto` made no commit in a loop whose blocks do not wait for each other](auto-never-commits-a-loop-without-messages.md) | broken promise | 2 | fixed |
 | [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
 | [A failed read during a compaction dropped a live blob](failed-read-during-compaction-drops-a-blob.md) | lost data | 2 | fixed |
 | [A job on local machines accepted an older ledger after a loss of power](local-job-accepts-an-older-ledger-after-a-loss-of-power.md) | lost data | 2 | fixed |
@@ -40,28 +43,47 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
+| [A loop without messages sent every state through the disk in each of its first 16 rounds](a-loop-without-messages-spills-in-every-round.md) | broken promise | 3 | fixed |
+| [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
+| [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
+| [A launch after an upgrade left stores that no version could resume](an-upgrade-from-the-previous-layout-strands-the-commit.md) | lost data | 3 | fixed |
 | [A ledger in a bucket whose path has `//` or `..` went back, or hung the job](bucket-ledger-with-an-untidy-path-goes-back.md) | broken promise | 3 | fixed |
 | [One damaged file made three sound etcd disks useless](damaged-list-of-etcd-members-loses-the-ledger.md) | lost data | 3 | fixed |
 | [A damaged register in etcd, or a damaged copy of the record, was believed](damaged-register-or-copy-of-the-record-is-believed.md) | wrong answer | 3 | fixed |
 | [A disk too full for the job's directory gave "No such file or directory"](full-disk-is-called-a-missing-directory.md) | broken promise | 3 | fixed |
+| [Input that is not re-readable was still loaded where it could not be saved](input-is-still-loaded-where-it-cannot-be-saved.md) | broken promise | 3 | fixed |
 | [A job that started with one of its machines did not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | fixed |
 | [The last survivor of a script counted commits that had one copy](last-survivor-counts-commits-with-one-copy.md) | broken promise | 3 | fixed |
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A member whose disk was corrupted was refused as a stranger](member-with-a-corrupt-disk-is-a-stranger.md) | broken promise | 3 | fixed |
 | [Input that is not re-readable was loaded again without a word](one-off-input-is-loaded-again-without-a-word.md) | broken promise | 3 | fixed |
+| [In Python, `run()` returned a result that had been declared void](python-returns-a-result-that-was-declared-void.md) | wrong answer | 3 | fixed |
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
+| [Under Slurm, a resume without the result's only holder failed, though the commit was there](slurm-ends-a-resume-before-it-gives-up-a-result.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
+| [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
 
 ## Missing or changed input is never taken for data
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A C-grid without the maps of its cells gets other coordinates](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 2 | open |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
+| [An array that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
+| [A writable memory map can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
+| [A Zarr array with `#` or `%` in its name is not found on a web server](an-array-whose-name-needs-escaping-is-not-found-on-the-web.md) | broken promise | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
+| [Eastward velocities are taken to point along x, on a projection that has no longitudes and latitudes](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
+| [Land that xarray has written as a number is water, if the first plane has none](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
+| [One level of a Dataset that has forgotten its file has its records taken for levels](records-that-nothing-marks-as-time-are-levels.md) | wrong answer | 3 | open |
+| [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | open |
+| [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
+| [The census copied a remote store that was gone as land, and one that was packed anew by its old scale](census-copies-a-remote-store-that-is-gone-as-land.md) | wrong answer | 1 | fixed |
 | [The census of a sliced Dataset did not watch its input while it copied it](census-does-not-watch-what-it-copies.md) | wrong answer | 1 | fixed |
 | [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
 | [Files whose variables and axes had been renamed were left out](files-with-renamed-variables-are-left-out.md) | wrong answer | 1 | fixed |
@@ -79,32 +101,52 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A web server that answers HEAD with 404 gave an empty catalog](web-server-without-head-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
 | [A few seconds of 503s failed a job whose store was read by fsspec](503s-fail-a-job-that-fsspec-reads.md) | broken promise | 2 | fixed |
+| [A forecast that was older than the script, and was renamed into place, got the old dates](a-forecast-that-is-renamed-into-place-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
+| [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [A replaced store went unnoticed beneath a graph that was optimized or inlined](an-optimized-graph-hides-its-input.md) | wrong answer | 2 | fixed |
+| [An output store that a callback names and fills is taken for changed input](an-output-store-that-a-callback-names-is-taken-for-input.md) | broken promise | 2 | fixed |
 | [A large array on a web server was not watched](brief-404s-become-land-in-a-large-web-store.md) | wrong answer | 2 | fixed |
 | [Beside a cluster of Dask, the census copied a store that was away as land](census-beside-a-dask-cluster-copies-land.md) | wrong answer | 2 | fixed |
+| [The census of a lazy Dataset took masked land for water](census-copy-drops-the-mask-of-dask.md) | wrong answer | 2 | fixed |
 | [A seam was missed if the sampled rows lacked coordinates](census-misses-a-seam-outside-its-sample.md) | wrong answer | 2 | fixed |
 | [The census of a Dataset guessed what xarray had lost](census-of-a-dataset-guesses-what-it-has-lost.md) | wrong answer | 2 | fixed |
 | [The census of a changed Dataset took unmasked land for water](census-of-a-dataset-takes-land-for-water.md) | wrong answer | 2 | fixed |
 | [The census of a Dataset that was persisted on a cluster never began](census-of-a-persisted-dataset-hangs.md) | hang | 2 | fixed |
 | [The census passed a reversed grid whose longitudes had been wrapped or rounded](census-of-a-reversed-grid-with-wrapped-longitudes.md) | wrong answer | 2 | fixed |
 | [The census of a slice was refused if its store grew meanwhile](census-of-a-slice-of-a-growing-store-is-refused.md) | broken promise | 2 | fixed |
+| [The census of one level of a Dataset took its snapshots for levels](census-of-a-surface-slice-takes-time-for-depth.md) | wrong answer | 2 | fixed |
 | [The census did not watch a Dataset whose graph was optimized or inlined](census-of-an-optimized-graph-is-not-watched.md) | wrong answer | 2 | fixed |
+| [The census of a C-grid that xarray had merged and loaded was empty](census-of-interleaved-axes-is-empty.md) | wrong answer | 2 | fixed |
+| [The census of a C-grid whose stores were merged with `join="override"` and loaded was that of a B-grid](census-of-overridden-axes-loses-the-stagger.md) | wrong answer | 2 | fixed |
+| [The census refused a Dataset whose remote store grew, or whose file gained a link, during the copy](census-refuses-a-store-that-grows-or-gains-a-link.md) | broken promise | 2 | fixed |
 | [A chunk that was out of sight was still land, if Zarr read it or the array was not declared](chunk-out-of-sight-is-land-by-another-route.md) | wrong answer | 2 | fixed |
 | [A remote chunk that Zarr itself read was land, or another version, if it was back before the last check](chunk-that-zarr-reads-is-back-before-the-last-check.md) | wrong answer | 2 | fixed |
 | [Local chunks that only Zarr read were land while their folder was away](chunks-that-only-zarr-reads-are-land-while-away.md) | wrong answer | 2 | fixed |
 | [A field after `coarsen`, `reindex` or a lag was refused as replaced](coarsen-or-reindex-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [What a proxy had compressed was taken for cells](compressed-reply-is-taken-for-cells.md) | wrong answer | 2 | fixed |
 | [Dates that moved between `Job.like` and `run` were missed](dates-that-move-after-job-like-are-missed.md) | wrong answer | 2 | fixed |
+| [Land with NetCDF's default fill was water once xarray had written its file again](default-fill-is-water-after-xarray.md) | wrong answer | 2 | fixed |
+| [Eastward velocities on the axes of a map projection were taken to point along x](eastward-velocities-on-a-projection-are-not-turned.md) | wrong answer | 2 | fixed |
+| [Files that tasks of `dask.delayed` read were not watched during a job](files-that-delayed-tasks-read-are-not-watched.md) | wrong answer | 2 | fixed |
+| [Input that xarray had from an open file was not watched](input-behind-an-open-file-is-not-watched.md) | wrong answer | 2 | fixed |
 | [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
+| [Input that xarray or Zarr read after loading could change unseen](input-that-its-library-reads-after-loading-is-mixed.md) | wrong answer | 2 | fixed |
+| [A replaced store or file that only its own library can read got the old dates](input-that-the-engine-cannot-read-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
 | [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |
+| [What xarray's outer join had padded with NaN was land to the census](outer-join-of-files-drops-eddies.md) | wrong answer | 2 | fixed |
 | [A part of a forecast that had moved on got the new cells under the old dates](part-of-a-forecast-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A file that was copied over itself was read as zeros](recopied-file-is-read-as-zeros.md) | wrong answer | 2 | fixed |
+| [Once the maps of a C-grid's cells were renamed, the census took other coordinates](renamed-maps-of-a-c-grid-are-passed-over.md) | wrong answer | 2 | fixed |
+| [A scratch file of a task of Dask was refused as changed input](scratch-files-of-tasks-are-refused-as-changed.md) | broken promise | 2 | fixed |
 | [A page of links that was cut short dropped snapshots](short-listing-drops-snapshots.md) | wrong answer | 2 | fixed |
 | [A short coordinate in a Zarr store cut the field](short-zarr-coordinate-cuts-the-field.md) | wrong answer | 2 | fixed |
 | [A file server that stopped during a listing held the job for ever](stalled-listing-of-a-store-hangs-the-job.md) | hang | 2 | fixed |
+| [The check for a replaced remote file hung for ever after a 503](the-check-for-a-replaced-file-hangs-after-a-503.md) | hang | 2 | fixed |
 | [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
 | [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |
 | [A callback's own read of declared remote input took another version](values-of-declared-remote-input-are-of-another-version.md) | wrong answer | 2 | fixed |
@@ -112,25 +154,50 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
 | [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
+| [A variable that had got a date from another store was refused as replaced](a-date-from-another-store-is-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [A path in `rereadable=` that a later callback opened could change unseen](a-declared-path-that-a-later-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A field that named two longitudes got the first](a-field-that-names-two-longitudes-gets-the-first.md) | wrong answer | 3 | fixed |
+| [The census refused a Dataset that also held `relative_vorticity`](a-field-with-lat-in-its-name-is-a-moving-grid.md) | broken promise | 3 | fixed |
+| [A file that tasks of Dask had read only on a host that is lost is no longer watched](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
+| [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
+| [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
+| [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
+| [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
+| [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
+| [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |
+| [With an untested version of xarray, a job lost the masks of Dask's chunks](an-untested-xarray-drops-the-mask-of-dask.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
+| [After arithmetic, NetCDF's default fill was a velocity if the first plane had no land](census-takes-a-moved-fill-below-the-surface-for-water.md) | wrong answer | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
+| [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
 | [A part of a replaced forecast gets its old dates if they all lie within the new range](old-dates-within-a-new-stores-range-pass.md) | wrong answer | 3 | fixed |
 | [One 503 failed a call on what xarray had opened](one-503-fails-a-call-on-xarray-input.md) | broken promise | 3 | fixed |
+| [One level of a Dataset had its records taken for levels](one-level-of-a-dataset-takes-records-for-depth.md) | wrong answer | 3 | fixed |
+| [The default fill of packed integers was water once xarray had written it unpacked](packed-default-fill-is-water-after-xarray.md) | wrong answer | 3 | fixed |
+| [A file whose units were padded with a zero and spaces was refused as replaced](padded-units-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
 | [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
+| [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
+| [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
+| [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | open |
+| [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
@@ -151,12 +218,22 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A full disk crashed the writer of NetCDF](full-disk-crashes-the-netcdf-writer.md) | crash | 2 | fixed |
 | [A writer whose disk hung during `finish` was never replaced](hung-disk-of-the-writer-stops-delivery.md) | hang | 2 | fixed |
 | [A late copy made a new store in a bucket unreadable](late-copy-spoils-a-published-store.md) | wrong answer | 2 | fixed |
+| [Listing a large store in a bucket costs the writer its role](listing-a-large-store-costs-the-writer-its-role.md) | hang | 2 | fixed |
+| [Removing a large earlier store costs the writer its role](removing-an-earlier-store-costs-the-writer-its-role.md) | broken promise | 2 | fixed |
 | [A resume vouched for a store with a damaged chunk](resume-keeps-a-damaged-store.md) | wrong answer | 2 | fixed |
 | [A store that was slow to join an upload's parts cost the writer its role](slow-joining-of-parts-costs-the-writer-its-role.md) | hang | 2 | fixed |
 | [Late requests damaged a later job's store in a bucket](stalled-writer-damages-a-later-jobs-store.md) | lost data | 2 | fixed |
 | [A stalled writer put a small result over a later job's](stalled-writer-of-a-small-result-is-not-fenced.md) | lost data | 2 | fixed |
 | [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
+| [Tombstones that a server cannot remove make a store unreadable](tombstones-that-stay-make-a-store-unreadable.md) | broken promise | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
+| [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
+| [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
+| [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
+| [In C++, real numbers that a program had scaled on purpose were refused](a-scale-of-a-programs-own-is-refused.md) | broken promise | 3 | fixed |
+| [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
+| [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
+| [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [A store that `finish` had changed showed wrong cells after a job failed to replace it](changed-store-shows-wrong-cells-after-a-failed-job.md) | wrong answer | 3 | fixed |
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
 | [On NFS, a death between two renames lost the earlier output](death-while-the-name-is-vacant-loses-the-earlier-output.md) | lost data | 3 | fixed |
@@ -171,22 +248,31 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [Keys that may not list uploads failed a job only at its end](keys-that-cannot-list-uploads-fail-late.md) | broken promise | 3 | fixed |
 | [A bucket refused machines that started together](machines-that-start-together-are-refused-by-the-bucket.md) | broken promise | 3 | fixed |
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
+| [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
+| [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A finished job's old result is given by the machines that had not read the changed file](a-finished-job-is-refused-only-where-its-file-was-read.md) | wrong answer | 2 | open |
 | [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
 | [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
 | [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
-| [One machine's report of a change stops a sound job if the others cannot examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | open |
+| [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | open |
+| [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | open |
+| [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | open |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
 | [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
+| [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
+| [`--from-start` mixed old and new beside a running machine that had never read the changed file](from-start-beside-a-machine-without-notes-mixes-old-and-new.md) | wrong answer | 1 | fixed |
+| [One machine refused a finished job, and the others went on from its result](one-machine-refuses-a-finished-job-and-the-rest-go-on.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
+| [Removing a temporary folder hid a change to input of the same name](removing-a-temporary-folder-hides-changed-input.md) | wrong answer | 1 | fixed |
 | [A resume ignored a new period of `every`, or a new initial value of `scan`](resume-ignores-period-and-initial-value.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the earlier quantile, bins or units](resume-ignores-the-arguments-of-statistics.md) | wrong answer | 1 | fixed |
 | [A resume gave the answer for the array that was loaded before](resume-ignores-the-loaded-array.md) | wrong answer | 1 | fixed |
@@ -199,49 +285,94 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A resume mixed the numbers of two seeds](resume-mixes-two-seeds.md) | wrong answer | 1 | fixed |
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
+| [A resume of a C++ job never compared the steps that follow a loop](the-step-after-a-loop-is-never-compared.md) | wrong answer | 1 | fixed |
+| [A script that had started a cluster of Dask could not be resumed](a-cluster-of-dask-in-the-script-refuses-a-resume.md) | broken promise | 2 | fixed |
+| [A finished job's old result was given after a change to a dead machine's file, or to another machine's variable](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) | wrong answer | 2 | fixed |
+| [A NetCDF result in a bucket could not be the input of the next call](a-netcdf-result-in-a-bucket-cannot-feed-the-next-call.md) | broken promise | 2 | fixed |
+| [New input in `L2` was missed if the job wrote like names in `L3`](a-numbered-folder-of-input-is-taken-for-output.md) | wrong answer | 2 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
+| [A resume missed that a path led to another file than before](a-path-leads-to-another-file-and-resume-misses-it.md) | wrong answer | 2 | fixed |
+| [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
+| [A setting was missed because a part of its name seemed to describe the machine](a-setting-is-missed-for-a-part-of-its-name.md) | wrong answer | 2 | fixed |
 | [A callback's temporary file hid a change to the numbered input beside it](a-temporary-file-hides-a-change-to-numbered-input.md) | wrong answer | 2 | fixed |
 | [A script that called a wrapper of a compiled function could not run](a-wrapper-of-compiled-code-fails-the-search-for-settings.md) | crash | 2 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
+| [An edit to an installed package was judged by its time](an-edit-to-a-package-is-judged-by-its-time.md) | wrong answer | 2 | fixed |
 | [A `--from-start` that was ignored mixed old and new](an-ignored-from-start-mixes-old-and-new.md) | wrong answer | 2 | fixed |
+| [A library that was built or installed again refused a resume](an-unchanged-library-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A resume was refused because its scratch folder had another name](another-scratch-folder-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | fixed |
+| [Input behind a temporary link was missed, or had an unchanged job refused](input-behind-a-temporary-link-is-missed.md) | wrong answer | 2 | fixed |
+| [A callback's database lost rows because the worker had noted it](noting-a-database-drops-its-locks.md) | lost data | 2 | fixed |
 | [A machine that could not see its files stopped a sound job on all](one-machines-view-stops-a-sound-job.md) | broken promise | 2 | fixed |
 | [A script that skipped a finished call could not be resumed](resume-fails-if-a-finished-call-is-skipped.md) | broken promise | 2 | fixed |
 | [A resume missed a change to a database that a callback opened by a URI](resume-misses-a-database-that-is-opened-by-a-uri.md) | wrong answer | 2 | fixed |
+| [A resume missed an edit to a module that only a library calls](resume-misses-a-module-that-only-a-library-calls.md) | wrong answer | 2 | fixed |
+| [A resume missed a package's new table, or an edit to an installed file](resume-misses-a-packages-table-or-an-edit-in-place.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |
+| [A resume missed a value in a future, a store, a ufunc or a package's decorator](resume-misses-a-value-in-a-future-a-store-or-a-ufunc.md) | wrong answer | 2 | fixed |
+| [A resume missed a variable that only one launch had exported](resume-misses-a-variable-that-only-one-launch-exports.md) | wrong answer | 2 | fixed |
+| [A resume missed another version of a library or a program on the search path](resume-misses-another-version-on-the-search-path.md) | wrong answer | 2 | fixed |
+| [A resume missed what the script had left in a cache or in the environment](resume-misses-what-a-script-has-cached-or-exported.md) | wrong answer | 2 | fixed |
 | [On separate machines, a resumed script kept the result of a job whose callbacks had read a file that was changed since](resumed-script-keeps-a-result-whose-dependencies-changed.md) | wrong answer | 2 | fixed |
 | [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
+| [Under Slurm, a finished job's old result was given although its file was gone, or one node had refused it](slurm-gives-a-result-that-one-node-has-refused.md) | wrong answer | 2 | fixed |
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
+| [`--unchanged` also covers a second change to the same file](unchanged-covers-a-second-change.md) | wrong answer | 2 | fixed |
 | [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
+| [An unchanged job was refused for joblib's start time, or for the order of a set](what-decides-nothing-refuses-a-resume.md) | broken promise | 2 | fixed |
+| [Wiped stores still passed an old output after a change to a variable, or in a program's last job](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md) | wrong answer | 2 | fixed |
+| [Machines with wiped stores passed an old output although a file had changed](wiped-stores-pass-a-stale-output.md) | wrong answer | 2 | fixed |
+| [A callback failed if it wrote its environment as YAML](a-callback-cannot-dump-its-environment.md) | crash | 3 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
+| [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
+| [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |
+| [A namelist that named the script's new working directory refused a resume](a-namelist-in-a-new-working-directory-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
+| [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
+| [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
+| [A script that imports `ipykernel` could not be resumed](a-script-that-imports-ipykernel-cannot-be-resumed.md) | broken promise | 3 | fixed |
+| [A search in a `while` loop was taken for a wait](a-search-in-a-while-loop-is-taken-for-a-wait.md) | wrong answer | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
+| [A variable was missed if it came from a copy of the environment, or by a template](a-variable-from-a-copy-of-the-environment-is-missed.md) | wrong answer | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
+| [`--from-start` mixed old and new if the first launcher died just before it could obey](from-start-mixes-old-and-new-if-the-first-launcher-dies.md) | wrong answer | 3 | fixed |
+| [Input in a hidden folder of the home directory was missed](input-in-a-hidden-folder-is-missed.md) | wrong answer | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
 | [A job's notes grew with each temporary file of its callbacks](notes-grow-with-each-temporary-file.md) | broken promise | 3 | fixed |
+| [A machine's notes of work that had been dropped stopped a sound job](notes-of-dropped-work-stop-a-sound-job.md) | broken promise | 3 | fixed |
 | [A machine took an old index from the ledger, and paused where it should have been refused](old-index-lets-a-refused-resume-pause.md) | hang | 3 | fixed |
+| [A requeued `resume --unchanged` vouched for later changes](requeue-repeats-unchanged.md) | wrong answer | 3 | fixed |
 | [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
+| [`--unchanged` did not last after a refusal for a file in the script's new directory](unchanged-does-not-last-in-a-new-working-directory.md) | broken promise | 3 | fixed |
+| [`--unchanged` took a time that grew with the square of a job's files](unchanged-takes-the-square-of-the-files.md) | hang | 3 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [An output that a resume writes again with the time of day in it strands the next job](an-output-with-the-time-of-day-strands-the-next-job.md) | lost data | 2 | open |
-| [A script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
+| [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
+| [A machine that resumes late calls an output gone that another has written again and renamed](a-late-machine-calls-a-renamed-output-gone.md) | broken promise | 3 | open |
+| [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | open |
+| [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | open |
+| [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
+| [Slow code between two jobs leaves the next one to a single machine](slow-code-between-jobs-leaves-the-next-to-one-machine.md) | broken promise | 3 | open |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
+| [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |
 | [Ctrl-C on `job 2>&1 | tee log` killed the launcher before it had saved](ctrl-c-through-a-pipe-saves-nothing.md) | crash | 1 | fixed |
 | [One death just after `bw.census` left all other machines waiting for ever](death-after-a-census-hangs-the-script.md) | hang | 1 | fixed |
 | [`--dir job-1` ended every program with a message about an empty path](dir-named-job-1-crashes-the-launch.md) | crash | 1 | fixed |
 | [A refused `--from-start` deleted another job's replicas](from-start-deletes-another-jobs-replicas.md) | lost data | 1 | fixed |
 | [`blockwork node` overwrote a `job.json` of the user's own](node-overwrites-a-users-job-json.md) | lost data | 1 | fixed |
+| [On separate machines, a program that skipped a finished job got that job's result for the next one](nodes-give-a-skipped-jobs-result-to-the-next.md) | wrong answer | 1 | fixed |
 | [A `--from-start` that was refused had dropped the commits of all jobs](refused-from-start-drops-the-commits.md) | lost data | 1 | fixed |
 | [A requeued `resume --from-start` dropped all that it had committed since](requeue-repeats-from-start-and-drops-the-commit.md) | lost data | 1 | fixed |
 | [A script that was resumed between two jobs read another run's output](resume-between-jobs-reads-another-runs-output.md) | wrong answer | 1 | fixed |
@@ -257,9 +388,19 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [`blockwork slurm --dir` deleted the user's `leader/`, `ended` and `result`](slurm-deletes-files-in-its-dir.md) | lost data | 1 | fixed |
 | [Under Slurm, the printed answer ended at its first zero byte](slurm-ends-the-output-at-a-zero-byte.md) | wrong answer | 1 | fixed |
 | [Under Slurm, a resume lost what `finish` had printed](slurm-resume-exits-0-without-the-printed-answer.md) | wrong answer | 1 | fixed |
+| [A script's census with a map failed on a machine that followed](a-census-with-a-map-fails-on-the-following-machine.md) | crash | 2 | fixed |
+| [On separate machines, work on an edited output passed for work on the one that was written again](a-commit-of-an-edited-output-passes-for-one-of-the-new.md) | wrong answer | 2 | fixed |
+| [A program with a new `--jobs-dir` waited for ever on a ledger that had been used](a-new-jobs-dir-on-a-used-ledger-hangs.md) | hang | 2 | fixed |
+| [On local machines, an output that was removed stranded a reader that had been stopped or killed](a-removed-store-strands-its-stopped-reader.md) | lost data | 2 | fixed |
+| [On separate machines, a resume did not check the census's map, nor some outputs of `bw.reduce`](a-resume-on-nodes-passes-over-files-that-are-written-whole.md) | wrong answer | 2 | fixed |
+| [On separate machines, an output that a resume wrote again stranded the job that read it](a-rewritten-output-strands-a-job-on-nodes.md) | lost data | 2 | fixed |
+| [A script that was started again on new stores exited with 0, though its last output was gone](a-script-exits-with-0-without-its-last-output.md) | broken promise | 2 | fixed |
 | [A program that had removed its job's directory aborted as it ended](a-script-that-removes-its-job-directory-aborts-at-exit.md) | crash | 2 | fixed |
 | [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | fixed |
+| [A script failed on a machine that stalled just after it had published a census's catalog](a-stalled-writer-of-a-census-fails-its-script.md) | broken promise | 2 | fixed |
+| [A writer that stalled just after publishing made other machines of its script fail](a-writer-that-stalls-after-publishing-fails-its-script.md) | broken promise | 2 | fixed |
 | [With an old or reused ledger, a resumed script read another run's output](a-wrong-ledger-passes-another-runs-output.md) | wrong answer | 2 | fixed |
+| [An output that a resume writes again with the time of day in it stranded the next job](an-output-with-the-time-of-day-strands-the-next-job.md) | lost data | 2 | fixed |
 | [Ctrl-C in a script's `bw.census` saved nothing](ctrl-c-in-a-python-census-saves-nothing.md) | broken promise | 2 | fixed |
 | [With `--jobs-dir`, no command resumed a later job that had failed](failed-job-with-jobs-dir-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [The resume of a finished job on wiped nodes never ended](finished-slurm-job-on-wiped-stores-hangs.md) | hang | 2 | fixed |
@@ -282,14 +423,29 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A signal to stop was forgotten if the job ended before it had saved](sigterm-is-forgotten-by-the-next-job.md) | broken promise | 2 | fixed |
 | [Under Slurm, the advice was to resume one machine's store](slurm-advises-resuming-one-machines-store.md) | hang | 2 | fixed |
 | [Under Slurm, `--from-start` was ignored on nodes whose disks had been wiped](slurm-ignores-from-start-on-wiped-stores.md) | hang | 2 | fixed |
+| [Slurm's warning of the time limit lost a job's work if its callbacks ran programs](slurms-warning-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | fixed |
 | [After a signal, `blockwork slurm` waited for a dead node](stop-after-a-nodes-death-waits-for-the-dead-node.md) | hang | 2 | fixed |
 | [A store in a Slurm directory that had been moved resumed another job](store-of-a-moved-slurm-directory-resumes-another-job.md) | wrong answer | 2 | fixed |
 | [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
+| [On separate machines, a program could not be resumed once a finished job's input had been restored](a-finished-job-on-restored-input-strands-its-program.md) | lost data | 3 | fixed |
 | [A finished job waited for ever to hash an earlier output whose storage hung](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) | hang | 3 | fixed |
 | [A script hung for good if its leader stalled with a file locked](a-held-leader-keeps-its-lock-for-ever.md) | hang | 3 | fixed |
+| [A machine that came late was refused if the `--jobs-dir` had been too full for a result](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md) | broken promise | 3 | fixed |
 | [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
+| [A refused resume on more nodes raised for good the count that a resume needs](a-refused-resume-raises-the-count-of-nodes.md) | broken promise | 3 | fixed |
+| [On separate machines, a launch that had been refused misled later resumes](a-refused-skip-misleads-later-resumes-on-nodes.md) | lost data | 3 | fixed |
+| [If a script renames an output that the next job reads, one resuming machine can be refused](a-renamed-output-is-unknown-to-a-machine-that-waited.md) | broken promise | 3 | fixed |
+| [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
+| [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
+| [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
+| [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
+| [Under Slurm, a node that never had the job could give up its result](a-stranger-under-slurm-gives-up-a-result.md) | hang | 3 | fixed |
+| [A test starts a requeued job sooner than Slurm allows](a-test-requeues-within-the-second-of-the-revocation.md) | broken promise | 3 | fixed |
+| [On separate machines, an amended output that was gone stranded the job that read it](an-amended-output-that-is-gone-strands-a-job-on-nodes.md) | lost data | 3 | fixed |
+| [One launch of an earlier version on this version's store left a job that neither resumed](an-earlier-node-spoils-this-versions-store.md) | lost data | 3 | fixed |
+| [On separate machines, an edited output passed for the same input beside one that was written again](an-edited-output-passes-beside-one-that-is-written-again.md) | wrong answer | 3 | fixed |
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
 | [`bw.census` failed under `--check`](census-from-python-fails-under-check.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
@@ -305,12 +461,15 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A `blockwork` command that a resumed script ran was refused](resume-is-inherited-by-a-child-process.md) | broken promise | 3 | fixed |
 | [A resumed script takes an output on another machine's disk for gone](resume-takes-an-output-on-another-disk-for-gone.md) | hang | 3 | fixed |
 | [A resume whose ledger was absent went on with another run's output](resume-without-its-ledger-reads-another-runs-output.md) | wrong answer | 3 | fixed |
+| [SIGTERM as a script's census started named no command that resumes](sigterm-as-a-census-starts-names-no-resume.md) | broken promise | 3 | fixed |
 | [SIGTERM while the outputs were written named no command that resumes](sigterm-while-publishing-names-no-resume.md) | broken promise | 3 | fixed |
 | [A resume under Slurm on more nodes hid a refusal, and waited for ever](slurm-resume-on-more-nodes-hides-a-refusal-and-hangs.md) | hang | 3 | fixed |
 | [The resume ran a mistyped command that had first been given with that `--dir`](slurm-resume-runs-an-earlier-mistaken-command.md) | broken promise | 3 | fixed |
 | [`blockwork slurm` gives a machine's death as the reason why a job failed](slurm-tells-a-death-in-place-of-the-failure.md) | broken promise | 3 | fixed |
+| [A Python job that is not re-readable cannot be resumed once its input has been restored from a backup](some-restored-input-still-strands-a-job.md) | lost data | 3 | fixed |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | fixed |
 | [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |
+| [Status says "done" for a script that was stopped between two jobs](status-says-done-for-a-script-stopped-between-jobs.md) | broken promise | 3 | fixed |
 | [The third stop between the same two jobs failed the program](third-resume-between-jobs-fails-the-program.md) | broken promise | 3 | fixed |
 | [A time limit between two jobs named no resume](time-limit-between-two-jobs-names-no-resume.md) | broken promise | 3 | fixed |
 | [`timeout -s INT` stopped a job without saving](timeout-stops-a-job-without-saving.md) | lost data | 3 | fixed |
@@ -346,6 +505,8 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A server that never ended its reply filled the machine's memory](endless-reply-fills-the-memory.md) | crash | 3 | fixed |
 | [There was no warning of a ledger in an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) | broken promise | 3 | fixed |
 | [There was no warning of an etcd without TLS on loopback](no-warning-of-an-open-etcd-on-loopback.md) | broken promise | 3 | fixed |
+| [Notes in the ledger showed the states of blocks, and the hashes of passwords](notes-in-the-ledger-show-states-and-hashes.md) | security | 3 | fixed |
+| [A `--share-with` that was refused had removed the directory's ACL](refused-sharing-strips-an-acl.md) | broken promise | 3 | fixed |
 | [`--share-with` opened a job to all whom a default ACL names](share-with-opens-the-job-to-a-default-acl.md) | security | 3 | fixed |
 | [Two presigned URLs with one name and one ETag are read as one file](signed-urls-with-one-name-and-etag-are-one-file.md) | wrong answer | 3 | fixed |
 
@@ -353,14 +514,21 @@ Of 442 bugs, 422 are fixed and 20 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A machine that is cut off before the start can begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | open |
-| [A machine that starts on a full disk exits with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | open |
+| [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | open |
+| [A member gets replies, but never the record](a-member-gets-replies-but-never-the-record.md) | hang | 3 | open |
+| [A member that only answers probes is awaited for ever](a-member-that-only-answers-probes-is-awaited-for-ever.md) | hang | 3 | open |
+| [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
+| [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | open |
+| [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | open |
+| [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
 | [A nearly full disk kept every commit from landing](nearly-full-disk-keeps-every-commit-from-landing.md) | hang | 1 | fixed |
 | [One disk that hung stopped every commit](one-hung-disk-stops-every-commit.md) | hang | 1 | fixed |
 | [A first machine that could not be dialled kept all others out](unreachable-first-machine-keeps-all-others-out.md) | broken promise | 1 | fixed |
+| [A callback's child swallowed a SIGTERM that came just after the fork](a-child-swallows-an-early-sigterm.md) | hang | 2 | fixed |
+| [One death hung the job if a loop's condition, which read a clock, ended the loop sooner in the replay](a-replay-that-ends-a-loop-sooner-hangs.md) | hang | 2 | fixed |
 | [A step that crashed everywhere was tried on every machine in turn](a-step-that-crashes-is-tried-on-every-machine.md) | hang | 2 | fixed |
 | [A step that threw everywhere was computed again for each machine](a-step-that-throws-is-run-again-for-each-machine.md) | hang | 2 | fixed |
 | [Processes that a callback started outlived the job, and a pool could hang it](children-of-callbacks-outlive-the-job.md) | hang | 2 | fixed |
@@ -377,31 +545,51 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [With a slow ledger, a machine that was cut off took over again and again](slow-ledger-lets-a-cut-off-machine-take-over-for-ever.md) | hang | 2 | fixed |
 | [A slow object store stopped the job for good](slow-object-store-stops-the-job-for-good.md) | hang | 2 | fixed |
 | [From another host, status called a running job paused if the ledger was slow](status-takes-a-slow-ledger-for-a-stopped-job.md) | broken promise | 2 | fixed |
+| [To stop the last task of a Slurm array stopped all of its tasks](stopping-one-task-of-an-array-stops-the-others.md) | broken promise | 2 | fixed |
 | [A resumed job stayed paused under a coordinator that nobody could reach](unreachable-coordinator-pauses-a-resumed-job-for-ever.md) | hang | 2 | fixed |
 | [A store that could not be read rolled the job back for ever](unreadable-store-rolls-the-job-back-for-ever.md) | hang | 2 | fixed |
 | [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
+| [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
+| [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
+| [A ledger that answered every request, but after more than a second, stopped the job](a-ledger-slower-than-a-second-stops-the-job.md) | hang | 3 | fixed |
+| [A job with very many records in a bucket could not be resumed on local machines](a-long-ledger-in-a-bucket-cannot-be-resumed.md) | broken promise | 3 | fixed |
+| [A machine that was cut off before the start could begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | fixed |
+| [A machine that started on a full disk exited with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | fixed |
+| [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
+| [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
+| [A stop in `finish` left the callbacks' programs running, if the script had hundreds of children](a-stop-in-finish-misses-programs-behind-many-children.md) | broken promise | 3 | fixed |
+| [The test of a ledger that takes no writes failed under a long path](a-test-of-a-full-ledger-fails-under-a-long-path.md) | broken promise | 3 | fixed |
+| [A trial of a callback outlives its launcher](a-trial-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
+| [A program waited for ever if a result's only holder was lost just after it had published that](an-unconfirmed-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
 | [After a failed start, the next one removed a `ledger` that was not its own](failed-start-removes-a-later-ledger.md) | lost data | 3 | fixed |
+| [After a failed start, the next one removed files that had been put inside `etcd/e0`](failed-start-removes-files-in-a-members-folder.md) | lost data | 3 | fixed |
 | [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | fixed |
 | [A `finish` that waited for all children never returned](finish-waits-for-the-sweeper.md) | hang | 3 | fixed |
+| [All machines ignored `--from-start` if the first had missed a resume](from-start-is-ignored-by-all-if-the-first-had-been-away.md) | broken promise | 3 | fixed |
 | [All machines ignored `--from-start` if none had a copy of the record](from-start-is-ignored-without-a-copy-of-the-record.md) | broken promise | 3 | fixed |
 | [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |
 | [A job that was killed before it had written `job.json` could not be started again](killed-before-job-json-is-written.md) | broken promise | 3 | fixed |
 | [A job that was killed while its etcd started could be neither run again nor resumed](killed-while-own-etcd-starts.md) | broken promise | 3 | fixed |
+| [The machines outlived a launcher that was stopped while its job was published](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
 | [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | fixed |
 | [A repair chose the same broken link for ever](repair-keeps-choosing-a-broken-link.md) | hang | 3 | fixed |
+| [A resumed launcher heeded no signal while it read back the notes of all earlier commits](sharing-notes-keeps-a-launcher-from-stopping.md) | broken promise | 3 | fixed |
+| [On a slow ledger, a job took nearly a minute to stop after SIGTERM](sigterm-outlasts-20-s-on-a-slow-ledger.md) | broken promise | 3 | fixed |
 | [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
 | [A program with a static OpenMP hung in round 0](static-openmp-hangs-the-job.md) | hang | 3 | fixed |
 | [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | fixed |
 | [The sweeper of a killed launcher killed a worker of another job](sweeper-kills-a-worker-of-another-job.md) | broken promise | 3 | fixed |
 | [The sweeper's share of a script's memory was not counted](sweepers-memory-is-not-counted.md) | broken promise | 3 | fixed |
+| [In a partition of more than 16 machines, the smaller side could take the role, again and again](the-role-goes-back-and-forth-in-a-partition.md) | hang | 3 | fixed |
+| [The simulator takes a search for lost shards for a hang](the-simulator-takes-a-search-for-lost-shards-for-a-hang.md) | hang | 3 | fixed |
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
@@ -411,8 +599,6 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
-| [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | open |
-| [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
@@ -427,7 +613,9 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [`periodic="lon"` wraps every axis](periodic-lon-wraps-every-axis.md) | wrong answer | 1 | fixed |
 | [In a loop, `job.quantile` gives the quantile of iteration 0 every time](quantile-step-sees-the-wrong-iteration.md) | wrong answer | 1 | fixed |
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
+| [A Dataset in cm/s that was loaded or chunked had another catalog than its files](a-copy-converts-centimetres-unlike-its-files.md) | wrong answer | 2 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
+| [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
 | [A lazy float32 field was refused after `interp` and then `shift`, `pad` or `concat`](a-shifted-interpolation-is-refused.md) | broken promise | 2 | fixed |
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
@@ -435,6 +623,7 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |
 | [Some workers transpose the grid](blocks-learn-different-axes.md) | wrong answer | 2 | fixed |
 | [Blocks shared a record, or a strided view, of the script's array](blocks-share-a-record-of-the-script.md) | wrong answer | 2 | fixed |
+| [A Dataset in cm/s was refused although each of its stores had both velocities](centimetres-from-whole-stores-are-refused.md) | broken promise | 2 | fixed |
 | [A DataArray in a state was written and reduced by position](dataarray-in-a-state-is-written-transposed.md) | wrong answer | 2 | fixed |
 | [`map_overlap` missed seams in density if land was 0, or another field was float32](depth-check-is-blind-on-density-beside-land.md) | wrong answer | 2 | fixed |
 | [`map_overlap` took seams in float64 density for rounding](depth-check-is-blind-on-density.md) | wrong answer | 2 | fixed |
@@ -456,31 +645,44 @@ Of 442 bugs, 422 are fixed and 20 are open.
 | [A reversed `measure` or `by` passed if a callback read the field](reversed-measure-or-groups-pass-in-own-plan.md) | wrong answer | 2 | fixed |
 | [`run` raised if a callback could reach a dead proxy or a closed file](search-of-callbacks-crashes-run.md) | crash | 2 | fixed |
 | [Generators that were spawned in a callback repeated on every worker](spawned-generators-repeat.md) | wrong answer | 2 | fixed |
+| [A reader that is not safe for threads ran on many, although the script had turned them off](the-scripts-scheduler-is-ignored.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
+| [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
+| [With a .nc or .zarr output, the date that `bw.census` returned was a second early, or missing](a-returned-date-is-a-second-early.md) | wrong answer | 3 | fixed |
 | [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
 | [A sorted tile got its answer upside down, and one with ghosts was still written so](a-sorted-tile-gets-its-answer-upside-down.md) | wrong answer | 3 | fixed |
 | [A tile sorted by dates in a model's calendar was misplaced on a grid from `bw.open`](a-sorted-tile-in-a-models-calendar-is-misplaced.md) | wrong answer | 3 | fixed |
 | [A DataArray that a callback had sorted was written upside down](a-sorted-tile-is-written-upside-down.md) | wrong answer | 3 | fixed |
 | [A sorted tile was misplaced if its dates fell between whole seconds](a-sorted-tile-with-dates-between-seconds-is-misplaced.md) | wrong answer | 3 | fixed |
+| [Staggered fields were refused if their maps had an axis of time among the last two](a-staggered-section-is-refused.md) | broken promise | 3 | fixed |
 | [Blocks shared the script's array if numba or ctypes had made a view of it](a-view-from-numba-is-shared.md) | wrong answer | 3 | fixed |
+| [In a model's calendar, `advect` ignored the time zone of `start` and `end`](advect-ignores-a-time-zone.md) | wrong answer | 3 | fixed |
+| [`advect` moved particles whose positions were masked](advect-moves-masked-particles.md) | wrong answer | 3 | fixed |
 | [`advect` refused degrees near the equator if their `units` still said radians](advect-refuses-degrees-near-the-equator.md) | broken promise | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
+| [The library's calls matched variables of netCDF4, and arrays of NumPy, by their leading axes](bare-arrays-are-matched-by-their-leading-axes.md) | wrong answer | 3 | fixed |
+| [A variable of netCDF4 or Zarr was matched to a field whose axis ran the other way](bare-variables-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | fixed |
 | [Blocks shared a view of the script's `array.array`](blocks-share-a-view-of-a-standard-array.md) | wrong answer | 3 | fixed |
 | [Blocks shared the script's array if they took it by `np.from_dlpack`](blocks-share-an-array-from-dlpack.md) | wrong answer | 3 | fixed |
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
+| [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | fixed |
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [In C++, two fields from different files were refused if a coordinate held text](cpp-fields-with-a-coordinate-of-text-are-refused.md) | broken promise | 3 | fixed |
 | [In C++, the library rounded a series to float32 if its first file was float32](cpp-series-is-rounded-to-its-first-file.md) | wrong answer | 3 | fixed |
 | [A Dask array over a variable of netCDF4 sometimes crashed the script](dask-over-netcdf4-crashes-the-script.md) | crash | 3 | fixed |
 | [A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch](dates-between-seconds-are-still-compared-as-text.md) | wrong answer | 3 | fixed |
+| [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | fixed |
 | [Every block seeded the generators of all, if it took its own by position or from a DataArray](every-block-seeds-the-generators-of-all.md) | broken promise | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |
+| [Fields of one grid were refused if a map had a fill value for tiles of land](maps-with-a-fill-value-are-refused.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
 | [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
+| [`reduce` took a map of groups upside down on a curvilinear grid](reduce-takes-curvilinear-groups-upside-down.md) | wrong answer | 3 | fixed |
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
 | [A coordinate of text from Zarr 3 could not be written again](text-coordinate-of-zarr-fails-any-output.md) | crash | 3 | fixed |

@@ -12,4 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_what_a_callback_has_left_in_its_temporary_folder_is_no_change`
 
+**Review.** A reviewer had callbacks copy, link and compile in temporary folders. [Removing one hid changed input](removing-a-temporary-folder-hides-changed-input.md), and [links in one were misjudged](input-behind-a-temporary-link-is-missed.md). Neither came of this fix.
+
 **Cost.** None.

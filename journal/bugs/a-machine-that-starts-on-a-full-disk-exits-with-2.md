@@ -1,16 +1,20 @@
-# A machine that starts on a full disk exits with status 2
+# A machine that started on a full disk exited with status 2
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The second and third checks of the promises, with seeds 460086, 470060 and 470078 of `tests/soak/promises.sh`. It breaks promise 71: the machines that do not give the answer exit with status 0.
 
 **How it showed.** A machine whose disk was full as it started, or between two jobs of a script, said "cannot use ...: No space left on device" or "cannot keep a store in ...", and exited with 2, which stands for bad usage or input. The others finished with the right answer. A machine whose disk fills a moment later stays in the job.
 
-**Cause.** `JobDir::lock` and the constructor of `PackSet` throw `BadInput` whatever keeps them from making a folder or a lock file. It takes a disk that refuses new names. A tmpfs that is only out of blocks does not, and a machine that starts on one ends well.
+**Cause.** `JobDir::lock` and the constructor of `PackSet` threw `BadInput` whatever kept them from making a folder or a lock file. It takes a disk that refuses new names.
 
-**Attempts.** None was built, since neither half is safe alone. A launcher without its lock would not keep a second one out of the directory. A store that began without its folder would be counted as [a second store for input that cannot be saved there](input-is-still-loaded-where-it-cannot-be-saved.md), where today that machine stays away. And a job with no other machine is rightly refused, as `test_a_disk_that_is_too_full_for_the_directory_is_named` requires.
-Left to try: on `ENOSPC` or `EDQUOT`, a machine that has others says so and does not join. It tries again until there is room, or until the ledger shows the job's outcome, which it then reports as the others do.
+**Fix.** On `ENOSPC` or `EDQUOT`, a store begins without its folder, and each write tries to make it. It [does not count as a second store](input-is-still-loaded-where-it-cannot-be-saved.md) until one has succeeded.
+A launcher without its directory or lock could keep nobody else out, so it does not join. It says so, and tries again until there is room, or until the ledger has the job's outcome, which it reports as the others do (`standby.cpp`).
+A job with no other machine is still refused. So is a launch that was asked to clear the outcome that it finds, since it must not report that as its own.
 
-**To avoid it.** Make room on that disk, and start the machine again. If the job has ended meanwhile, go by the other machines' status.
+**Test.** `test_disks.py::test_a_machine_whose_disk_is_full_as_it_starts_ends_well`, for the lock and for the store, and `test_it_joins_as_soon_as_there_is_room_for_its_lock`. The first [was changed](../reviews/changed-tests.md) for the lock.
 
-**Test.** `test_disks.py::test_a_machine_whose_disk_is_full_as_it_starts_ends_well`, for the lock and for the store, which is expected to fail.
+**Review.** A tester filled one disk of three: a peer's and another's under `--peers`, with and without room later; before and between two jobs under `--jobs-dir`; and so that it had 1 to 6 or 8 names left, or no blocks.
+All machines exited with 0. Under Slurm, with the first or the last node's disk full, the job completed on the other two.
+
+**Cost.** If every machine's disk is that full, they all wait and say why, where they used to exit. A machine that stands by reads the ledger twice a second.

@@ -23,4 +23,4 @@ The reader took a path, or a variable of `bw.open`, xarray, netCDF4 or Zarr. Eac
 [The hash had no deadline](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md), which was mended.
 
 **Cost.** A job reads an earlier job's output once more when it ends, a single file on one thread, and twice more if a resume writes it again. One thread fetches the staged chunks of a NetCDF file. On a local disk, writing and reading 435 MB took no longer than before. `noted-input` has a new format.
-[Some scripts are still refused](an-output-with-the-time-of-day-strands-the-next-job.md).
+[Some scripts were still refused](an-output-with-the-time-of-day-strands-the-next-job.md), which was mended too.

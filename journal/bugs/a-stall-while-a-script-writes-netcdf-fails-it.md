@@ -1,4 +1,4 @@
-# A script fails if its machine stalls while the script's own code writes NetCDF
+# Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF
 
 Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
@@ -9,8 +9,14 @@ Before that fix the first machine wrote on and exited with 0: with a right file 
 
 **Cause.** A paused process keeps HDF5's lock, which the successor does not wait for.
 
-**Attempts.** None was built. The successor's failure looks like any other of the script's. The first machine must not write on, as above, and cannot go back to where it opened the file. Left to try: have a third machine repeat an end that has failed after a takeover.
+**Attempts.** It is fixed for nodes that are started by hand. The first machine must not write on, but it can start over. If it wakes with a file locked and finds that its successor has failed,
+it executes its program again as a resume (`launcher/relaunch.cpp`). That frees the lock, takes the saved results, and repeats the end. The successor still exits with 1, and what the script prints before its jobs is printed twice.
+That is not done [if standard input is a file or a pipe](a-script-that-resumes-itself-finds-its-input-used-up.md). Nor is it under Slurm, since its command ends all steps as soon as the program has failed on one.
+It was built for Slurm too, and taken out. The test still failed, and on a real Slurm the stalled step had been killed within a second of its successor's failure, before it could wake.
+Starting the steps again was not built. The lock lasts for as long as the machine stalls, so the command would have to wait for a node that it cannot tell from a dead one, and would repeat the end of a script that has failed for a reason of its own.
 
 **To avoid it.** Write under a name of your own, with the process id in it, and rename the file. Otherwise resume.
 
-**Test.** `test_resuming_scripts.py::test_a_script_outlives_a_stall_while_it_writes_netcdf_itself`, which is expected to fail.
+**Test.** `test_resuming_scripts.py::test_a_script_outlives_a_stall_while_it_writes_netcdf_itself`, which is expected to fail with `--by-slurm`.
+
+**Review.** A tester gave such a script its cases on standard input, and [got a wrong answer](a-script-that-resumes-itself-finds-its-input-used-up.md), which was mended. By the code it cannot loop, since each new start takes another stall. A notebook was not tried.

@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming.py::test_a_temporary_file_does_not_make_output_of_the_numbered_input_beside_it`
 
+**Review.** A reviewer tried other names that fall into one series. [The folders `L2` and `L3` did](a-numbered-folder-of-input-is-taken-for-output.md), which is fixed.
+
 **Cost.** None.

@@ -14,4 +14,6 @@ A temporary file is compared without the name of its folder.
 
 **Test.** In `test_resuming.py`: `test_the_scratch_folder_of_a_batch_system_may_be_another_in_each_launch`, `test_the_folder_for_the_caches_of_matplotlib_may_be_another_in_each_launch`, `test_a_temporary_file_may_name_its_own_folder`
 
+**Review.** A reviewer gave a package its input by `SEA_TEMP_DIR`, and [this fix hid the change](a-setting-is-missed-for-a-part-of-its-name.md). After that was mended, 24 unchanged jobs were resumed with another `TMPDIR`, `MPLCONFIGDIR`, `NUMBA_CACHE_DIR` and `PATH`.
+
 **Cost.** None. A copy of over 1 MB still needs `--unchanged`, as anywhere else.

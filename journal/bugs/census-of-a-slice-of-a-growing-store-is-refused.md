@@ -14,4 +14,4 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Review.** A tester rewrote a day within the slice during the copy: in formats 2 and 3, in shards, without Dask, and beneath rechunking, a rolling mean, a list of indices and `map_blocks`. Each was refused, and each gave the right count when left alone. [An optimized graph](census-of-an-optimized-graph-is-not-watched.md) was not watched, before this fix either.
 
-**Cost.** The listing of each local array is kept in memory during the copy. A remote array still may not grow meanwhile.
+**Cost.** The listing of each local array is kept in memory during the copy. A remote array [may grow too](census-refuses-a-store-that-grows-or-gains-a-link.md).

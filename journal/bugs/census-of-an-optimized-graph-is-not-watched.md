@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_it_is_watched_whatever_the_form_of_its_graph`
 
+**Review.** A reviewer gave such graphs to jobs, whose checks [still missed them](an-optimized-graph-hides-its-input.md). The censuses of optimized and inlined Datasets of three models and of altimetry were those of c3405da.
+
 **Cost.** One more pass over those tasks before the copy.

@@ -10,7 +10,7 @@ a plain file named `ledger`, and a folder `ledger` that held only names ending i
 **Cause.** The mark `job-is-starting` outlives a start that fails, and does not say what that start had made.
 
 **Fix.** The mark holds the secret that the start is going to write, and a start's `etcd` has a mark of its own. Nothing is removed unless `secret` is that one, `ledger` is a folder with only the scratch files of the trial of links,
-and `etcd` has its mark and only the names that the members use. Otherwise the start is refused, and names what is in the way. The folders of the members themselves, `e0` to `e2`, are not searched.
+and `etcd` has its mark and only the names that the members use. Otherwise the start is refused, and names what is in the way. The folders of the members themselves, `e0` to `e2`, were [not searched at first](failed-start-removes-files-in-a-members-folder.md).
 
 **Test.** `test_operator.py::test_nor_is_any_other_file_of_the_users`, `test_nor_is_a_secret_that_has_replaced_that_of_such_a_start` and `test_the_etcd_of_such_a_start_is_removed_unless_a_file_was_added`
 

@@ -12,4 +12,6 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_a_file_that_is_uploaded_at_the_last_moment_stays`
 
+**Review.** A reviewer replaced a NetCDF file twice under each of 14 keys, most with odd characters, which worked. The race itself was only read.
+
 **Cost.** Two more requests for each file.

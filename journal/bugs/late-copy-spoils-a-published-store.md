@@ -12,4 +12,6 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_publishing.py::test_no_request_that_arrives_late_harms_its_own_store`
 
+**Review.** A reviewer read the change, and sent no late request. Tombstones that a server cannot remove [made a store unreadable](tombstones-that-stay-make-a-store-unreadable.md).
+
 **Cost.** None.

@@ -8,7 +8,9 @@ Group: library. Kind: wrong answer. Rank: 2. State: open.
 
 **Cause.** The function gives the block and the larger block the same wrong values, and made-up values do not set it off.
 
-**Attempts.** Every block is tested against a larger one, and some against long lines. [Gaps are followed to their ends](map-overlap-leaves-a-long-gap-unfilled.md), which closed the case that was first seen. No test of less than the whole field can be complete, since a function may look anywhere.
+**Attempts.** Every block is tested against a larger one, and some against long lines. [Gaps are followed to their ends](map-overlap-leaves-a-long-gap-unfilled.md), which closed the case that was first seen.
+No complete fix is possible. Blockwork can only call the function, on arrays that fit in a worker. Take a lag that is longer than the longest of those, but shorter than the field: it returns False for every such array, whatever its values.
+So does the function that always returns False, and that is right at a depth of 0. No call tells the two apart, so a check must pass both or refuse both. Larger or more varied trials only move the limit.
 
 **To avoid it.** Give `blocks` that leave whole any dimension along which the function has no fixed reach.
 

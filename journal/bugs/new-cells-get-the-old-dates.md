@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_new_cells_do_not_get_the_dates_that_xarray_has_loaded`, `test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`
 
+**Review.** A reviewer replaced a forecast beneath groups, trees, `map_blocks`, a deep copy and dates beside the axis. Three routes still gave the old dates: [an optimized graph](an-optimized-graph-hides-its-input.md), [a rename](a-forecast-that-is-renamed-into-place-gets-the-old-dates.md), and [input that the engine cannot read](input-that-the-engine-cannot-read-gets-the-old-dates.md).
+
 **Cost.** A coordinate that the script changed and that kept its encoding needs `drop_encoding()`, if the file is that new or remote.

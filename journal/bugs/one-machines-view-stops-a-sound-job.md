@@ -11,8 +11,8 @@ A disk that is not mounted yet after a reboot looks the same to the machine.
 
 **Fix.** The report carries the machine's notes. Each launcher compares them, and its own, with what it sees, and passes over the report if all agree. It does so again before it writes an output.
 So a file that has been restored no longer needs the machine that reported it either.
-[A report still stops the job unexamined](a-report-that-cannot-be-examined-stops-a-sound-job.md) if it is about a C++ sample, which cannot be tried once the job runs, or if the notes exceed 1 MB, which is some thousands of files on one machine.
-It also holds if each machine has its own copy of a noted file of over 1 MB, since the copies' times differ. The saved work is kept.
+[A later fix](a-report-that-cannot-be-examined-stops-a-sound-job.md) examines the samples of C++, and notes of over 1 MB.
+[A report still holds](a-report-about-own-copies-stops-a-sound-job.md) if each machine has its own copy of a noted file that is too large to hash, since the copies' times differ. The saved work is kept.
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
 

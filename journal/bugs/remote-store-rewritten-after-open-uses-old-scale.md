@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_object_stores.py::test_a_store_that_was_packed_anew_is_not_unpacked_by_its_old_scale`
 
+**Review.** A reviewer packed a store anew that only fsspec could read, before a census of it. [The copy had the old scale](census-copies-a-remote-store-that-is-gone-as-land.md).
+
 **Cost.** A few requests for each job, and one or two for each read outside a job. A job on a consolidated remote store fails if the store gets another array meanwhile.

@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_missing_input.py::test_what_is_out_of_sight_for_a_moment_does_not_become_land[chunks]`
 
+**Review.** A reviewer took a chunk of a coordinate away for `bw.open` and put it back before the job, in formats 2 and 3. A chunk was also emptied, and made a folder. Each was refused.
+
 **Cost.** None.

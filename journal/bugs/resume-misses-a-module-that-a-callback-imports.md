@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`
 
+**Review.** A reviewer kept the bytecode elsewhere, and [the edit was missed](a-module-is-missed-if-its-bytecode-is-elsewhere.md). So was one to [a module that only a library calls](resume-misses-a-module-that-only-a-library-calls.md). Both are fixed.
+
 **Cost.** None.

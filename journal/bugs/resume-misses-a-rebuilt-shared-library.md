@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_identity.py::test_another_build_of_a_library_is_refused`
 
+**Review.** A reviewer put a second version first on the search path of a Python job, and had a callback load one by its bare name. [Both were missed](resume-misses-another-version-on-the-search-path.md), and are fixed.
+
 **Cost.** Machines with different builds of such a library now refuse each other.

@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** Three cases of `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`.
 
+**Review.** A reviewer tried twelve more holders. Numba's and NumPy's `vectorize` and `toolz.curry` were noticed; [nine were not](resume-misses-a-value-in-a-future-a-store-or-a-ufunc.md), and are fixed.
+
 **Cost.** None.

@@ -10,12 +10,15 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 **Attempts.** Most of it is fixed. Python keeps no record of who has assigned to a global, but the analyst's source shows it. `_settings.py` finds what that source assigns to or updates in a package, such as `physics.GAIN` or `physics.TABLE["u"]`,
 and the globals into which a function that it calls as a statement puts its arguments, as `physics.set_gain(2)` does. Those that hold a number, a text, an array or a plain table are dependencies of the job.
-A setting that passes through further functions of the package, goes into an object of its own class, or is given by `setattr` under a computed name, is not found. For the last, we tried counting all of the module's plain globals:
+An argument is followed through three further calls that are statements too. Over 12,798 public functions of installed packages, that added 16 globals, 12 of them of f2py.
+A setting that goes into an object of the package's own class, or by a call whose result is used, or is given by `setattr` under a computed name, is not found. For the last, we tried counting all of the module's plain globals:
 a table of start times then had the unchanged job refused. Dask and matplotlib keep such things beside their settings too.
+Nor is a setting found that a compiled library keeps. Its variables lie among pointers, as [a closure's](resume-mixes-two-values-captured-in-cpp.md) do: we hashed the writable pages of a library with one variable, and two launches with the same setting gave two hashes.
+Values cannot decide it: a start time and a seed both differ between launches, and callbacks read both.
 
 **To avoid it.** Pass such a setting to `add_to_fingerprint`, or take it from the command line. A package that was installed with `pip install -e` counts as your own code.
 
-**Test.** `test_resuming.py::test_a_setting_that_a_package_passes_on_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
+**Test.** `test_resuming.py::test_a_setting_that_a_package_keeps_in_an_object_counts` and `test_a_setting_that_a_compiled_library_keeps_counts`, which are expected to fail; for what is fixed, `test_a_setting_that_a_package_passes_on_counts`, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
 
 **Review.** A tester gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
 

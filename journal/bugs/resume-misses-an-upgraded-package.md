@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`
 
+**Review.** A reviewer changed only a package's data, and edited its code in place. [Both were missed](resume-misses-a-packages-table-or-an-edit-in-place.md), and are fixed.
+
 **Cost.** Each script reads the RECORD files of its environment once. Machines with different versions refuse each other, and a resume after an upgrade that does not matter may need `--unchanged`.

@@ -12,7 +12,8 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 - The files that Python opens, and those that compiled code and other programs open. `python/open_log/` stands in for the C library's `open` and `fopen`: by `LD_PRELOAD` in a program, and by
   redirecting the calls of the worker's own libraries. `ptrace` would have shut out debuggers, seccomp would have broken setuid programs, and fanotify needs root.
-- `os.path.exists`, `os.stat` and their like. A look only tells the job when to go on, and does not count, in a condition, in a merge's yes or no, or in the test of a `while`.
+- A program that `subprocess` starts with an environment of its own, to which the worker adds the hooks.
+- `os.path.exists`, `os.stat` and their like. A look only tells the job when to go on, and does not count, in a condition, in a merge's yes or no, or in the test of a `while` that waits.
 - Listings and patterns, also in the working directory and beside output. There only a series of names counts, such as `day_1`, `day_2`, that is older than the script and that callbacks do not add to.
 - A file that the script has open for reading and writing, and its temporary files, which are known by their variables.
 - The variables of the environment that the analyst's code or an installed package reads, but for those that describe the login or the machine.
@@ -20,12 +21,22 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 What is left:
 
 - A new name of no old series, in the working directory or beside output. A new `other.txt` that the callback reads and a new `notes.txt` that it passes over leave the same calls to the system. Refusing both would strand a job for every result or note.
-- A program that is static, setuid, on another host, or started with an environment of its own; a library that cffi loads in a callback, until the next save; and the listings, tests and variables of compiled code.
-- Whatever only a machine had noted that is absent from the resume.
+- A program that is static, setuid or on another host, or whose environment is cleared by other means than `subprocess`, such as `env -i`; a library that cffi loads in a callback, until the next save;
+  and the listings, tests, failed opens, hard links and variables of compiled code. A library that a program or a callback loads counts by its path, whatever `LD_LIBRARY_PATH` finds later.
+- A file that callbacks read, but also open for appending, since a log does the same; and one that was changed while the job ran, before they first read it, since another host's callback may have made it.
+- A file that the script made in one launch and not in the next, since it may have been only for work that is skipped. A variable that a callback picks from a loop over the whole environment, which looks like a copy.
+  What an installed package has read and cached before the job, since most of such caches describe the machine. We made each of the three count. That caught its change, but refused an unchanged job too, and was undone: one whose first launch alone had left a marker file,
+  one that copied the environment for a program and was resumed in another `screen`, and one whose package had cached the allocation's count of cores.
+- A second change after `--unchanged`, to what [that does not note again](unchanged-covers-a-second-change.md): a file that was gone or in an earlier working directory, a program, a package that only callbacks import, or what only another machine had noted. No fix was tried for those.
+- A variable that a program reads, if the first launch had inherited it.
+- Whatever only a machine had noted that is absent from the resume. The others cannot tell whether it had noted anything. [The notes that are now shared after each commit](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) are compared only for a finished job.
+  We compared them for a stopped one too, with a waiver by `--unchanged` that lasts for the run. That caught the change. But it refused an unchanged job whose callbacks read a file as they load, and update it just before a SIGTERM or a kill:
+  the note of the read had been shared, and that of the write had not. Then each machine shared its notes as it was resumed, and waited 10 s for the others'. That let this job go on with all its machines, but still refused it without the one that had written, so both were undone.
+  The others find the same ledger and the same file whether the user or the absent machine has changed it. To tell those apart, a callback would have to wait for the ledger before its first write to each file.
 
-**To avoid it.** Declare such files and folders in `load(..., rereadable=)`.
+**To avoid it.** Declare such files and folders in `load(..., rereadable=)`, and pass such variables to `add_to_fingerprint`.
 
-**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts`, which is expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
+**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` and `test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts`, `test_nor_the_return_of_a_file_that_was_removed`, and `test_resuming_scripts.py::test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent`, which are expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
 `test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
 
 **Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
@@ -33,6 +44,8 @@ A later tester stopped and resumed 18 unchanged jobs, six of them also without r
 [Scratch names were refused](another-scratch-folder-refuses-a-resume.md), and [the notes grew](notes-grow-with-each-temporary-file.md); both are fixed. Four that used to resume now need `--unchanged`, since what they use does differ:
 a temporary file with the time in it (`savemat`), a file opened with "w+" that has the time in it, a listing of the working directory after `fig2.png` had joined an old `fig1.png`,
 and a finished job whose callback had looked for a result that the script wrote later. Of eight kinds of call that were timed, `os.path.exists` lost most: a job that does nothing else took 2.6 s, and not 1.0.
+[The third search](../reviews/third-search-of-identity.md) found and closed more routes.
 
 **Cost.** A worker hashes each small file that it opens, once. One of over 1 MB counts by its size and times, so the resume needs `--unchanged` if it was only copied or touched. An audit hook adds a call to `id()` and the like. The job's directory has a new file, `noted-dependencies`.
 Each open in compiled code takes about six more calls to the system. A program that a callback starts has `LD_PRELOAD`, `ASAN_OPTIONS` and `BLOCKWORK_OPEN_LOG` in its environment; one for 32 bits, or in a container, prints that it ignores the library.
+To keep it out, give the program a copy of `os.environ` without `LD_PRELOAD`.

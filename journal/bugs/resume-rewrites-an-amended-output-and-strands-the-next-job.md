@@ -15,4 +15,4 @@ To keep the file and run `finish` would add to it twice, and to pass over `finis
 
 **Review.** A tester ran the first case again, and it was resumed. A killed reader was refused if `finish` then set another cell, even with the old time and `--unchanged`, and went on from its commit once the cell was back.
 
-**Cost.** See that page. A `finish` that [writes other bytes each time](an-output-with-the-time-of-day-strands-the-next-job.md) still strands the next job.
+**Cost.** See that page. A `finish` that [writes other bytes each time](an-output-with-the-time-of-day-strands-the-next-job.md) stranded the next job, and now needs `--unchanged`.

@@ -12,4 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_several_jobs.py::test_a_finished_jobs_result_is_not_taken_if_a_file_that_it_read_has_changed`
 
+**Review.** A reviewer changed a file that a finished job without a commit had opened, mapped, measured, or had `cat` read. All four resumes were refused.
+
 **Cost.** A file that a callback has read, and that a later job has replaced, makes the resume need `--unchanged`.

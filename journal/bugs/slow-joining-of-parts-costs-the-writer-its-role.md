@@ -12,4 +12,6 @@ Group: output. Kind: hang. Rank: 2. State: fixed.
 
 **Test.** `test_output_in_buckets.py::test_a_store_that_is_slow_to_join_the_parts_does_not_cost_the_writer_its_role`
 
+**Review.** A reviewer looked for other long work that does not count as progress, and found [listing](listing-a-large-store-costs-the-writer-its-role.md) and [deleting](removing-an-earlier-store-costs-the-writer-its-role.md) a large store. The joining itself was only read.
+
 **Cost.** A writer whose store has hung in that request is replaced later, by a second for each part.

@@ -12,5 +12,7 @@ Group: output. Kind: crash. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_an_array_that_finish_adds_in_a_bucket_meets_no_tombstones`
 
+**Review.** A reviewer ran it with a server that ignores the conditions of deletes, where [it still fails](a-tombstone-that-stays-blocks-an-added-array.md).
+
 **Cost.** A reader that has such an array open across a replacement gets fill values or the next `finish`'s cells, as in a folder.
 The tombstones still stay if the server ignores the condition of a delete, or if `finish` gives its array keys like ours.

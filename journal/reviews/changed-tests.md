@@ -59,7 +59,7 @@ What had become lax was made strict again in 2da63b1.
 ## The audit's measure of a stall (3afaec6)
 
 A *stall* is a time in which a job gets no further than it has already been. `check_series.py`, which passes or fails a run of
-[the audit](../../docs/audit.md), allows a stall of 45 s. In the audit of 1d62e9b, one job stalled for 62 s. The way of measuring
+[the audit](audit-on-separate-machines.md), allows a stall of 45 s. In the audit of 1d62e9b, one job stalled for 62 s. The way of measuring
 a stall was then changed, and a reviewer who had not changed it checked it. The limit, the faults and the seed stayed as they
 were.
 
@@ -195,7 +195,7 @@ tests and to the simulator.
 | test | commit | why it changed | verdict |
 | --- | --- | --- | --- |
 | The model's count of rounds | 23e34a0, 5ad940e | A condition is now broadcast in a round of its own, and jobs have windows and merges along axes. | It is as strict. It still predicts the round and state of every callback, and the old seeds draw the same plans and faults. |
-| The checker of recoveries | 755811c | A machine on which a callback throws is now evicted, as issue 12 asks. | It is as strict. Only a machine on which a callback really threw counts as a victim, and it counts as one death. |
+| The checker of recoveries | 755811c | A machine on which a callback throws is now evicted, by design. | It is as strict. Only a machine on which a callback really threw counts as a victim, and it counts as one death. |
 | The checker of outcomes | 755811c | A job may fail if a bad machine is the only one that it can use. | It is stricter for the old seeds. In the new ones, even a clock jump allowed a sound job to fail on one machine. That exemption is narrower now. |
 | The checker of liveness, and the operator | 755811c, 997793e | A hang is noticed after 30 s at the soonest. | They are as strict. The extra time and the extra repair apply only with the new faults, and the operator still waits 18 s. |
 | The checkers of commits, merges and replicas | 21a0760, 676a146 | Output is now part of a commit and of the job's outcome. | They are stricter. The count of replicas is now also checked during a pause that names no blocks. |
@@ -203,7 +203,7 @@ tests and to the simulator.
 | The checker of pauses, for blocks that cannot be spilled | 0434981 | Issue 13 adds spilling. | It was too lax, since the full disk of a dead machine was enough to allow the pause. It now has to be a live member's. |
 | The planted bug `restore-without-a-window` | 5ad940e | Its name matched a new rule by accident, which moved it to other seeds. | Its seeds should not have changed. It has its old ones again, and is caught in seed 33. |
 | The planted bugs `mislabel-a-commit` and `fold-a-restored-partial-twice` | 3f9aa84, f40d75b | The code that they edit had changed. | They are the same bugs, and the same checkers must catch them. |
-| Damaged frames, and frames of another job | 5c4a1b8 | TLS replaced the frames' checksums, as issue 12 asks. | They are as strict for damage on the wire. Damage in the sender's memory before encryption is now caught only for replicas. |
+| Damaged frames, and frames of another job | 5c4a1b8 | TLS replaced the frames' checksums, by design. | They are as strict for damage on the wire. Damage in the sender's memory before encryption is now caught only for replicas. |
 | A large frame lets other work run | 5c4a1b8 | No checksum is computed before the first write. | The old limit is obsolete. The new one allows 8 MiB to be written first, which is the size of one former segment. |
 | A death in each round of the census | d366530 | The plan has 14 rounds, where it had 11. | It is as strict. A new test shows that there is no round 15, and fails if the plan grows again. |
 | A partition while machines share chunks | eb24789 | The machine that is cut off may be the coordinator, and finish alone. | The old test was wrong. The new one is stricter, since all three machines must end well. |
@@ -506,3 +506,164 @@ Like the old one, it watches only `epoch-record`, and not what the copy holds. T
   On ext4 the order depends on the file system's hash seed, so on some disks the test would miss the bug's return.
 
 The test now adds files until two are listed after the mark, as the tester asked. It does not assert that, since with a rare hash seed a thousand would not do.
+
+## A launcher of the series that outlived its machine (2027-01-06)
+
+`tests/audit/series.py` left each launcher to `setpriv --pdeathsig KILL`, so that it would die with its lane. The kernel sends no such signal if the parent is dead before it is asked for.
+A lane that `local_series.py` killed in that moment left a launcher running on a machine that was meant to be dead, and the system rightly refused the next one there. That is finding G of [the third check](promises-third-check.md).
+
+**The test was wrong.** With `setpriv` held back until the lane was dead, a stand-in for the launcher ran: `test_series.py::test_a_lane_that_is_killed_as_it_starts_a_launcher_leaves_none` failed on the old `series.py`.
+A shell now follows `setpriv`, and kills itself unless the lane is still its parent. Otherwise it becomes the launcher, with the same process id. No limit, timing, workload, seed or check has changed.
+
+## The test of a machine that starts on a full disk (2027-01-06)
+
+While it was expected to fail, `test_a_machine_whose_disk_is_full_as_it_starts_ends_well` waited for the machine to join the job, even if it could not make its lock. No promise asks for that, and the bug's page had called it unsafe.
+For the lock, the test now waits until the machine says that it stands by. It still requires that the machine has not exited, and that it ends with status 0 and names the one that has the answer. The case of the store is as it was.
+A new test requires the machine to join once there is room.
+
+## A second reading of the tests of full disks, second stores and the series (2027-01-06)
+
+A tester who wrote none of these changes read them, and ran each with and without its fix. **All are accepted.**
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `series.py` starts each launcher through a shell that checks its parent | 8095a915 | The old harness was wrong, and the new one is as strict: no check, limit, workload or seed has changed. `test_a_lane_that_is_killed_as_it_starts_a_launcher_leaves_none` fails on the old `series.py`, and its control passes on both. |
+| `test_a_machine_whose_disk_is_full_as_it_starts_ends_well[lock]` | 879179d0 | The old one was wrong to want a machine to join without its lock. The new one asks less only in that. It fails on 5b6c6f27, since the machine exits with 2. It did not check that the machine names the one with the answer, as is said above; the tester added that. |
+| `test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input`, `test_nor_does_one_that_starts_the_job_again_alone` | 8e527591 | Stricter. Each keeps every assertion, and now also requires the job to go on once there is a second store. Both fail on 5b6c6f27, at their old assertions. |
+
+**That tester changed one test.** `test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit[jobs-dir]` is expected to fail, and did so only when the harness gave up, after 120 s.
+A launcher now says when it has begun to wait for a silent holder without end. The test fails on those words, after 21 s, and otherwise demands the same answer as before. The other expected failure of 5912a65a already waits for events.
+
+**Another tester, who wrote neither, read both of that tester's changes, and accepts them.**
+
+- `test_a_machine_whose_disk_is_full_as_it_starts_ends_well` (435d162d) is stricter. `outcome()` still requires status 0, and the machine must now also name another as the one that has the answer.
+- The `[jobs-dir]` case (6aed52aa, 8318a931) is stricter. Its steps and its answer are the same, it also fails if the resume says that it waits, and it has lost its mark. It waits for no clock.
+
+**`SilentMachine.GetsBlocksAgainAfterEachOfThreeMistakenEvictions` is left as it is.** With seeds 1 to 60, in place of its own three, seven runs (10, 29, 32, 35, 50, 51 and 52) see m2 get blocks twice, and not three times.
+In each, its second wait is 5.4 to 5.9 s, and so spans the third pause, which comes 5 s after the second. It then does get blocks. In all 60 no invariant is violated, nobody is quarantined, and the job ends within 28 s.
+No promise is broken: promise 37 says that such a machine rejoins, and not how soon it has blocks again.
+
+## Three tests of scripts on separate machines (2027-01-06)
+
+A tester who wrote neither form read these, and ran the new forms. **All three are as strict as before.**
+
+- `test_a_job_of_an_earlier_version_is_refused_and_not_waited_for` (b97af0c5) now also removes the marks of launches from the store that it makes look old. That is right: marks (259f4a66) are younger than `position` (3b91f84f), and c3405da leaves none. The assertion is the same, and a store with marks has a test of its own.
+- `test_the_command_that_nodes_print_resumes_all_their_jobs` (0cce6826) has the old steps as its first case, and a second that skips.
+- `test_a_script_outlives_a_stall_while_it_writes_netcdf_itself` (6cb80411) has the old steps and assertion, without the mark. Its case with `--by-slurm` fails at that assertion, with two statuses of 1, and not in its setup.
+
+## An output that is written again on separate machines (2027-01-06)
+
+`test_on_separate_machines_an_output_that_is_written_again_is_the_same_input` required that a killed reader go on unasked after its input had been removed. **That was wrong**, since the same state follows [an edit that the reader has committed](../bugs/a-commit-of-an-edited-output-passes-for-one-of-the-new.md).
+It now requires a refusal that asks for `--unchanged`, and then the same answer from the same commit. `test_it_takes_no_word_there_if_its_reader_has_finished` covers the resume that needs none.
+
+A tester who wrote neither form checked the change (d2de76ca). **It is accepted.** An edited output and an untouched one leave the same files once they are removed, so the old demand could be met only with a wrong answer.
+The new form keeps all seven cases, and "was held" still proves that the commit was used. It is weaker in one way: its last resume has `--unchanged`. But the refusal that it demands first comes only after the job's fingerprint has been
+taken for the old one, and `test_which_there_too_does_not_cover_its_cells` shows that the word does not cover other cells.
+
+## The test of what a failed attempt leaves, and that of a packed output (2027-01-06)
+
+A tester who wrote neither form read `test_what_a_failed_attempt_has_left_is_collected_before_the_next` (09209cdd). **It is stricter.** Its first case has the old steps and assertion, and its second runs them through `_urls.patiently`.
+Both fail if the garbage is not collected. Neither depends on the host's speed.
+
+That tester changed `FieldOutput.RefusesThePackingOfAnInputForItsUnpackedValues`, which required that any scale be refused, [even a program's own](../bugs/a-scale-of-a-programs-own-is-refused.md).
+As `FieldTest.AnOutputRefusesThePackingOfAnInputForItsUnpackedValues` it first opens inputs with that scale and offset, keeps all four assertions, and adds one.
+A second tester, who wrote neither form, read it and ran the new one. **It is accepted.** The old one's input existed only in its name. The new one takes the scale from a real input's `info()`, as the bug did, and asks less only for a pair that no input has.
+
+## Two expected failures about what a resume compares (2027-01-06)
+
+20e6eb89 changed both. A tester who wrote neither form checked them. **Both are accepted.**
+
+- `test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` lost its case of `env={}`, which is fixed. That is now in `test_a_file_counts_however_it_is_opened`, which is stricter: the refusal must name the file, and the restored job must give the answer.
+  The other case is as it was, and three are new. Without the mark, all four fail because the resume ends with status 0.
+- `test_a_setting_that_a_package_passes_on_counts` only lost its mark. It and the moved case fail on 5b6c6f27. It would take any refusal, as it did before.
+
+## A commit that was not certain
+
+`test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer` held one block in round 3, and waited for the commit of round 2. That block's worker may have others that are still in round 1, so the commit
+sometimes could not come, and the test failed before any fault. Its job now crawls until the second machine has been killed. The faults and the assertions are the same.
+
+## Faults on the processes of a script's census (2027-01-06)
+
+`Run.generation` in `tests/soak/promises/machines.py` counted from the script, but `bw.census` has a launcher of its own below that. So there `kill_worker` killed the node, and the checker
+took that machine's status of 1 for a breach of promise 71. It now counts from the census's launcher, and `pause_launcher_alone` stops both launchers. No rule of the checker has changed,
+and in such a census workers are now struck, which they never were. A second reviewer has checked this, below.
+
+## The last changes, and older ones that had no verdict (2027-01-06)
+
+A reviewer who wrote none of these read the changed and removed lines of each. No test was run without its fix.
+
+| test or checker | commit | verdict |
+| --- | --- | --- |
+| `Run.generation` | 6e4f0b75 | As strict, and it now reaches a census's workers. No rule has changed. Such a script is no longer paused without its census's launcher. |
+| `test_a_ledger_that_takes_no_writes_is_named` | d24f7220 | As strict. The limit and the machines are both doubled, and the same words are demanded. |
+| `test_a_from_start_that_is_ignored_does_not_pass_over_a_change` | 2f34f92e | As strict. The old steps now rightly start again, so it removes the machine's copies of the record to have the option ignored. The assertions are the same. |
+| `test_a_group_without_cells_counts_nan_and_one_without_values_zero` | 8f1baba1 | As strict. The old one demanded the bug's 0. It is still an exact comparison. |
+| `test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft` | 4c2fc30b | Stricter. It wants the exact notice by the same deadline, and then a good end. The notice may now come before the second death. |
+| `test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file`, `test_what_the_script_caches_or_exports_about_one_launch_does_not_count` | 2f97ad46 | Stricter. The open cases are as they were, and one case of each must now pass. |
+| `test_what_its_library_reads_after_loading_may_not_change_either` | c380c1b5 | Stricter. The writable array must now be refused if it changes, and only then. A writable map is the new expected failure. |
+| `test_each_byte_is_fetched_about_once_and_in_few_requests` | 125e889e | **Looser by 8 requests** for Zarr, which is the [recorded cost](../bugs/default-fill-is-water-after-xarray.md) of that fix: 120 for 112. So its margin is the same, and so is its limit on bytes. Ten runs gave the same counts, 120 and 136. |
+| `test_a_damaged_store_gives_the_census_one_line_and_no_catalog` | 125e889e | As strict. Its land is now masked, since the default fill is refused. The damage and the assertions are the same. |
+| The other tests since 41f70384 that lost a mark, or whose steps moved into `restart_a_writer` | | Stricter. Their assertions are the same, and must now hold. |
+| `test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer` | 41f70384 | As strict. The kill, the stall and the assertions are the same. |
+| `test_so_it_is_if_the_start_that_was_removing_it_is_killed_too` | 503f90cb | Stricter. It closes the gap that is described above. |
+| `Holder` in `publisher_test.cpp` | ad8cf2f3 | As strict. It sets two new fields, and throws only in the new stories. |
+| `object_store.py` | fef2e106 | As strict. The client has moved to a base class, and only our own process counts as the server. |
+| `test_staged_pieces.py` | 705d62cb, c478a33a | The first dropped the bound on the replicas' bytes, and the second restored it for a file server. A local job no longer stages pieces, so it must now give the right output where it used to fail. Missing pieces are left to `test_output.py`, whose two tests of a resume write CSV and Zarr, but not NetCDF. |
+| `test_replacing.py` | a5c3175f | Stricter, but for two things. A store that has lost a chunk must now be removed before `--from-start`, which is a [recorded cost](../bugs/resume-keeps-a-damaged-store.md). And the case of an edited catalog in NetCDF had gone. **It is restored.** |
+| `staging_area_test.cpp` | a5c3175f, 705d62cb | Stricter. A file that only has the header is now kept, and a skip has gone. The fixture pretends a file server, so that pieces are still staged. |
+| `test_several_jobs.py` | 18c39568, b3e63058, 237ef286, eaef4fd7 | As strict or stricter. One more machine must fail, and a refusal has other words. The test of removed directories has two jobs with outputs, in place of four without. |
+| `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` | a252b584 | Not quite. It has a second case, but no longer compared all that both machines had printed by the end. **That is restored.** |
+| `test_fingerprint.py` | 37ff53df, 80fdb41c | Stricter, but for two values. A dict that is built from a set must agree between machines only if keys are just looked up in it, since its order now counts. NumPy's global seed has moved to a test within one process. |
+| `test_slurm.py` | fbe133ee, 57ff2932, 72bfdf19 | As strict. The removed lines are imports, or have moved to `iterations_after_a_requeue`. |
+| `checkers/liveness.cpp` | 9ffcd83b | Stricter. The old limit is the same, and a standstill has a shorter one. |
+| `disk_health_test.cpp` | b2f012c7 | Stricter. It keeps its three cases, and adds a disk that cannot be read. |
+| `publishing/world.cpp` | a5c3175f, 8f169bea | Stricter. A published file must have what `finish` added. The kills have only moved. |
+
+**That reviewer changed four tests that had lately been expected to fail**, and so had not needed to be free of races. No assertion or limit has changed. A second reviewer has read these, below.
+
+- `test_a_machine_knows_an_output_that_another_has_written_again_and_renamed` failed when each sync was delayed by 120 ms. It froze the waiting machine once its script had started, which could be before it waited for the output. It now sees, by inotify, that the machine has missed the output.
+  A machine that comes only after the rename, while the holder stays between two jobs, exits with 1 and says that the output is gone. That is what the test had met.
+- `test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file` needs a commit, and now waits for one before the kill. It was not seen to fail.
+- `test_nor_is_a_mean_used_that_programs_computed_from_the_old_file` and `test_the_script_sees_those_files_by_any_route_and_is_left_as_it_was` need their files to be a tick of the clock older than the first program. The margin was 19 ms, and they now wait for that tick. They were not seen to fail.
+
+## A second reading of 3deb9b66 (2027-01-06)
+
+The reviewer wrote none of these changes. No test in the table was run without its fix. Each ended as expected once with every sync delayed by 120 ms.
+
+| test | verdict |
+| --- | --- |
+| `test_a_machine_knows_an_output_that_another_has_written_again_and_renamed` | As strict, and it now forces the order that its docstring names. The other order, which it met only by chance, is [an open bug](../bugs/a-late-machine-calls-a-renamed-output-gone.md) with its own test. |
+| `test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file` | As strict. It only waits for the commit that it needs. |
+| The two tests that use `write_days_for_programs` | As strict. They wait on the very clock that the library reads. |
+| `test_so_does_one_in_netcdf`, `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` | Stricter. Each only adds a check. |
+
+That reviewer made two changes, which another has read, below.
+
+- `test_from_start_acts_on_a_machine_that_has_missed_only_a_plain_resume` needed 200 commits, and timed out where a sync takes 120 ms. Its job now has 15 rounds, and waits at gates in rounds 5 and 11. Its assertions are the same, and it also demands that both late machines ignore the option.
+  It passed 12 runs, six at once on two cores, half of them with such syncs. With the library of 41f70384 it fails, since the first machine ignores the option.
+- The first steps of the test of a renamed output moved into `kill_after_a_rename`, whose script can now also be held by a file named `stay`.
+
+## A second reading of a959f75b and 9a6d872b (2027-01-06)
+
+The reviewer wrote none of these changes, and ran none of these tests without its fix.
+
+| test | verdict |
+| --- | --- |
+| The tests of a requeue in `test_slurm.py`, and the promise check's scene | The test was wrong, and the new one is as strict. In the failed run's logs, the requeue and the new start both fall in 16:08:00. Blockwork had stopped with round 89 committed, and `slurmd` refused to launch the script again: "Job 1 already killed". `start_again` waits only while the job is pending and none of it runs. No assertion or limit has changed. The three tests with "requeue" in their names passed once; the scene was only read. |
+| `test_from_start_acts_on_a_machine_that_has_missed_only_a_plain_resume` | As strict, with one more demand. Its job is shorter, but the gates force the same history: a commit by all, a later one without the first machine, and a job that is not done when the others come. It passed three runs. |
+| `kill_after_a_rename` | As strict. The lines have only moved, and the older test makes no file named `stay`. Both of its tests ended as expected once. |
+
+## An emptied machine in the random campaigns (2027-01-06)
+
+`tests/soak/faults.sh` and `faults_output.sh` failed 7 of 134 jobs at 0c404513. In each, a machine came back with an empty disk after the job had ended, and exited with 2: "ended without this machine".
+That is [documented](../../docs/cluster.md), and the two other checkers knew it, but `RandomTrial.check` was older than that rule. It now accepts status 2 with those words, and only from a launcher
+that was started after its machine's disk had been emptied. Somebody must still give the right answer. No seed, limit or workload has changed.
+
+**A second reader's verdict.** The test was wrong, and the new one is as strict, but for the documented exit. In all seven records a launcher gave those words within 0.2 s of an emptied machine's return,
+and at least two others reported the job done. Status 2 still fails a trial from a machine that was never emptied, from a launcher older than the wipe, or with other words, and every answer is still checked.
+It does not check that the job had ended before that launcher started, or that the machine did not rejoin in between. The reviewer read the records and the change, and ran nothing.
+
+## The last change to the checker of liveness (2027-01-06)
+
+b0987b27 excuses one takeover for each pair of nodes, in a partition and only while a shard is truly lost. A second reviewer accepts it: in seed 30550901 there are eight distinct takeovers, and then the job ends, so the checker was wrong.
+By reading, one gap is left: the pairs are of instances, so a node that keeps restarting could keep that seed's run from ending. Names would be better.

@@ -28,3 +28,11 @@ Both seeds of [that check](promises-at-c3405da.md) were run again, once each, wi
 | 410136 | large packets are dropped | it stood still for 68 s | the longest stall was 36 s |
 
 `tests/soak/false_alarms.sh` evicted no healthy machine in its 80 runs. It counted four needless takeovers on the full link, where c3405da had five.
+
+## Later leads
+
+| lead | what came of it |
+| --- | --- |
+| A holder with a wiped disk that restarts within 2 s starves the sound one. | [Confirmed and fixed](../bugs/a-holder-that-keeps-failing-starves-the-sound-one.md). |
+| `send_event` takes a record that is too large for sent. | By reading, no answer depends on it. A repeat could not succeed, the end is told by an event of its own, and the launcher then reads the ledger. With Linux's default limits it takes a record of over 400 kB, twice that of 1,000 machines. Launchers that do not poll the ledger would then show no progress, keep no copy of the record, and not wait for a commit after SIGTERM. Unchanged. |
+| The rebalancer keeps moving blocks back to a machine whose large packets are dropped. | Not examined. |

@@ -237,7 +237,7 @@ With the whole copy they were gone. No series was run again.
 - From the output: Zarr, NetCDF tables, fields along a loop, a folder that all machines see, no room for the file, and the replacing of an earlier file.
 - Python, Slurm, real models' files, more than two workers on a machine, more than 16 machines, and speed.
 
-[The audit's page](../../docs/audit.md#promised-but-left-to-other-tests) and [the promises](../../docs/promises.md) name the tests for most of these.
+[The audit's page](audit-on-separate-machines.md#promised-but-left-to-other-tests) and [the promises](../../docs/promises.md) name the tests for most of these.
 
 ## A third check, after detection, the election, joining, placement and publishing were redesigned
 

@@ -140,12 +140,12 @@ Two later changes to the code were not checked: 134547a8, which lets trials make
 | `local_series.py` | 128 faults in 371 jobs, 49 while blocks were moving; 298,726 callbacks | **Fails** in 3 jobs, by G. The longest stall was 27.4 s, and status took 1.5 s at most. |
 | `promises.sh --seed 480000 --first all --seconds 600 --jobs 4` | 633 faults in 120 trials; 169,212 callbacks | **Fails** in 4, by E. It rejected 142 kinds of doctored record, and accepted none; no record suited two more. |
 
-**E showed again**, and is [open](../bugs/a-machine-that-starts-on-a-full-disk-exits-with-2.md): with seeds 480068, 480088, 480112 and 480118, a machine whose disk was full as a later job of its script began exited with 2. That breaks promise 71.
+**E showed again**, and was then [open](../bugs/a-machine-that-starts-on-a-full-disk-exits-with-2.md): with seeds 480068, 480088, 480112 and 480118, a machine whose disk was full as a later job of its script began exited with 2. That breaks promise 71.
 
 **G is new, and seems to be the audit's own mistake.** In the series (seed 1, jobs `bulk-218` to `bulk-220`), five launchers of m0 exited with 2, for "a job is still running" or "Address already in use".
 Both were true. m0 had begun `bulk-218` 0.07 s into a `kill_everything`, and the logs show that this launcher outlived the fault, and ended well over 3 s later. It held the lock and the port meanwhile.
 The probable cause, by reading: `local_series.py` kills only the lane's session, and leaves the launcher to `setpriv --pdeathsig`, which does nothing if the lane dies before that has been set.
-It was not repeated, and the test has not been mended.
+It has since been shown by a test, and [mended](changed-tests.md#a-launcher-of-the-series-that-outlived-its-machine-2027-01-06).
 
 A, B, C and D did not show, and the story `changed_input`, which had shown C, passed 4 times of 4. Neither run can see F.
 

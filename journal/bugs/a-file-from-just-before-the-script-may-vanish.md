@@ -1,0 +1,15 @@
+# A file from the second before the script began could vanish unnoticed
+
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
+
+**Found by.** A reviewer, in [the third search](../reviews/third-search-of-identity.md).
+
+**How it showed.** As after `touch flag; python job.py`: a callback looked for the file or fell back on a default, and it was removed. The resume used both values, with status 0.
+
+**Cause.** A file that the script has made need not be there at a resume, and those of the second before its start were taken for such.
+
+**Fix.** That second is allowed only where the file's time is a whole second.
+
+**Test.** In `test_resuming.py`: `test_a_file_counts_that_was_made_just_before_the_script_began`
+
+**Cost.** None.

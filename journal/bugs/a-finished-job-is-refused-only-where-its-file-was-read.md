@@ -1,0 +1,26 @@
+# A finished job's old result is given by the machines that had not read the changed file
+
+Group: identity. Kind: wrong answer. Rank: 2. State: open.
+
+**Found by.** A tester, on three nodes and under Slurm.
+
+**How it showed.** A program of one job ended well. A file that one block had read was corrected, and the same commands were given again. One machine refused, but another printed the old answer with status 0. Under Slurm the refusal was not shown.
+
+**Cause.** Each host notes only what its own workers have read. A holder gives a finished job's result at once, and waits for nobody to compare their notes.
+
+**Attempts.** [If a later job was stopped, the refusal now reaches it](one-machine-refuses-a-finished-job-and-the-rest-go-on.md), and [every machine compares the notes of all](a-finished-jobs-notes-were-known-to-one-machine.md), which mends the case above.
+These are left, unless the machine that read the file has reported it before another takes the result:
+
+- The file is on that machine's own disk. No fix is possible without a wait: the others cannot see the change, nor tell a slow machine from one that is gone for good, without which they must give the result. A file that was removed looks the same to them, and so does one whose folder was swapped for an older one.
+  [Under Slurm those two are mended](slurm-gives-a-result-that-one-node-has-refused.md) on the job's own file system.
+- The machine died before it had shared that note. It now [shares its notes after each commit too](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md), and variables of the environment are compared.
+  That leaves a death in the moment between a commit, or the job's end, and the sharing; a dead machine's listings and absent files; and a machine that joined only after that death.
+  A machine that has died with notes leaves the same ledger as one that had none. To refuse for both would end the resuming of any script that has lost a machine, so the commit itself would have to wait for each machine's notes.
+- All machines are new, in name as well as in store, and the change is to a variable, or is in the last job of a program with `--jobs-dir`. Each looks like [a machine that is only late](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md).
+- The job is in C++, whose notes are samples of steps. Nothing was built for that: sharing them would show a changed file only if its block [happens to be sampled](resume-mixes-two-values-captured-in-cpp.md).
+
+**To avoid it.** Declare such files in `load(..., rereadable=)`, or use `--from-start` after a change.
+
+**Test.** `test_resuming_scripts.py::test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes`, which is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A namelist that named the script's new working directory refused a resume
+
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** A tester of [the fix for another directory](a-path-leads-to-another-file-and-resume-misses-it.md), which brought it.
+
+**How it showed.** The script changed to a new temporary folder, and wrote there a file with that folder's name in it, which callbacks read. Each resume needed `--unchanged`.
+
+**Cause.** The file was compared with its namesake byte by byte.
+
+**Fix.** A namesake of up to 1 MB is also compared with the earlier directory's name in place of the present one.
+
+**Test.** `test_resuming.py::test_a_file_in_the_scripts_new_directory_may_hold_the_name_of_that`
+
+**Cost.** None.

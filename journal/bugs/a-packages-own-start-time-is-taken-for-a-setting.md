@@ -1,0 +1,17 @@
+# A package's own start time was taken for a setting
+
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** A reviewer, in [the third search](../reviews/third-search-of-identity.md).
+
+**How it showed.** The script called `physics.begin("job")`, which put a local `now` into a table. The unchanged job was refused.
+
+**Cause.** Every local variable of a function was taken for something that it had been given.
+
+**Fix.** Only its parameters are, and the variables that get their values from those.
+
+**Test.** In `test_resuming.py`: `test_what_a_package_notes_for_itself_is_no_setting`
+
+**Review.** A tester called the setters of matplotlib, pandas, NumPy, xarray and Dask before a job. It was resumed.
+
+**Cost.** None.

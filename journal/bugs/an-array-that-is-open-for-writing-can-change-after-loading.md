@@ -1,0 +1,27 @@
+# A writable memory map can change unseen after loading
+
+Group: input. Kind: wrong answer. Rank: 3. State: open.
+
+**Found by.** The author of [the fix for other arrays](input-that-its-library-reads-after-loading-is-mixed.md).
+
+**How it showed.** An array of Zarr that was opened with `mode="r+"` was read in `load` and again in a merge. It was rewritten in between, and the job gave old and new cells with status 0. That is mended, but a writable memory map does the same.
+So did [a declared path that a merge opens](a-declared-path-that-a-later-callback-opens-is-not-watched.md), and [one part of a Zarr array while the job fills another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md).
+
+**Cause.** It is compared only once the blocks are loaded, unless the plan has windows or a `job.read`.
+
+**Attempts.** To compare all such arrays refused a sound job whose `each` handed one to a function that only wrote to it.
+Workers now note which chunks Zarr reads from an array that is open for writing, or is reached through a group, and the last step compares them as it does [the files of tasks](files-that-delayed-tasks-read-are-not-watched.md). A chunk that the job itself writes is passed over.
+That cannot be done for a memory map. An assignment to it makes no call that a worker could note, and moves the file's time just as another program's write does. So a job that fills one part of its map and reads another leaves the same trace as one whose input was rewritten.
+The fixes for the other two leave gaps, which are known from the code and have no test. No fix was tried for them:
+
+- Separate machines tell each other only which arrays and declared paths they write to. So a host passes over all of one that another host writes to, as it does an array whose metadata the job writes.
+- Beneath a declared path, these are not compared: a file that is new since the launch, or is reached by a link that was not declared; one that is read through a handle from an earlier callback; and one that a program without the hooks reads.
+
+**To avoid it.** Open input in the script with `mode="r"`, and write to another array. A declared path may also be opened in `job.read`, but that does not help a writable map.
+
+**Test.** `test_changed_input.py::test_what_its_library_reads_after_loading_may_not_change_either`, which is expected to fail for the map;
+`test_a_writable_array_may_be_filled_in_parts_and_then_read`
+
+**Review.** A tester showed those two, and that the fix for Zarr [refused an array that one host fills and another reads](an-array-that-another-host-fills-is-refused.md).
+
+**Cost.** Three more merges and a condition for a re-readable job whose later callbacks may read such an array of Zarr.

@@ -1,0 +1,16 @@
+# An edit to an installed package was judged by its time
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+
+**How it showed.** A file was edited before the job, and the package was installed again before the resume; or an older file was moved into its place. The resume used both, with status 0. And an unchanged job was refused after a file had been patched again in the same way, as conda does.
+
+**Cause.** [The fix for edits](resume-misses-a-packages-table-or-an-edit-in-place.md) asked only whether one was later than the launch.
+
+**Fix.** Each launch notes the contents of the files that are newer than the record and differ from it. A file that is older than the record is still taken to be what pip installed.
+The record of a distribution with a dot in its name no longer counts by the files that say how it was installed, which was found by reading.
+
+**Test.** In `test_resuming.py`: `test_an_edit_to_a_package_counts_though_it_was_made_before_the_job`, `test_the_installers_remarks_do_not_count`
+
+**Cost.** Each launch asks for the time of every file of the loaded packages, and not only a resume. It reads those that are newer than the record, as in a copied environment.

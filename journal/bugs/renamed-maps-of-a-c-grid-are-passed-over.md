@@ -1,0 +1,17 @@
+# Once the maps of a C-grid's cells were renamed, the census took other coordinates
+
+Group: input. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A tester of the clients, for ROMS, and a reviewer, for MOM6.
+
+**How it showed.** After `ds.rename(lon_rho="lon", lat_rho="lat")`, a Dataset of ROMS gave 81 eddies for 82, with status 0. MOM6's gave 78 for 80 once `geolon` and `geolat` were renamed.
+
+**Cause.** The cells of a C-grid are known only by the names of their maps. Without them, the census falls back to u's faces, or to the nominal axes.
+
+**Fix.** The Dataset is refused, with the remedy `x=` and `y=`, if one of its longitudes has a new name, and its file has a known one on the same axes (`_refuse_renamed_cells`).
+
+**Test.** `test_census_datasets.py::test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`
+
+**Review.** A tester gave ROMS a second name for its maps, and renamed NEMO's `nav_lon`: neither was refused. Maps that are dropped, or that remember no file, [still give another catalog](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md).
+
+**Cost.** That refusal. A renamed map that remembers no file, as in Zarr or after arithmetic on it, and a file that was written after the renaming, are read like output without its grid file. The census's first line names the coordinates that it used.

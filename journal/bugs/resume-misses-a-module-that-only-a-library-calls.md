@@ -1,0 +1,17 @@
+# A resume missed an edit to a module that only a library calls
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A reviewer, in [the third search](../reviews/third-search-of-identity.md).
+
+**How it showed.** A group's module on `sys.path` registered an accessor with xarray, and was edited. The resume used both values, with status 0.
+
+**Cause.** Modules that do not lie beside the script counted only as far as the callbacks' variables led into them.
+
+**Fix.** Every module of the analyst's that is loaded at the launch is a dependency, by its name and its source.
+
+**Test.** In `test_resuming.py`: `test_a_module_counts_that_only_a_library_calls`
+
+**Review.** A tester edited a module that no callback uses, and the resume asked for `--unchanged`. That breaks no promise: none allows another program, and the same edit beside the script has always made it another job.
+
+**Cost.** An edit to such a module needs `--unchanged` even if no callback uses it. `leave_out_of_fingerprint` takes the name of its file.

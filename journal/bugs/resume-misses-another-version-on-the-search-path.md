@@ -1,0 +1,17 @@
+# A resume missed another version of a library or a program on the search path
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A reviewer, in [the third search](../reviews/third-search-of-identity.md).
+
+**How it showed.** `LD_LIBRARY_PATH` or `PATH` was changed, as by a cluster's `module load`, and the old version stayed where it was. The resume used both values, with status 0. So it did after a library was rebuilt that a callback loads by its bare name.
+
+**Cause.** Both were known by their paths, and a library that is no longer loaded was taken to be for work that the launch had skipped. The loader's own opens pass no hook.
+
+**Fix.** Such a library is compared with a new one of the same name, and a program with what `PATH` now finds. A worker notes each library that it loads.
+
+**Test.** In `test_resuming.py`: `test_another_version_that_the_search_path_finds_counts`, `test_a_library_that_a_callback_loads_by_its_name_counts`
+
+**Review.** A tester compiled a library at each launch, and installed one again. A changed one was refused, but [so were unchanged ones](an-unchanged-library-refuses-a-resume.md), which is fixed.
+
+**Cost.** A library that the script builds in a new folder for each launch must come out the same, or the resume needs `--unchanged`.

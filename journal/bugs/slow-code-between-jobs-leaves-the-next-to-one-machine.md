@@ -1,0 +1,17 @@
+# Slow code between two jobs leaves the next one to a single machine
+
+Group: scripts. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** A tester, from another's report.
+
+**How it showed.** On three nodes of Slurm, a script slept for 22 s between two short jobs. The second ran on one machine, and said that nothing was being saved, and that its result had only one copy (promise 55). The script ended well. With 12 s, all three took part in both of two runs; the other tester had seen it with 12 s too.
+
+**Cause.** The others begin that code only when the first machine has reached the next job, so they come later by as long as it takes. A coordinator waits 10 s for its members, or the failure timeout if that is longer.
+
+**Attempts.** None was built. A longer wait would only move the limit. What is left to try is for each machine to show, in the shared directory, that it is alive and catching up, and for the coordinator to wait while one is.
+
+**To avoid it.** Give a `--failure-timeout` that is longer than that code takes, or move the code before the first job.
+
+**Test.** `test_several_jobs.py::test_every_machine_takes_part_in_a_job_that_follows_slow_code`, which is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# Wiped stores still passed an old output after a change to a variable, or in a program's last job
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** The reviewer of [the first fix](wiped-stores-pass-a-stale-output.md).
+
+**How it showed.** A Python job on two nodes ended, the stores were deleted, and a variable of the environment that `load` reads was changed. Given the same commands, both exited with 0, and the output had the old rows. With `--jobs-dir` and a script of one job, they exited with 0 after a change to a file too.
+
+**Cause.** Another machine's note of a variable did not count on one that had all along had another value, and a new store has had only the present one. And the last job of a program that has ended is launched again, so the sequence had not compared its notes, as the first fix took for granted.
+
+**Fix.** A machine that has a member's name, but another store, compares the notes in a sequence too. Each variable must then have a value that some machine has noted.
+A machine of a new name cannot be told from a late one with values of its own, and [is left as it was](a-finished-job-is-refused-only-where-its-file-was-read.md).
+
+**Test.** `test_resuming_scripts.py::test_but_after_its_store_was_wiped_it_must_have_a_value_that_was_noted` and `test_and_so_is_the_last_job_of_a_program_that_has_ended`
+
+**Cost.** A wiped machine needs `--unchanged` if it has its own value of a variable that only the others' callbacks had read.
