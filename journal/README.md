@@ -10,6 +10,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 ## How to read the figures
 - Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
   removed. Our machines differed in speed by a factor of two or more, so compare only within a table.
+- A few hashes, such as 0c404513, are not in the history. They name work that was refused, or steps between 5b6c6f27 and 44ba5e86, whose separate commits were lost with a machine.
 - The pages use today's words and names. Older commits use others, which the [glossary](../docs/glossary.md#former-names) translates.
 - A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is Linux's load average.
 - A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is someone
