@@ -136,7 +136,6 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [fingerprint](fingerprint.md) | The fingerprint covers all that Python's callbacks can reach, by a walk of our own. Also, which warnings became errors. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
-| [last-patches](last-patches.md) | Two small fixes of the protocol that came too late for the last audit, and are not in. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
 | [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
 

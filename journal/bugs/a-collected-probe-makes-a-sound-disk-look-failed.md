@@ -1,6 +1,6 @@
 # A probe that is collected as garbage makes a sound disk look failed
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A million new seeds of the simulator, in seeds 30380755 and 30425011 (promise 32).
 
@@ -10,8 +10,8 @@ stayed paused for room that it had, until the checker's limit. Nothing was lost,
 **Cause.** After a lost piece, `DiskHealth::on_read_failed` writes a probe, and asks to read it only once the write is answered. The loss also begins a generation, whose collection of garbage
 can come between the two and delete the probe. The disk then counts as unwritable until the next probe, 2 s later, which is just as long as the last try for a second holder of the result.
 
-**Attempts.** Asking for the write and the read together, as `DiskHealth::probe` does, was built, and both seeds pass with it. [That patch](../last-patches.md) came after the last audit of the product's code, and is not in.
+**Fix.** The write and the read are asked for together, as in `DiskHealth::probe`. The store does its work in order, so no collection comes between them.
 
-**To avoid it.** Use three machines or more. A job that ends with one copy says so.
+**Test.** `Story.ACollectionOfGarbageDoesNotFailTheProbeOfADisk`, and `Story.ADiskThatHasLostAPieceStillTakesTheResult` with both seeds.
 
-**Test.** `Story.ACollectionOfGarbageDoesNotFailTheProbeOfADisk`, and `Story.ADiskThatHasLostAPieceStillTakesTheResult` with both seeds. They are expected to fail.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A member gets replies, but never the record
 
-Group: progress. Kind: hang. Rank: 3. State: open.
+Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Found by.** The simulator, with seed 30935453, one of a million. It has not been tried on real nodes.
 
@@ -10,10 +10,8 @@ It takes relays, and so more than 32 machines outside the simulator.
 **Cause.** The other of the two went on sending its heartbeats to the old coordinator's address, and the node there relayed them, and the replies. The record takes another way, which was cut.
 A reply to a newer record counts as hearing the coordinator, since the record is taken to be on its way. So the member never read the ledger, and the coordinator never missed it.
 
-**Attempts.** A fix is to read the ledger once replies have been ahead of the record for a while. It was built, in [a patch](../last-patches.md) with which its seeds pass, but too late to be audited, and is not in the product.
+**Fix.** A node reads the ledger once its replies have been ahead of its record for as long as a first contact may take (`Node::on_reply`). It then knows the new coordinator, and the cut is resolved like any other.
 
-**To avoid it.** Mend the network, or restart the member's node.
+**Test.** `Progress.AMemberThatGetsRepliesButNoRecordCatchesUp`.
 
-**Test.** `Progress.AMemberThatGetsRepliesButNoRecordCatchesUp`, which is expected to fail.
-
-**Cost.** Time. No checker of the answer failed.
+**Cost.** One read of the ledger every 9 s for each node that lags. A reviewer saw no false eviction on 40 to 72 local machines, with the coordinator killed or paused.

@@ -76,6 +76,7 @@ class Node {
   std::pair<std::uint64_t, std::uint64_t> reply_seen_;  // the version and serial of the last reply
   // A reply that arrived before the record that it belongs to.
   std::optional<HeartbeatReply> early_reply_;
+  Time behind_since_{};  // when the first of those came, since the last record
   Checkpoint checkpoint_;
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;

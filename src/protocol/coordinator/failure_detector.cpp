@@ -143,7 +143,11 @@ void FailureDetector::review(const View& view) {
 void FailureDetector::probe_if_in_doubt(PeerState& peer) {
   const Duration unheard = context_.now - peer.heard_at;
   const Duration interval = context_.timeouts().heartbeat();
-  const bool is_in_doubt = peer.broken_at || unheard > 3 * interval ||
+  // Answers to the prober are no heartbeats, and only a probe from here ends the wait for a relay.
+  const bool is_awaited_in_vain = context_.settings.has_relays() && !peer.heartbeat &&
+                                  peer.probed_at == Time() &&
+                                  context_.now - began_at_ > context_.timeouts().first_contact();
+  const bool is_in_doubt = peer.broken_at || is_awaited_in_vain || unheard > 3 * interval ||
                            (peer.suspected_since && unheard > context_.timeouts().probe_interval());
   if (!is_in_doubt || (peer.first_probed_at && context_.now - peer.probed_at < interval)) return;
   probe(peer);

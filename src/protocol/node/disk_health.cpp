@@ -24,10 +24,10 @@ void DiskHealth::on_write_failed() {
 
 void DiskHealth::on_read_failed() {
   const Bytes blob = make_probe();
-  store_.put(hash_of(blob), blob, [this, hash = hash_of(blob)](bool /*written*/) {
-    store_.get(hash, [this](const std::optional<Bytes>& read) {
-      if (!read) on_write_failed();
-    });
+  // They are asked for together, or a collection of garbage between them would delete the probe.
+  store_.put(hash_of(blob), blob, [](bool /*written*/) {});
+  store_.get(hash_of(blob), [this](const std::optional<Bytes>& read) {
+    if (!read) on_write_failed();
   });
 }
 

@@ -378,15 +378,12 @@ void expect_no_violation(std::uint64_t seed) {
 
 // Datagrams are blocked, and a member that cannot read the ledger has missed a record.
 TEST(Progress, ANewCoordinatorUpdatesAMemberThatOnlyAnswersProbes) {
-  for (const std::uint64_t seed : {30054793, 30455133}) {
-    known_issue("a-member-that-only-answers-probes-is-awaited-for-ever",
-                [=] { expect_no_violation(seed); });
-  }
+  for (const std::uint64_t seed : {30054793, 30455133}) expect_no_violation(seed);
 }
 
 // m4 is cut off from the new coordinator alone, and the old one relays its heartbeats.
 TEST(Progress, AMemberThatGetsRepliesButNoRecordCatchesUp) {
-  known_issue("a-member-gets-replies-but-never-the-record", [] { expect_no_violation(30935453); });
+  expect_no_violation(30935453);
 }
 
 // Both replicas of two shards are lost, in a partition of two against two.

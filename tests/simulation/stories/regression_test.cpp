@@ -261,10 +261,7 @@ void expect_no_violation(std::uint64_t seed) {
 
 // In both, a disk loses a piece, and the next generation begins while that disk is being probed.
 TEST(Story, ADiskThatHasLostAPieceStillTakesTheResult) {
-  for (const std::uint64_t seed : {30380755, 30425011}) {
-    known_issue("a-collected-probe-makes-a-sound-disk-look-failed",
-                [&] { expect_no_violation(seed); });
-  }
+  for (const std::uint64_t seed : {30380755, 30425011}) expect_no_violation(seed);
 }
 
 // One holder of the commit dies, and the other is wiped, so no recovery can make its pieces again.

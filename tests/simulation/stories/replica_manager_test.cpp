@@ -6,7 +6,6 @@
 
 #include <deque>
 
-#include "known_issue.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
 #include "protocol/node/output_replica.hpp"
 
@@ -141,8 +140,7 @@ TEST(Story, ACollectionOfGarbageDoesNotFailTheProbeOfADisk) {
   replica_manager.tick();
   for (; !host.pending.empty(); host.pending.pop_front()) host.pending.front()();
   ASSERT_TRUE(host.disk.empty());
-  known_issue("a-collected-probe-makes-a-sound-disk-look-failed",
-              [&] { EXPECT_FALSE(replica_manager.failing()); });
+  EXPECT_FALSE(replica_manager.failing());
 }
 
 // The replica manager's replica of the commit lacks a state. A block that has not changed is saved
