@@ -1,6 +1,6 @@
 # The result's second holder asks only the maker for a piece that the maker has lost
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A million new seeds of the simulator, in seed 30163651 (promise 32).
 
@@ -11,9 +11,9 @@ worked again. Nothing was lost, and no answer was wrong. It takes both faults.
 A recovery normally makes such pieces again. Here none could begin, since that shard had no live replica. Each eviction that was wanted counted against m2 all the same,
 so after 15 s it was no longer a target for replicas, and the job ended with one holder.
 
-**Attempts.** Not counting those evictions against m2 was built. The seed then passes, but only because the job stays paused, with a whole result on m1, until the dead machine returns. That is worse, and was taken out.
-The real fix is to fetch a piece from another holder when its maker lacks it. That needs the holders' addresses in `OutputAssignment`, a change of the protocol, and was not built: the bug was found after the last audit.
+**Fix.** While a maker reports that it may have lost a piece, the coordinator names the other replicas beside it (`OutputAssignment::Maker::also_on`), and a replica asks them for what the maker does not give. A piece is checked against its hash, whoever gives it.
+Not counting those evictions against m2 was tried first, and taken out: the job then stayed paused, with a whole result on m1, until the dead machine returned.
 
-**To avoid it.** Copy the result when the job says that there is only one copy.
+**Test.** `Story.ASecondHolderGetsThePiecesThatTheirMakerHasLost`, which runs that seed.
 
-**Test.** `Story.ASecondHolderGetsThePiecesThatTheirMakerHasLost`, which runs that seed and is expected to fail.
+**Cost.** The coordinator's replies to the replicas have a new field, which is empty unless a maker has reported a loss.

@@ -42,6 +42,21 @@ void BlobFetcher::set_committed_sources(std::vector<Address> sources) {
   if (transfer != transfers_.end()) transfer->second.set_sources(committed_sources_);
 }
 
+void BlobFetcher::set_other_sources(const Address& maker, std::vector<Address> others) {
+  std::erase(others, context_.self.address);
+  other_sources_[maker] = std::move(others);
+  const auto transfer = transfers_.find(maker);
+  if (transfer != transfers_.end()) transfer->second.set_sources(addresses_of(maker));
+}
+
+std::vector<Address> BlobFetcher::addresses_of(const Source& source) const {
+  if (!source) return committed_sources_;
+  std::vector addresses{*source};
+  if (const auto others = other_sources_.find(*source); others != other_sources_.end())
+    addresses.insert(addresses.end(), others->second.begin(), others->second.end());
+  return addresses;
+}
+
 void BlobFetcher::start() {
   start(committed_);
   start(from_makers_);
@@ -95,7 +110,7 @@ Transfer& BlobFetcher::transfer_from(const Source& source) {
     }));
   };
   const auto [entry, is_new] = transfers_.try_emplace(source, context_, store);
-  if (is_new) entry->second.set_sources(source ? std::vector{*source} : committed_sources_);
+  if (is_new) entry->second.set_sources(addresses_of(source));
   return entry->second;
 }
 

@@ -24,6 +24,8 @@ class BlobFetcher {
   void want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source);
   void put(Hash hash, Bytes blob, Round round);  // for a blob that was made on this machine
   void set_committed_sources(std::vector<Address> sources);
+  // These are asked for the maker's blobs if it does not give them.
+  void set_other_sources(const Address& maker, std::vector<Address> others);
   void start();  // Call it after want().
 
   bool has(Hash hash) const;
@@ -68,6 +70,7 @@ class BlobFetcher {
   void start(Lane& lane);
   bool make_pending(Hash hash, Round round);
   void on_checked(const std::vector<Wanted>& batch, const std::vector<Hash>& lacking);
+  std::vector<Address> addresses_of(const Source& source) const;
   Transfer& transfer_from(const Source& source);
   void on_stored(Hash hash);
 
@@ -80,6 +83,7 @@ class BlobFetcher {
   Lane from_makers_;
   std::map<Source, Transfer> transfers_;
   std::vector<Address> committed_sources_;
+  std::map<Address, std::vector<Address>> other_sources_;  // by maker
   CallbackGuard guard_;
 };
 

@@ -6,8 +6,8 @@ namespace bw {
 
 void PieceCollector::on_assignment(const OutputAssignment& assignment) {
   latest_ = assignment;
-  for (const auto& [node, pieces] : assignment.makers) {
-    lists_[node].length = std::max(lists_[node].length, pieces);
+  for (const OutputAssignment::Maker& maker : assignment.makers) {
+    lists_[maker.node].length = std::max(lists_[maker.node].length, maker.pieces);
   }
   ask();
 }

@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -266,8 +265,7 @@ TEST(Story, ADiskThatHasLostAPieceStillTakesTheResult) {
 
 // One holder of the commit dies, and the other is wiped, so no recovery can make its pieces again.
 TEST(Story, ASecondHolderGetsThePiecesThatTheirMakerHasLost) {
-  known_issue("a-second-holder-asks-only-the-maker-for-a-lost-piece",
-              [] { expect_no_violation(30163651); });
+  expect_no_violation(30163651);
 }
 
 // The root's roll decides, through a merge, which of two exchanges follows.

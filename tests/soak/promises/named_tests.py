@@ -78,7 +78,6 @@ BROKEN_BY = {
     "a-copy-that-is-staged-late-is-taken-for-a-change": [61, 71],
     "a-paused-standby-loses-the-role-to-the-next-in-line": [45],
     "a-restored-jobs-dir-needs-from-start-twice": [62],
-    "a-second-holder-asks-only-the-maker-for-a-lost-piece": [32],
     "slow-code-between-jobs-leaves-the-next-to-one-machine": [55],
     "a-script-that-skips-its-latest-job-is-refused": [55, 61],
     "a-stall-while-a-script-writes-netcdf-fails-it": [51, 55],
