@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 644 bugs, 605 are fixed and 39 are open.
+Of 647 bugs, 612 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -514,11 +514,7 @@ Of 644 bugs, 605 are fixed and 39 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | open |
-| [A member gets replies, but never the record](a-member-gets-replies-but-never-the-record.md) | hang | 3 | open |
-| [A member that only answers probes is awaited for ever](a-member-that-only-answers-probes-is-awaited-for-ever.md) | hang | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | open |
 | [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | open |
 | [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
@@ -551,15 +547,21 @@ Of 644 bugs, 605 are fixed and 39 are open.
 | [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
+| [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
+| [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
 | [A ledger that answered every request, but after more than a second, stopped the job](a-ledger-slower-than-a-second-stops-the-job.md) | hang | 3 | fixed |
 | [A job with very many records in a bucket could not be resumed on local machines](a-long-ledger-in-a-bucket-cannot-be-resumed.md) | broken promise | 3 | fixed |
 | [A machine that was cut off before the start could begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | fixed |
 | [A machine that started on a full disk exited with status 2](a-machine-that-starts-on-a-full-disk-exits-with-2.md) | broken promise | 3 | fixed |
+| [A member gets replies, but never the record](a-member-gets-replies-but-never-the-record.md) | hang | 3 | fixed |
+| [A member that only answers probes is awaited for ever](a-member-that-only-answers-probes-is-awaited-for-ever.md) | hang | 3 | fixed |
+| [A new epoch made a coordinator look as if it had stopped](a-new-epoch-makes-the-coordinator-look-stopped.md) | broken promise | 3 | fixed |
 | [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
 | [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
+| [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | fixed |
 | [A stop in `finish` left the callbacks' programs running, if the script had hundreds of children](a-stop-in-finish-misses-programs-behind-many-children.md) | broken promise | 3 | fixed |
 | [The test of a ledger that takes no writes failed under a long path](a-test-of-a-full-ledger-fails-under-a-long-path.md) | broken promise | 3 | fixed |
 | [A trial of a callback outlives its launcher](a-trial-outlives-its-launcher.md) | broken promise | 3 | fixed |
@@ -588,6 +590,7 @@ Of 644 bugs, 605 are fixed and 39 are open.
 | [`blockwork status` does not end while the ledger's disk hangs](status-waits-for-a-hung-ledger-disk.md) | broken promise | 3 | fixed |
 | [The sweeper of a killed launcher killed a worker of another job](sweeper-kills-a-worker-of-another-job.md) | broken promise | 3 | fixed |
 | [The sweeper's share of a script's memory was not counted](sweepers-memory-is-not-counted.md) | broken promise | 3 | fixed |
+| [In a one-way partition, the role went back and forth for ever](the-role-goes-back-and-forth-in-a-one-way-partition.md) | hang | 3 | fixed |
 | [In a partition of more than 16 machines, the smaller side could take the role, again and again](the-role-goes-back-and-forth-in-a-partition.md) | hang | 3 | fixed |
 | [The simulator takes a search for lost shards for a hang](the-simulator-takes-a-search-for-lost-shards-for-a-hang.md) | hang | 3 | fixed |
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |

@@ -13,4 +13,4 @@ Each takeover broke the pause for under a second, and the simulated operator act
 
 **Test.** `Progress.TheSearchForALostShardComesToAnEnd`, which also bounds the takeovers.
 
-**Cost.** None. The product is unchanged, so such a job can take longer to settle in its pause the more machines it has.
+**Cost.** None. The product was unchanged. [A later fix](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) spares a job the search on empty disks.

@@ -23,8 +23,10 @@ void LedgerView::learn(Record record) {
          "trusted"});
   }
   if (!record_.view) context_.host.store().dedicate(record.run);
-  if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance) {
+  if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance)
     status_ = {};
+  // A new epoch shows that its coordinator lives, and the status of that epoch comes only later.
+  if (!record_.view || record.view->epoch != record_.view->epoch) {
     status_seen_at_.reset();
     status_stalled_for_ = {};
   }

@@ -42,7 +42,8 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .congestion = context_.congestion_anywhere,
                        .is_paused = contents.is_paused,
                        .slowest = contents.slowest,
-                       .is_unheard = is_member && peer.silent_at};
+                       .is_unheard = is_member && peer.silent_at,
+                       .has_heartbeat = peer.heartbeat.has_value()};
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;

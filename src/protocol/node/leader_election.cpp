@@ -66,13 +66,15 @@ void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
   heard_at_ = context_.now;
   has_heard_coordinator_ = true;
   if (!reply.ledger_unreachable && !is_unheard_) effective_at_ = context_.now;
-  lacked_replicas_ = is_paused_ = reply.is_paused;
+  is_paused_ = reply.is_paused;
+  // Replies also cross a one-way partition, and then say nothing of what this side has.
+  if (is_paused_ || (reply.has_heartbeat && !is_unheard_)) lacked_replicas_ = is_paused_;
   broken_ = false;
 }
 
 void LeaderElection::on_answer(const TcpProbe& answer) {
   missing_coordinator_.erase(answer.from);
-  if (answer.misses_coordinator) missing_coordinator_[answer.from] = context_.now;
+  if (answer.misses_coordinator) missing_coordinator_[answer.from] = {context_.now, answer.lost};
 }
 
 void LeaderElection::tick() {
@@ -227,14 +229,19 @@ bool LeaderElection::has_side_every_replica() {
   // settle the question, so that a small side does not dial all of a large job.
   std::size_t lacking = 0;
   const auto look_for = [&](const Shard& shard) {
-    const auto is_on_side = [&](MachineId holder) {
-      return count_who_miss_coordinator({&latest(record.view->member(holder))}) > 0;
-    };
+    const auto is_on_side = [&](MachineId holder) { return is_holder_on_side(holder, shard); };
     if (lacking < max_holders_polled && std::ranges::none_of(shard.holders, is_on_side)) ++lacking;
   };
   if (record.commit->output.manifest != Hash()) look_for(record.commit->output);
   std::ranges::for_each(record.commit->shards, look_for);
   return lacking == 0;
+}
+
+// The record still lists a holder whose disk has been emptied, so its own answer counts too.
+bool LeaderElection::is_holder_on_side(MachineId holder, const Shard& shard) {
+  const NodeInfo& node = latest(ledger_.record().view->member(holder));
+  return count_who_miss_coordinator({&node}) > 0 &&
+         std::ranges::count(missing_coordinator_.at(node.address).lost, shard.manifest) == 0;
 }
 
 // This node takes over if it hears both the coordinator and a holder of what is missing that the
@@ -244,17 +251,18 @@ void LeaderElection::end_pause() {
   if (!record.commit || misses_coordinator()) return;
   ledger_.refresh(Timeouts::ledger_read_interval);
   const CoordinatorStatus& status = ledger_.coordinator_status();
-  std::vector<const NodeInfo*> holders;
-  const auto add_holders = [&](const Shard& shard) {
-    for (const MachineId holder : shard.holders)
-      holders.push_back(&latest(record.view->member(holder)));
+  std::size_t polled = 0;
+  bool reaches_one = false;
+  const auto poll_holders = [&](const Shard& shard) {
+    polled += shard.holders.size();
+    for (const MachineId holder : shard.holders) reaches_one |= is_holder_on_side(holder, shard);
   };
-  if (status.output_is_missing) add_holders(record.commit->output);
+  if (status.output_is_missing) poll_holders(record.commit->output);
   for (const Shard& shard : record.commit->shards) {
-    if (status.output_is_missing || holders.size() >= max_holders_polled) break;
-    if (!intersection(shard.blocks, status.missing).empty()) add_holders(shard);
+    if (status.output_is_missing || polled >= max_holders_polled) break;
+    if (!intersection(shard.blocks, status.missing).empty()) poll_holders(shard);
   }
-  take_over_for_replicas(count_who_miss_coordinator(holders) > 0);
+  take_over_for_replicas(reaches_one);
 }
 
 // What this node reaches must last, since a partition does not heal for all at one moment. It may
@@ -289,7 +297,7 @@ std::size_t LeaderElection::count_who_miss_coordinator(const std::vector<const N
     }
     const auto answer = missing_coordinator_.find(node->address);
     if (answer != missing_coordinator_.end() &&
-        context_.now - answer->second <= context_.heartbeat_timeout() / 2)
+        context_.now - answer->second.at <= context_.heartbeat_timeout() / 2)
       ++count;
   }
   return count;

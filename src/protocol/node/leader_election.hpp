@@ -41,6 +41,11 @@ class LeaderElection {
   bool coordinator_unreachable() const { return time_since_heard() > context_.heartbeat_timeout(); }
 
  private:
+  struct Answer {
+    Time at{};
+    std::vector<Hash> lost;  // as in TcpProbe
+  };
+
   void bootstrap();
   void watch_coordinator();
   Duration extra_patience() const;
@@ -52,6 +57,7 @@ class LeaderElection {
   void make_address_known();
   bool is_side_larger();
   bool has_side_every_replica();
+  bool is_holder_on_side(MachineId holder, const Shard& shard);
   void end_pause();
   void take_over_for_replicas(bool has_them);
   const NodeInfo& latest(const Member& member) const;
@@ -70,11 +76,11 @@ class LeaderElection {
   bool is_paused_ = false;
   bool is_unheard_ = false;  // the coordinator's replies say that it does not hear this node
   bool has_heard_coordinator_ = false;
-  bool lacked_replicas_ = false;  // so said the last coordinator that this node has heard
+  bool lacked_replicas_ = false;  // so said the last coordinator that has heard this node
   std::uint32_t takeovers_in_a_row_ = 0;
   Time coordinator_since_{};
   std::map<Address, Time> polled_at_;
-  std::map<Address, Time> missing_coordinator_;  // the nodes that have answered so, and when
+  std::map<Address, Answer> missing_coordinator_;  // the nodes that have answered so
   // The first and the latest time in a row that this node reached holders which would end a pause.
   Time holders_since_{};
   std::optional<Time> holders_at_;

@@ -382,9 +382,20 @@ TEST(Progress, ANewCoordinatorUpdatesAMemberThatOnlyAnswersProbes) {
 }
 
 // m4 is cut off from the new coordinator alone, and the old one relays its heartbeats.
-TEST(Progress, AMemberThatGetsRepliesButNoRecordCatchesUp) {
-  expect_no_violation(30935453);
+TEST(Progress, AMemberThatGetsRepliesButNoRecordCatchesUp) { expect_no_violation(30935453); }
+
+// The larger side lacks a replica, and hears the smaller side's coordinator, which cannot hear it.
+TEST(Progress, TheSideWithTheReplicasKeepsTheRoleInAOneWayPartition) {
+  for (const std::uint64_t seed : {50261493, 50886348}) expect_no_violation(seed);
 }
+
+// No machine stops. The coordinator evicts the other side in many epochs, one just after another.
+TEST(Progress, ACoordinatorIsNotReplacedForBeginningAnEpoch) {
+  EXPECT_EQ(sim::Run(draw_scenario(50261493), false).finish().events["takeover"], 0);
+}
+
+// Neither side has every replica, though the record lists a holder of each on the smaller one.
+TEST(Progress, AHolderWithAnEmptyDiskDoesNotDrawTheRoleToItsSide) { expect_no_violation(50575568); }
 
 // Both replicas of two shards are lost, in a partition of two against two.
 TEST(Progress, TheSearchForALostShardComesToAnEnd) {

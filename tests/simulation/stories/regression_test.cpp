@@ -264,9 +264,7 @@ TEST(Story, ADiskThatHasLostAPieceStillTakesTheResult) {
 }
 
 // One holder of the commit dies, and the other is wiped, so no recovery can make its pieces again.
-TEST(Story, ASecondHolderGetsThePiecesThatTheirMakerHasLost) {
-  expect_no_violation(30163651);
-}
+TEST(Story, ASecondHolderGetsThePiecesThatTheirMakerHasLost) { expect_no_violation(30163651); }
 
 // The root's roll decides, through a merge, which of two exchanges follows.
 DeclaredJob forked_job(const JobShape& shape, Mischief& mischief) {
