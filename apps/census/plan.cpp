@@ -9,6 +9,7 @@
 
 #include <blockwork/blockwork.hpp>
 #include <map>
+#include <utility>
 
 #include "census/analysis/eddies.hpp"
 #include "census/output/labels.hpp"
@@ -25,6 +26,8 @@ constexpr std::uint32_t ways_for_sigma = 64;
 struct Totals {
   std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
   InvalidValues invalid;
+  Extremes extremes;
+  std::int64_t blocks = 1;  // how many these are of
 };
 
 // A block's state. Each field is emptied by the step that fills the next.
@@ -71,15 +74,12 @@ class Plan {
       if (config_.labels) write_labels(*config_.labels);
       list_eddies(catalog);
     });
-    const auto add = [](Totals& all, const Totals& more) {
-      all.eddies += more.eddies;
-      all.invalid.add(more.invalid);
-    };
-    const bw::Merged<Totals> totals = job_.merge([](const Tile& tile) { return tile.totals; }, add);
+    const bw::Merged<Totals> totals = merge_totals();
     job_.run([&](bw::Result& result) {
-      const auto [eddies, invalid] = result.get(totals);
-      if (catalog.row_count() != eddies) throw bw::JobFailed("the catalog is not whole");
-      if (invalid.count > 0) fmt::print(stderr, "blockwork: {}\n", source_.warning_about(invalid));
+      const Totals all = result.get(totals);
+      if (catalog.row_count() != all.eddies) throw bw::JobFailed("the catalog is not whole");
+      if (all.invalid.count > 0)
+        fmt::print(stderr, "blockwork: {}\n", source_.warning_about(all.invalid));
       finish(result);
     });
   }
@@ -119,6 +119,11 @@ class Plan {
     }
   }
 
+  void check_values(Tile& tile, const bw::Box& box) const {
+    tile.totals.invalid.add(source_.find_invalid(box));
+    source_.look_for_lost_land(box, tile.totals.extremes);
+  }
+
   // One swap brings the ghosts for all the smoothing passes and the gradient.
   void find_candidates() {
     job_.name_steps("read, smooth and compute W");
@@ -140,7 +145,7 @@ class Plan {
                           layout_.stages.ghost_width};
         tile.slices.push_back(okubo_weiss(field, geometry_, criteria_));
       }
-      tile.totals.invalid.add(source_.find_invalid(box));
+      check_values(tile, box);
       source_.release(box);
     };
     job_.exchange<Patches>(ghost_links_, send, receive);
@@ -150,7 +155,7 @@ class Plan {
     job_.name_steps("read, smooth and compute W");
     job_.read([this](Tile& tile, const bw::Block& block) {
       prefetch_next_batches(block);
-      tile.totals.invalid.add(source_.find_invalid(batch_of(block)));
+      check_values(tile, batch_of(block));
       tile.batch = Batch(source_, batch_of(block), criteria_.zero_is_land);
     });
     const auto send = [this](Tile& tile, bw::Outbox<Patches>& outbox, const bw::Block& block) {
@@ -244,6 +249,27 @@ class Plan {
     });
     if (!config_.map) return;
     job_.write_table(*config_.map, [](Tile& tile) { return std::exchange(tile.rows_for_map, {}); });
+  }
+
+  // The catalog is published before `finish` is called, so the last step of the merge refuses.
+  bw::Merged<Totals> merge_totals() {
+    const auto check = [this, blocks = job_.decomposition().block_count()](const Totals& totals) {
+      if (std::cmp_equal(totals.blocks, blocks)) source_.check_no_packed_land(totals.extremes);
+    };
+    const auto totals_of = [check](const Tile& tile) {
+      check(tile.totals);
+      return tile.totals;
+    };
+    const auto add = [check](Totals& all, const Totals& more) {
+      all.eddies += more.eddies;
+      all.invalid.add(more.invalid);
+      for (const int field : {0, 1}) {
+        for (const int side : {0, 1}) all.extremes[field][side].add(more.extremes[field][side]);
+      }
+      all.blocks += more.blocks;
+      check(all);
+    };
+    return job_.merge(totals_of, add);
   }
 
   const CensusConfig& config_;

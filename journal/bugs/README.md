@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 647 bugs, 612 are fixed and 35 are open.
+Of 650 bugs, 615 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -70,15 +70,15 @@ Of 647 bugs, 612 are fixed and 35 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A C-grid without the maps of its cells gets other coordinates](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 2 | open |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
+| [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | open |
 | [An array that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
 | [A writable memory map can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
 | [A Zarr array with `#` or `%` in its name is not found on a web server](an-array-whose-name-needs-escaping-is-not-found-on-the-web.md) | broken promise | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
-| [Eastward velocities are taken to point along x, on a projection that has no longitudes and latitudes](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
-| [Land that xarray has written as a number is water, if the first plane has none](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
+| [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
+| [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
 | [One level of a Dataset that has forgotten its file has its records taken for levels](records-that-nothing-marks-as-time-are-levels.md) | wrong answer | 3 | open |
 | [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
@@ -130,6 +130,7 @@ Of 647 bugs, 612 are fixed and 35 are open.
 | [What a proxy had compressed was taken for cells](compressed-reply-is-taken-for-cells.md) | wrong answer | 2 | fixed |
 | [Dates that moved between `Job.like` and `run` were missed](dates-that-move-after-job-like-are-missed.md) | wrong answer | 2 | fixed |
 | [Land with NetCDF's default fill was water once xarray had written its file again](default-fill-is-water-after-xarray.md) | wrong answer | 2 | fixed |
+| [Once the maps of a C-grid's cells were dropped, or renamed in a file, the census took other coordinates](dropped-maps-of-a-c-grid-are-passed-over.md) | wrong answer | 2 | fixed |
 | [Eastward velocities on the axes of a map projection were taken to point along x](eastward-velocities-on-a-projection-are-not-turned.md) | wrong answer | 2 | fixed |
 | [Files that tasks of `dask.delayed` read were not watched during a job](files-that-delayed-tasks-read-are-not-watched.md) | wrong answer | 2 | fixed |
 | [Input that xarray had from an open file was not watched](input-behind-an-open-file-is-not-watched.md) | wrong answer | 2 | fixed |
@@ -176,6 +177,7 @@ Of 647 bugs, 612 are fixed and 35 are open.
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
+| [Land that xarray had written as a number was water, if the first plane had none](lost-land-of-later-planes-is-not-looked-for.md) | wrong answer | 3 | fixed |
 | [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
@@ -188,6 +190,7 @@ Of 647 bugs, 612 are fixed and 35 are open.
 | [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
+| [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
 | [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |

@@ -15,4 +15,4 @@ That plane is read after a store's chunks have been listed, since the listing sa
 
 **Review.** The fix first left out Zarr, and a reviewer added it. Eight layouts without such land, written again by xarray as NetCDF and as Zarr, had the same outcome as before.
 
-**Cost.** Each machine reads up to a million cells of the first plane of such a file before the job, and nearly every Zarr store is one: 120 requests for 112, in the test that counts them. Such land is [not seen](lost-land-outside-the-first-plane-is-water.md) in a file that has it only outside those cells.
+**Cost.** Each machine reads up to a million cells of the first plane of such a file before the job, and nearly every Zarr store is one: 120 requests for 112, in the test that counts them. Land outside those cells was [found only by a later fix](lost-land-of-later-planes-is-not-looked-for.md).

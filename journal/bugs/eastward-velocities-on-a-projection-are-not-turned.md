@@ -14,4 +14,4 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Review.** A tester tried axes that were 2 degrees off, reversed in x or y, or across the date line. Each kept the catalog of an earlier build, and only the one at 60 degrees was refused.
 
-**Cost.** Each machine samples the maps of such a file. One without maps is [still taken as it is](eastward-velocities-on-a-projection-without-maps-are-not-turned.md), since nothing but a `grid_mapping`, which the census does not read, could say where its east lies.
+**Cost.** Each machine samples the maps of such a file. One without maps is [judged by its `grid_mapping`](the-grid-mapping-of-eastward-velocities-is-not-read.md), since a later fix.

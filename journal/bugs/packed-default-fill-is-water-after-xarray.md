@@ -15,4 +15,4 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Review.** A reviewer had xarray write files whose velocities were clipped, rounded, or 0 on land. None was refused, and each kept its catalog.
 The fix first left out Zarr, where a tester got no eddies for 21. That is now refused too.
 
-**Cost.** Each machine looks at up to a million cells of the first plane of such a file. Land that is only in later planes is [not seen](lost-land-outside-the-first-plane-is-water.md).
+**Cost.** Each machine looks at up to a million cells of the first plane of such a file. Land that is only in later planes was [found only by a later fix](lost-land-of-later-planes-is-not-looked-for.md).

@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_census_datasets.py::test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`
 
-**Review.** A tester gave ROMS a second name for its maps, and renamed NEMO's `nav_lon`: neither was refused. Maps that are dropped, or that remember no file, [still give another catalog](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md).
+**Review.** A tester gave ROMS a second name for its maps, and renamed NEMO's `nav_lon`: neither was refused. Maps that are dropped, or that remember no file, gave another catalog until [a later fix](dropped-maps-of-a-c-grid-are-passed-over.md).
 
-**Cost.** That refusal. A renamed map that remembers no file, as in Zarr or after arithmetic on it, and a file that was written after the renaming, are read like output without its grid file. The census's first line names the coordinates that it used.
+**Cost.** That refusal. The census's first line names the coordinates that it used.

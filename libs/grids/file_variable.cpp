@@ -225,6 +225,29 @@ std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const D
   return CoordinatePair{*x, *y};
 }
 
+std::optional<CoordinatePair> maps_on(const std::function<bool(const FileVariable&)>& fits,
+                                      const Dataset& dataset) {
+  for (const DataFile& file : dataset.files()) {
+    const auto first = [&](char direction, const std::string& word) -> const VariableInfo* {
+      for (const VariableInfo& info : file.variables()) {
+        const FileVariable map{&file, &info};
+        // "along" and "relative" have those words in them too.
+        const bool is_named = lowered(info.name).starts_with(word) ||
+                              lowered(info.name).find("_" + word) != std::string::npos;
+        if (is_map_of(map, map) && is_angle(map, direction, word.c_str()) &&
+            (is_named || map.in_degrees()) && fits(map)) {
+          return &info;
+        }
+      }
+      return nullptr;
+    };
+    const VariableInfo* x = first('e', "lon");
+    const VariableInfo* y = first('n', "lat");
+    if (x != nullptr && y != nullptr) return CoordinatePair{{&file, x}, {&file, y}};
+  }
+  return std::nullopt;
+}
+
 void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
                          const Dataset& dataset, bool is_height) {
   // POP, CICE and MOM5 say in a map's name whose points it has.

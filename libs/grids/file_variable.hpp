@@ -61,6 +61,9 @@ struct CoordinatePair {
 std::optional<CoordinatePair> own_axes(const FileVariable& field);
 // The longitude and latitude that belong to the field, or else its own axes.
 std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset);
+// The first longitude and latitude that are in one file, and are maps for which `fits` holds.
+std::optional<CoordinatePair> maps_on(const std::function<bool(const FileVariable&)>& fits,
+                                      const Dataset& dataset);
 // After arithmetic, xarray makes a field name all the maps on its axes, so the first of them may be
 // that of other points.
 void check_one_longitude(const FileVariable& field, const FileVariable& chosen,

@@ -11,16 +11,18 @@ namespace {
 // Fewer cells than this may fit a pattern by chance.
 constexpr std::int64_t min_telling_cells = 8;
 
-// The field's first plane. Every machine reads it, so of a large one it is only the middle rows.
+// The field's first plane. Every machine reads it, so of a large one it is only some rows: those
+// from about `row` on, or else the middle ones.
 class Plane {
  public:
-  explicit Plane(const FileVariable& field) : columns(field.columns()) {
+  explicit Plane(const FileVariable& field, std::optional<std::int64_t> row = {})
+      : columns(field.columns()) {
     constexpr std::int64_t max_cells = 1 << 20;
     rows = std::clamp<std::int64_t>(max_cells / columns, 1, field.rows());
     const Variable all = field.values();
     Box box = all.box();
     for (int axis = 0; axis < field.rank() - 2; ++axis) box.upper[axis] = 1;
-    first_row = (field.rows() - rows) / 2;
+    first_row = row ? std::min(*row, field.rows() - rows) : (field.rows() - rows) / 2;
     box.lower[field.rank() - 2] = first_row;
     box.upper[field.rank() - 2] = box.lower[field.rank() - 2] + rows;
     std::ranges::copy(all.sample<double>(box).values(), std::back_inserter(values_));
@@ -67,6 +69,15 @@ bool has_land_of_faces(const Plane& u, const Plane& v, int step) {
 // bw.census marks the copy of a field that has forgotten how it was stored.
 bool is_computed(const FileVariable& field) {
   return !field.info->text("blockwork_computed").empty();
+}
+
+// It also marks one that remembers how it was stored, but no longer has those values.
+bool is_changed(const FileVariable& field) {
+  return is_computed(field) || !field.info->text("blockwork_changed").empty();
+}
+
+bool is_from_xarray(const FileVariable& field) {
+  return std::isnan(field.info->number_or("_FillValue", 0));
 }
 
 // NEMO alone gives the files of u and v the same names for their axes and coordinates. Other models
@@ -132,6 +143,18 @@ bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
   return majority > 0;
 }
 
+// Unless land `has_any_value`, it is the default fill of integers, which is about the least.
+void check_no_patch(const FileVariable& field, const Plane& plane, const ModelGrid& model,
+                    bool has_any_value) {
+  const std::optional<double> land = value_of_land(plane);
+  if (!land || (model.mask && !lies_on_land(plane, *land, *model.mask))) return;
+  if (!has_any_value && plane.has_less_than(*land)) return;
+  field.refuse(fmt::format(
+      "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
+      "masked; give the model's own files, or mask the land with .where(){}",
+      field.name(), *land, model.stagger == Stagger::none ? " or --mask" : ""));
+}
+
 }  // namespace
 
 void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
@@ -151,31 +174,29 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
   }
 }
 
+bool may_have_lost_land(const FileVariable& field) {
+  return is_changed(field) || is_from_xarray(field);
+}
+
 void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
                          const ModelGrid& model) {
-  const bool is_from_xarray = std::isnan(field.info->number_or("_FillValue", 0));
-  // bw.census marks a field that remembers how it was stored, but no longer has those values.
-  const bool is_changed = is_computed(field) || !field.info->text("blockwork_changed").empty();
-  if (!is_changed && !is_from_xarray) return;
+  if (!may_have_lost_land(field)) return;
   const Plane plane(field);
   // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
   // applies.
   constexpr double default_fill = 9.969209968386869e36;
-  if (is_from_xarray && plane.holds(default_fill)) {
+  if (is_from_xarray(field) && plane.holds(default_fill)) {
     field.refuse(fmt::format(
         "'{}' holds NetCDF's default fill value, which xarray has not masked; give the model's own "
         "files, or mask the land with .where()",
         field.name()));
   }
   const bool is_roms = cells.x.name().ends_with("_rho");
-  const std::optional<double> land = value_of_land(plane);
-  if (!land || (model.mask && !lies_on_land(plane, *land, *model.mask))) return;
-  // Of other models than ROMS, such land is the default fill of integers, which is about the least.
-  if (!is_changed && !is_roms && plane.has_less_than(*land)) return;
-  field.refuse(fmt::format(
-      "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
-      "masked; give the model's own files, or mask the land with .where(){}",
-      field.name(), *land, model.stagger == Stagger::none ? " or --mask" : ""));
+  check_no_patch(field, plane, model, is_roms || is_changed(field));
+  // The workers look at every cell, but only for the extremes, and the land of ROMS is in between.
+  if (!is_roms || plane.rows == field.rows()) return;
+  for (std::int64_t row = 0; row < field.rows(); row += plane.rows)
+    check_no_patch(field, Plane(field, row), model, /*has_any_value=*/true);
 }
 
 }  // namespace bw::grids

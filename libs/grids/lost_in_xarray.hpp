@@ -13,6 +13,9 @@ namespace bw::grids {
 void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
                             const CoordinatePair& cells, const ModelGrid& model);
 
+// Whether xarray has written it, or bw.census has copied it from a Dataset that changed it.
+bool may_have_lost_land(const FileVariable& field);
+
 // xarray does not mask the land of packed ROMS output, and arithmetic then makes it a value.
 void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
                          const ModelGrid& model);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "grids/file_axes.hpp"
+#include "grids/lost_in_xarray.hpp"
 
 namespace bw::grids {
 namespace {
@@ -81,10 +82,11 @@ void check_same_counts(const FileVariable& u, const FileVariable& v, const Coord
       u.name(), of_u[time_axis], of_u[depth_axis], v.name(), of_v[time_axis], of_v[depth_axis]));
 }
 
-void add_field(const FileVariable& first, const Series& series, ModelGrid& model) {
-  const float scale = in_centimetres(first) ? 0.01F : 1;
-  model.fields.push_back(
-      {first.name(), series.values(), std::vector(series.times().size(), scale)});
+void add_field(std::span<const FileVariable> parts, const Series& series, ModelGrid& model) {
+  const float scale = in_centimetres(parts[0]) ? 0.01F : 1;
+  model.fields.push_back({parts[0].name(), series.values(),
+                          std::vector(series.times().size(), scale),
+                          std::ranges::any_of(parts, may_have_lost_land)});
 }
 
 }  // namespace
@@ -147,14 +149,14 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
   const JoinOptions how{options.ignore_dates, {cells.x.name(), cells.y.name()}};
   for (const auto fields : {us, vs}) std::ranges::for_each(fields, &FileVariable::check_lengths);
   Series u = join(us, how);
-  add_field(us[0], u, model);
+  add_field(us, u, model);
   if (!options.ssh) {
     const Series v = join(vs, how);
     check_same_counts(us[0], vs[0], u.values().shape(), v.values().shape());
     check_same_units(us[0], vs[0], model.is_plain);
     check_same_levels(us[0], vs[0]);
     u.check_same_dates(v);
-    add_field(vs[0], v, model);
+    add_field(vs, v, model);
     model.warnings = v.warnings();
   }
   if (!u.warnings().empty()) model.warnings = u.warnings();  // v's would mostly say the same

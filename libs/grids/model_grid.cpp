@@ -10,6 +10,7 @@
 #include "grids/file_axes.hpp"
 #include "grids/lost_in_xarray.hpp"
 #include "grids/model_fields.hpp"
+#include "grids/projection.hpp"
 #include "grids/stagger.hpp"
 
 namespace bw::grids {
@@ -157,9 +158,13 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
   const std::optional<CoordinatePair> own = own_coordinates(u, dataset);
   if (own && !own->is_1d()) {
     check_one_longitude(u, own->x, dataset, options.ssh.has_value());
+    if (stagger != Stagger::none) check_no_unused_maps(*own, u, v, dataset);
     return {*own, stagger};
   }
-  if (const std::optional<FileVariable> x = v.coordinate(-1); own && x) return {{*x, own->y}};
+  if (const std::optional<FileVariable> x = v.coordinate(-1); own && x) {
+    if (stagger != Stagger::none || options.ssh) check_no_unused_maps({*x, own->y}, u, v, dataset);
+    return {{*x, own->y}};
+  }
 
   const auto about = [&](int axis) {
     const std::optional<FileVariable> found = u.coordinate(axis);
@@ -172,13 +177,14 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
       u.name(), about(-2), about(-1)));
 }
 
-// On 1-D axes, u is taken to point along x. On a map projection, the east may lie far from that.
-void check_east_is_along_x(const FileVariable& u, const ModelAxes& axes, const Dataset& dataset) {
-  if (axes.spherical || u.info->text("standard_name").find("eastward") == std::string::npos) return;
+// An eastward u is taken to point along x. On a map projection, the east may lie far from that.
+void check_east_is_along_x(const FileVariable& u, const CoordinatePair& cells,
+                           const ModelAxes& axes, const Dataset& dataset) {
+  if (u.info->text("standard_name").find("eastward") == std::string::npos) return;
   const std::optional<CoordinatePair> maps = own_coordinates(u, dataset);
-  if (!maps || maps->is_1d()) return;
+  if (axes.spherical || axes.curvilinear || !maps || maps->is_1d())
+    return check_projection(u, cells, dataset);
   constexpr double radians = std::numbers::pi / 180;
-  constexpr double max_angle = 5 * radians;  // which changes W by about a hundredth
   const Coordinates2D points = maps->points();
   const double sign = axes.x.values.back() < axes.x.values.front() ? -1 : 1;
   std::int64_t measured = 0;
@@ -192,7 +198,7 @@ void check_east_is_along_x(const FileVariable& u, const ModelAxes& axes, const D
       const double north = y[at] - y[at - 1];
       if (at % points.columns == 0 || !(std::hypot(east, north) > 0)) continue;
       ++measured;
-      turned += std::abs(std::atan2(north, east)) > max_angle ? 1 : 0;
+      turned += std::abs(std::atan2(north, east)) > max_angle_to_east ? 1 : 0;
     }
   }
   if (10 * turned <= measured) return;  // a few steps lead to the constant of a tile of land
@@ -384,7 +390,6 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     if (!options.x && cells.pair.is_swapped()) {
       u.refuse(fmt::format("{} has x before y; swap them (ncpdq -a)", u.describe()));
     }
-    if (!options.components && !options.ssh) check_east_is_along_x(u, model.axes, dataset);
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
       remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
@@ -393,6 +398,8 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     set_curvilinear_axes(cells, points, v.columns(), model.axes);
     if (!options.x) check_same_region(cells.pair, points, u, dataset);
   }
+  if (!options.components && !options.ssh)
+    check_east_is_along_x(u, cells.pair, model.axes, dataset);
   if (!options.x) {
     check_same_axes(cells.pair, u);
     check_same_axes(cells.pair, v);

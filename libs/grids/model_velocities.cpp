@@ -2,7 +2,10 @@
 // census has the same steps fused into its own kernels, and a test compares both with the
 // reference.
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <blockwork/errors.hpp>
 #include <blockwork/grids/model_grid.hpp>
 #include <blockwork/grids/seam.hpp>
 #include <cmath>
@@ -120,6 +123,17 @@ void negate_if_falling(const Coordinate1D& axis, Array<float>& component) {
   for (float& value : component.values()) value = -value;
 }
 
+// A fill value is above this even after it has been converted, averaged and turned.
+void check_no_fill(const ModelField& field, const Array<float>& component) {
+  constexpr float least_fill = 1e27F;
+  const auto is_fill = [](float value) { return std::abs(value) >= least_fill; };
+  if (!field.may_have_lost_land || std::ranges::none_of(component.values(), is_fill)) return;
+  throw BadInput(
+      fmt::format("'{}' holds a fill value, which xarray has not masked; give the model's own "
+                  "files, or mask the land with .where()",
+                  field.name));
+}
+
 }  // namespace
 
 std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
@@ -142,6 +156,8 @@ std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   for (std::size_t at = 0; at < east.size(); ++at) {
     if (!std::isfinite(east[at]) || !std::isfinite(north[at])) east[at] = north[at] = NAN;
   }
+  check_no_fill(fields[0], u);
+  check_no_fill(fields[1], v);
   return {std::move(u), std::move(v)};
 }
 

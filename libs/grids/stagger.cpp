@@ -137,6 +137,27 @@ std::optional<Stagger> from_positions(const CoordinatePair& at_u, const Coordina
   return of_x;
 }
 
+// Whether over a hundredth of the points lie over a quarter of a cell from where the axes put them.
+// A tripolar grid is bent only in the north.
+bool lies_off_axes(const Coordinates2D& maps, const Coordinates2D& axes) {
+  const auto distance = [](const Position& a, const Position& b) {
+    return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
+  };
+  std::int64_t measured = 0;
+  std::int64_t off = 0;
+  for (const Box& rows : sample_rows(axes)) {
+    const std::vector<Position> p = axes.positions(rows);
+    const std::vector<Position> q = maps.positions(rows);
+    for (std::int64_t at = 0; at + axes.columns + 1 < std::ssize(p); ++at) {
+      const double shift = distance(p[at], q[at]) / distance(p[at], p[at + axes.columns + 1]);
+      if ((at + 1) % axes.columns == 0 || !std::isfinite(shift)) continue;
+      ++measured;
+      off += shift > 0.25 ? 1 : 0;
+    }
+  }
+  return 100 * off > measured;
+}
+
 }  // namespace
 
 std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
@@ -229,6 +250,37 @@ void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
       "the mask '{}' is of another region than '{}' and '{}' in {}, or an axis runs the other way; "
       "put it on the same cells",
       mask.name(), cells.x.name(), cells.y.name(), cells.x.file->path()));
+}
+
+void check_no_unused_maps(const CoordinatePair& chosen, const FileVariable& u,
+                          const FileVariable& v, const Dataset& dataset) {
+  const auto plane_of = [](const FileVariable& one) {
+    return std::array{one.info->dimensions.end()[-2], one.info->dimensions.back()};
+  };
+  const auto is_on_cells = [&](const FileVariable& map) {
+    if (map.rows() != u.rows() || map.columns() != v.columns()) return false;
+    return chosen.is_1d() ? plane_of(map) == std::array{plane_of(u)[0], plane_of(v)[1]}
+                          : plane_of(map) != plane_of(u) && plane_of(map) != plane_of(v);
+  };
+  // Axes of length are true on their own plane. And the faces are all that is known of most models:
+  // only ROMS and MOM6, by their names for those, should have had a known pair.
+  if (chosen.is_1d() ? chosen.x.metres().has_value()
+                     : chosen.x.name() != "geolon_u" &&
+                           (chosen.x.name() != "lon_u" || u.columns() >= v.columns())) {
+    return;
+  }
+  const std::optional<CoordinatePair> maps = maps_on(is_on_cells, dataset);
+  if (!maps) return;
+  try {
+    if (chosen.is_1d() && !lies_off_axes(maps->points(), chosen.points())) return;
+  } catch (const BadInput&) {  // they are no latitudes
+    return;
+  }
+  maps->x.refuse(fmt::format(
+      "'{0}' and '{1}' may be the maps of the cells, but without the names that their model gave "
+      "them, '{2}' and '{3}' would be used; give --x {0} --y {1}{4}",
+      maps->x.name(), maps->y.name(), chosen.x.name(), chosen.y.name(),
+      chosen.is_1d() ? ", or name the axes if they are true" : ""));
 }
 
 std::vector<Box> sample_rows(const Coordinates2D& points) {

@@ -29,6 +29,12 @@ void check_same_axes(const CoordinatePair& cells, const FileVariable& field);
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
                        const Dataset& dataset);
 
+// For a C-grid or a height without a known pair, whose cells would get the `chosen` coordinates:
+// its 1-D axes, or u's faces. Throws BadInput if other maps may be the cells' own, under a new
+// name.
+void check_no_unused_maps(const CoordinatePair& chosen, const FileVariable& u,
+                          const FileVariable& v, const Dataset& dataset);
+
 // Pairs of adjacent rows, evenly spread. They cover a small grid. Of a large one they are a sample,
 // since every machine looks at them before its workers start.
 std::vector<Box> sample_rows(const Coordinates2D& points);

@@ -84,13 +84,16 @@ class Description:
     """For each file to be written, its variables. Those of fields stay lazy until they are written."""
 
     def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str],
-                 axes_in_files: Callable[[str], tuple[Any, ...]]) -> None:
-        """`axes_in_files` gives the axes with which a field was stored, or none if no file tells."""
+                 axes_in_files: Callable[[str], tuple[Any, ...]],
+                 projections_of: Callable[[str], dict[str, dict[str, Any]]]) -> None:
+        """`axes_in_files` gives the axes with which a field was stored, or none if no file tells. `projections_of`
+        gives the attributes of the variables that may be its `grid_mapping`."""
         self._dataset, self._axes_in_files = dataset, functools.cache(axes_in_files)
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
             VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
+        self._projections = {name: attrs for field in self._fields for name, attrs in projections_of(field).items()}
         self.chosen_coordinates: Collection[str] = ()  # those that the census takes for the cells'
         self._has_values: dict[str, np.ndarray] = {}  # for each field with snapshots, whether each has any
         self._files: dict[str | None, dict[str, Any]] = {}
@@ -214,6 +217,9 @@ class Description:
         source = {key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")}
         xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
         with netCDF4.Dataset(path, "a") as file:
+            for name, attrs in self._projections.items():
+                if name not in variables:
+                    file.createVariable(name, "i4").setncatts(attrs)
             for name, variable in variables.items():
                 if name in axes:
                     continue

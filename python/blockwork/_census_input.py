@@ -26,7 +26,10 @@ from ._task_files import TaskFiles, may_open_files, refuse_if_changed
 from ._xarray import Files
 
 # Those of the cells, whatever a field names, as in `find_known_grid` in libs/grids/stagger.cpp.
-_KNOWN_LONGITUDES = {"lon_rho", "glamt", "geolon", "XC"}
+_KNOWN_PAIRS = {"lon_rho": "lat_rho", "x_rho": "y_rho", "glamt": "gphit", "geolon": "geolat", "XC": "YC"}
+_KNOWN_LONGITUDES = _KNOWN_PAIRS.keys() - {"x_rho"}
+
+_MAX_SAMPLED_CELLS = 1 << 20
 
 
 def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callable[[], str]) -> list[str]:
@@ -36,11 +39,15 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     files, used = Files(), [dataset[name] for name in _census_copy.used_names(dataset, named)]
     files.inspect(used)
-    description = _census_copy.Description(dataset, options, named, lambda name: _axes_in_files(dataset, name))
+    description = _census_copy.Description(dataset, options, named, lambda name: _axes_in_files(dataset, name),
+                                           lambda name: _projections_of(dataset, name))
     try:
         model, files_suffice = _recognise(description, options), True
-    except BadInput:  # the script may have given the fields coordinates that their files do not name
-        description.name_coordinates()
+    except BadInput as error:
+        if "may be the maps of the cells" in str(error):  # a file may know their old names
+            _refuse_renamed_cells(dataset)
+            raise
+        description.name_coordinates()  # the script may have given the fields some that their files do not name
         model, files_suffice = _recognise(description, options), False
     u, v = dataset[model.field_names()[0]], dataset[model.field_names()[-1]]
     paths = _census_in_place.files_of(dataset, named) if files_suffice else None
@@ -55,7 +62,10 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     if paths is None:
         if not options.get("x"):
             _refuse_lost_maps(dataset, u, model)
-            _refuse_renamed_cells(dataset, model)
+            if model.stagger.name != "none" and model.coordinate_names()[0] not in _KNOWN_LONGITUDES:
+                _refuse_renamed_cells(dataset, model.coordinate_names()[0])
+            if model.stagger.name != "none" or options.get("ssh"):
+                _refuse_dropped_cells(dataset, u, model)
         if not options.get("ssh"):
             _refuse_lost_units(dataset, u, v, model, options)
         if model.components.name == "grid" and not (options.get("components") or options.get("ssh")):
@@ -145,6 +155,22 @@ def _axes_in_files(dataset: Any, name: str) -> tuple[Any, ...]:
             return file.variables[name].dims
         of_others |= {one.dims for one in file.variables.values() if one.ndim == 4 and own < set(one.dims)}
     return of_others.pop() if len(of_others) == 1 else ()
+
+
+def _projections_of(dataset: Any, name: str) -> dict[str, dict[str, Any]]:
+    """Only that of an eastward field matters. `dataset[["u", "v"]]` drops it, so it may be only in the file."""
+    field = dataset.variables[name]
+    if "eastward" not in str(field.attrs.get("standard_name")):
+        return {}
+    words = str((field.encoding | field.attrs).get("grid_mapping") or "").split()
+    named = {word[:-1] for word in words if word.endswith(":")} or set(words)
+    found = {other: variable.attrs for other, variable in dataset.variables.items()
+             if other in named or "grid_mapping_name" in variable.attrs}
+    for _, file in _sources(dataset, name) if named - found.keys() else ():
+        found |= {other: file.variables[other].attrs for other in named - found.keys() if other in file.variables}
+    return {other: {key: value for key, value in attrs.items() if re.fullmatch("[a-zA-Z]\\w*", str(key)) and (
+        isinstance(value, str) or (np.ndim(value) < 2 and np.asarray(value).dtype.kind in "fiu"))}
+        for other, attrs in found.items()}
 
 
 def _steps(to: np.ndarray, start: Any, wraps: bool) -> np.ndarray:
@@ -409,11 +435,8 @@ def _refuse_lost_maps(dataset: Any, u: Any, model: Any) -> None:
                                f"{name}: give x= and y=")
 
 
-def _refuse_renamed_cells(dataset: Any, model: Any) -> None:
+def _refuse_renamed_cells(dataset: Any, chosen: str | None = None) -> None:
     """The census knows the cells of a C-grid only by the names of their maps, and without those takes others."""
-    chosen = model.coordinate_names()[0]
-    if model.stagger.name == "none" or chosen in _KNOWN_LONGITUDES:
-        return
     for name, ours in dataset.variables.items():
         if name == chosen or ours.ndim < 2 or not ("source" in ours.encoding and _census_copy.is_longitude(name, ours)):
             continue
@@ -422,6 +445,49 @@ def _refuse_renamed_cells(dataset: Any, model: Any) -> None:
                 if file.variables[old].dims[-2:] == ours.dims[-2:]:
                     raise BadInput(f"{name} seems to be {old} of {path}, and only by that name is it known to be the "
                                    "longitude of the cells: give x= and y=")
+
+
+def _lie_off_axes(file: Any, maps: tuple[str, str], x: Any, y: Any) -> bool:
+    """Whether a file's maps differ from its 1-D axes, where those have the values of `x` and `y`.
+
+    As `lies_off_axes` in libs/grids/stagger.cpp. Not if the script has put the fields on other axes.
+    """
+    def places(axis: Any, ours: Any) -> np.ndarray:
+        theirs, mine = (np.round(one.values.astype(float) % 360, 3) for one in (file.variables[axis], ours))
+        found = np.flatnonzero(np.isin(theirs, mine))
+        return found if 2 * found.size > ours.size else found[:0]
+
+    lon, lat = (file.variables[name] for name in maps)
+    if not all(axis in file.variables for axis in lon.dims[-2:]) or lon.dims != lat.dims:
+        return False
+    rows, columns = places(lon.dims[-2], y), places(lon.dims[-1], x)
+    if min(rows.size, columns.size) < 2:
+        return False
+    rows = rows[::1 + rows.size * columns.size // _MAX_SAMPLED_CELLS]
+    ys, xs = (file.variables[axis].values.astype(float) for axis in lon.dims[-2:])
+    lon, lat = (repeated(one[(0,) * (one.ndim - 2) + (rows,)].compute).values[:, columns] for one in (lon, lat))
+    narrowing = np.cos(np.radians(ys[rows, None]))
+    apart = _steps(lon + 1j * lat, xs[columns] + 1j * ys[rows, None], wraps=True)
+    cell = np.hypot(np.gradient(np.unwrap(xs, period=360))[columns] * narrowing, np.gradient(ys)[rows, None])
+    shifts = np.hypot(apart.real * narrowing, apart.imag) / cell
+    repeats = (np.diff(lon) == 0) & (np.diff(lat) == 0)  # the constant of a tile that the model left out
+    is_known = (abs(lat) <= 90) & ~np.pad(repeats, [(0, 0), (0, 1)]) & ~np.pad(repeats, [(0, 0), (1, 0)])
+    return 100 * np.count_nonzero(shifts[is_known] > 0.25) > np.count_nonzero(is_known)
+
+
+def _refuse_dropped_cells(dataset: Any, u: Any, model: Any) -> None:
+    """`dataset[["uo", "vo"]]` drops the maps of a C-grid's cells, which are on the axes of neither."""
+    names = model.coordinate_names()[:2]
+    x, y = (dataset.variables[name] for name in names)
+    if names[0] in _KNOWN_PAIRS or (x.ndim > 1 and model.stagger.name == "none") or (
+            x.ndim == 1 and not str(x.attrs.get("units")).lower().startswith("degree")):
+        return
+    for path, file in _sources(dataset, u.name):
+        maps = next((pair for pair in _KNOWN_PAIRS.items() if set(pair) <= set(file.variables)), None)
+        if maps and file.variables[maps[0]].ndim > 1 and (x.ndim > 1 or _lie_off_axes(file, maps, x, y)):
+            raise BadInput(f"the Dataset lacks {' and '.join(maps)} of {path}, which are the maps of its cells, and "
+                           f"{' and '.join(names)} would give another catalog. Keep those maps; or if they have "
+                           "other names now, give x= and y=")
 
 
 def _lost_attributes(dataset: Any, field: Any, key: str) -> Iterator[tuple[str, str]]:

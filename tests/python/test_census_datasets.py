@@ -290,7 +290,6 @@ def test_eastward_velocities_are_not_taken_to_point_along_the_axes_of_a_projecti
         assert bw.census(path, processes=1).equals(bw.census(open_sea(), processes=1))
 
 
-@pytest.mark.known_issue("eastward-velocities-on-a-projection-without-maps-are-not-turned")
 def test_nor_along_those_of_a_projection_without_maps(tmp_path):
     """A patch of the Arctic about 60 degrees east, where the east is that far from x."""
     sea = open_sea()
@@ -303,6 +302,64 @@ def test_nor_along_those_of_a_projection_without_maps(tmp_path):
     turned.v.attrs = dict(standard_name="northward_sea_water_velocity", grid_mapping="crs")
     turned.to_netcdf(tmp_path / "turned.nc")
     assert_right_or_refused(tmp_path / "turned.nc", sea)
+
+
+def projected_sea(mapping, x, y, units="km"):
+    """With eastward velocities, and its first cell at `x` and `y`."""
+    sea, step = open_sea().isel(T=[0], Z=[0]), 1 if units == "km" else 0.01
+    sea = sea.assign_coords({name: (name, first + step * sea[name].values, {"units": units})
+                             for name, first in [("x", x), ("y", y)]})
+    sea.u.attrs = dict(standard_name="eastward_sea_water_velocity", grid_mapping="crs")
+    return sea.assign(crs=((), 0, mapping))
+
+
+def projection(name, origin, **others):
+    return dict(grid_mapping_name=name, latitude_of_projection_origin=origin, **others)
+
+
+@pytest.mark.parametrize("mapping, aligned, turned", [
+    (projection("polar_stereographic", 90.), (0, -2000), (0, 2000)),
+    (projection("polar_stereographic", -90.), (0, 2000), (300, 2000)),
+    (projection("lambert_azimuthal_equal_area", 52.), (300, 0), (600, 0)),
+    (projection("lambert_conformal_conic", 45., standard_parallel=[30., 60.]), (400, 0), (700, 0)),
+    (projection("albers_conical_equal_area", -45., standard_parallel=[-30., -60.]), (400, 0), (700, 0)),
+    (projection("transverse_mercator", 0., false_easting=500_000.), (700, 6600), (1000, 6600)),
+    (dict(grid_mapping_name="rotated_latitude_longitude", grid_north_pole_latitude=40.), (3, 0), (6, 0))],
+    ids=lambda value: value["grid_mapping_name"] if isinstance(value, dict) else "")
+def test_a_projection_is_refused_only_where_its_axes_are_turned(tmp_path, mapping, aligned, turned):
+    units = "degrees" if "rotated" in mapping["grid_mapping_name"] else "km"
+    projected_sea(mapping, *aligned, units).to_netcdf(tmp_path / "aligned.nc")
+    projected_sea(mapping, *turned, units).to_netcdf(tmp_path / "turned.nc")
+    bw.ModelGrid(tmp_path / "aligned.nc")
+    with pytest.raises(bw.BadInput, match="the axes do not point east and north"):
+        bw.ModelGrid(tmp_path / "turned.nc")
+    bw.ModelGrid(tmp_path / "turned.nc", components="east")
+
+
+@pytest.mark.parametrize("route", [
+    lambda path: xr.load_dataset(path).drop_encoding(), lambda path: xr.open_dataset(path)[["u", "v"]],
+    lambda path: xr.load_dataset(path, decode_coords="all").drop_encoding()], ids=["loaded", "dropped", "decoded"])
+def test_a_dataset_keeps_its_projection(tmp_path, route):
+    projected_sea(dict(grid_mapping_name="mercator"), 2000, 2000).to_netcdf(tmp_path / "mercator.nc")
+    assert len(bw.census(route(tmp_path / "mercator.nc"), processes=1)) > 0
+    projected_sea(projection("polar_stereographic", 90.), 2000, 2000).to_netcdf(tmp_path / "polar.nc")
+    with pytest.raises(bw.BadInput, match="the axes do not point east and north"):
+        bw.census(route(tmp_path / "polar.nc"), processes=1)
+
+
+def test_a_projection_that_is_unknown_or_missing_is_not_guessed():
+    sea = projected_sea(dict(grid_mapping_name="mollweide"), 0, 0)
+    for source, reason in (sea, "not one that is known"), (sea.drop_vars("crs"), "missing"):
+        with pytest.raises(bw.BadInput, match=f"{reason}.*--components east"):
+            bw.census(source, processes=1)
+
+
+@pytest.mark.known_issue("eastward-velocities-on-a-projection-without-maps-are-not-turned")
+def test_nor_along_those_of_a_projection_that_the_file_does_not_name():
+    sea = open_sea()
+    flow = (sea.u + 1j * sea.v) * np.exp(-1j * np.radians(60))
+    turned = sea.assign(u=flow.real.assign_attrs(standard_name="eastward_sea_water_velocity"), v=flow.imag)
+    assert_right_or_refused(turned, sea)
 
 
 def test_a_mask_does_not_excuse_land_that_has_become_a_value_on_the_faces_of_a_c_grid():
@@ -339,7 +396,6 @@ def test_nor_once_it_has_written_it_unpacked_as_zarr(tmp_path):
         bw.census(tmp_path / "again.zarr", processes=1)
 
 
-@pytest.mark.known_issue("lost-land-outside-the-first-plane-is-water")
 @pytest.mark.parametrize("is_packed", [True, False])
 def test_nor_is_the_default_fill_water_where_the_first_plane_has_no_land(tmp_path, is_packed):
     if is_packed:
@@ -347,6 +403,59 @@ def test_nor_is_the_default_fill_water_where_the_first_plane_has_no_land(tmp_pat
     else:
         filled = open_sea().fillna(np.float32(netCDF4.default_fillvals["f4"]))
         filled.to_netcdf(tmp_path / "model.nc", encoding=dict.fromkeys("uv", {"_FillValue": None}))
+    xr.load_dataset(tmp_path / "model.nc").drop_encoding().to_netcdf(tmp_path / "again.nc")
+    assert_right_or_refused(tmp_path / "again.nc", tmp_path / "model.nc")
+
+
+@pytest.mark.parametrize("land", [netCDF4.default_fillvals["f4"], -32.767, 65.535])
+@pytest.mark.parametrize("coast, blocks", [("x", (1, 1, 1, 3)), ("y", (2, 3, 2, 1))])
+def test_nor_where_it_falls_dry_later_and_its_coast_is_the_side_of_a_block(tmp_path, land, coast, blocks):
+    sea = open_sea().isel(Z=[0, 0, 0]).assign_coords(Z=[5., 15, 25])
+    is_sea = (sea[coast] >= 10) | (sea.Z != 15) | (sea["T"] < 3 * 86400)
+    sea.where(is_sea, np.float32(land)).assign(wet=is_sea.isel(T=3, drop=True).broadcast_like(sea.u[0]) * 1.,
+                                               top=sea.u[0, 0].drop_vars(["T", "Z"]) * 0 + 1
+                                               ).to_netcdf(path := tmp_path / "again.nc")
+    for mask in None, "top":
+        with pytest.raises(bw.BadInput, match=r"mask the land with \.where"):
+            bw.census(path, output=tmp_path / "eddies.csv", mask=mask, blocks=blocks, window=2, processes=2)
+        assert not (tmp_path / "eddies.csv").exists()
+    assert len(bw.census(path, mask="wet", blocks=blocks, processes=2)) > 0
+
+
+def test_nor_beside_another_fill_value_nor_in_a_job_of_ones_own(tmp_path):
+    filled = open_sea().fillna(np.float32(netCDF4.default_fillvals["f4"]))
+    filled.to_netcdf(tmp_path / "other.nc", encoding=dict.fromkeys("uv", {"_FillValue": -999.}))
+    with pytest.raises(bw.BadInput, match="level 1 of snapshot"):
+        bw.census(tmp_path / "other.nc", processes=1)
+    filled.to_netcdf(tmp_path / "again.nc")
+    with pytest.raises(bw.BadInput, match="holds a fill value"):
+        bw.ModelGrid(tmp_path / "again.nc").velocities((slice(0, 1), slice(1, 2), slice(0, 20), slice(0, 30)))
+    filled.assign(v=open_sea().v).to_netcdf(tmp_path / "harmless.nc")
+    assert bw.census(tmp_path / "harmless.nc", processes=1).equals(bw.census(open_sea(), processes=1))
+
+
+@pytest.mark.parametrize("change", [lambda one: one.clip(-0.5, 0.5), lambda one: one.round(1)], ids=["clip", "round"])
+def test_but_water_whose_extremes_fill_patches_is_not_taken_for_land(tmp_path, change):
+    sea = open_sea()
+    x, y = sea.x.values / 4, sea.y.values[:, None] / 4
+    waves = sea.assign(u=sea.u * 0 - np.sin(x) * np.cos(y), v=sea.v * 0 + np.cos(x) * np.sin(y))
+    change(waves.where(sea.Z > 10, sea / 100)).to_netcdf(tmp_path / "sea.nc")
+    assert len(bw.census(tmp_path / "sea.nc", processes=1)) > 0
+
+
+def test_the_land_of_roms_is_seen_in_the_outer_rows_of_a_large_plane(tmp_path):
+    j, i = np.mgrid[:1100, :1000].astype("f4")
+    flow = np.where(j < 20, 0.125, np.sin(i / 50) * np.cos(j / 50))
+    xr.Dataset({name: (("y", "x"), values) for name, values in dict(
+        u=flow, v=flow, lon_rho=i / 100, lat_rho=j / 100).items()}).to_netcdf(tmp_path / "again.nc")
+    with pytest.raises(bw.BadInput, match="0.125 all over a patch"):
+        bw.ModelGrid(tmp_path / "again.nc", stagger="after")
+
+
+@pytest.mark.known_issue("lost-land-outside-the-first-plane-is-water")
+def test_nor_is_packed_land_water_where_it_fills_no_patch(tmp_path):
+    sea = open_sea().isel(Z=[0])
+    write_packed_without_fill_value(sea.where((sea.x != 9) | (sea.y != 9)), tmp_path / "model.nc")
     xr.load_dataset(tmp_path / "model.nc").drop_encoding().to_netcdf(tmp_path / "again.nc")
     assert_right_or_refused(tmp_path / "again.nc", tmp_path / "model.nc")
 
@@ -540,7 +649,6 @@ def test_a_map_in_radians_is_no_second_longitude_but_one_without_units_may_be(tm
         census(tmp_path / "faces.nc")
 
 
-@pytest.mark.known_issue("a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates")
 @pytest.mark.parametrize("route", ["dropped", "renamed and written"])
 def test_nominal_axes_are_not_taken_for_the_cells_of_a_c_grid_that_has_lost_their_maps(tmp_path, route):
     axes = {name: (name, first + step * np.arange(size), {"units": f"degrees_{way}"}) for name, first, step, size, way
@@ -552,6 +660,37 @@ def test_nominal_axes_are_not_taken_for_the_cells_of_a_c_grid_that_has_lost_thei
     whole.rename(geolon="lon", geolat="lat").to_netcdf(tmp_path / "again.nc")
     with contextlib.suppress(bw.BadInput):
         assert census(whole[["uo", "vo"]] if route == "dropped" else tmp_path / "again.nc").equals(expected)
+
+
+def write_tripolar(path):
+    """A C-grid of MOM6 whose axes are true in its first 20 rows, and which has left out a tile there."""
+    axes = {name: (name, first + .25 * np.arange(size), {"units": f"degrees_{way}"}) for name, first, size, way in [
+        ("xh", -40, 40, "east"), ("xq", -39.875, 40, "east"), ("yh", 60, 30, "north"), ("yq", 60.125, 30, "north")]}
+    j, i = np.mgrid[:30, :40]
+    maps = {name: (("yh", "xh"), np.where((j < 5) & (i < 5), -1, values), {"units": f"degrees_{way}"})
+            for name, values, way in [("geolon", 320 + .25 * i + .2 * np.maximum(j - 20, 0), "east"),
+                                      ("geolat", 60 + .25 * j, "north")]}
+    xr.Dataset(random_currents(["uo"], ("yh", "xq"), {}) | random_currents(["vo"], ("yq", "xh"), {})
+               | random_currents(["zos"], ("yh", "xh"), {"units": "m"}) | maps, axes).to_netcdf(path)
+    return xr.open_dataset(path)
+
+
+@pytest.mark.parametrize("change, options", [
+    (lambda one: one[["uo", "vo"]], {}), (lambda one: one[["zos"]], {"ssh": "zos"}),
+    (lambda one: one.rename(geolon="lon", geolat="lat").load().drop_encoding(), {})], ids=["dropped", "ssh", "renamed"])
+def test_but_they_are_taken_where_they_are_true(tmp_path, change, options):
+    whole = write_tripolar(tmp_path / "a.nc")
+    with pytest.raises(bw.BadInput, match="the maps of (its|the) cells"):
+        census(change(whole), **options)
+    assert len(census(change(whole.isel(yh=slice(20), yq=slice(20))), **options)) > 0
+
+
+@pytest.mark.known_issue("a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates")
+def test_nor_are_nominal_axes_taken_for_the_cells_once_no_file_has_the_maps(tmp_path):
+    write_tripolar(tmp_path / "a.nc")[["uo", "vo"]].to_netcdf(tmp_path / "again.nc")
+    expected = census(tmp_path / "a.nc")
+    with contextlib.suppress(bw.BadInput):
+        assert np.allclose(census(tmp_path / "again.nc")["x"].mean(), expected["x"].mean(), rtol=0, atol=1e-3)
 
 
 @pytest.mark.parametrize("x, y", [("lon_rho", "lat_rho"), ("geolon", "geolat")])
@@ -567,6 +706,11 @@ def test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed(t
     with pytest.raises(bw.BadInput, match=f"lon seems to be {x}.*give x= and y="):
         census(renamed)
     pd.testing.assert_frame_equal(census(renamed, x="lon", y="lat"), census(tmp_path / "a.nc"))
+    renamed.to_netcdf(tmp_path / "again.nc")
+    with pytest.raises(bw.BadInput, match="give --x lon --y lat"):
+        census(tmp_path / "again.nc")
+    with pytest.raises(bw.BadInput, match=f"lacks {x} and {y}"):
+        census(xr.open_dataset(tmp_path / "a.nc")[["u", "v"]])
 
 
 @pytest.mark.parametrize("key, values, remedy", [

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "census/input/lost_land.hpp"
 #include "census/input/model_readers.hpp"
 #include "census/input/model_rows.hpp"
 #include "census/kernel.hpp"
@@ -122,7 +123,7 @@ class FileSource : public Source {
     InvalidValues invalid;
     for (std::int64_t c = 0; c < std::ssize(model_.fields); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      const bw::Box own = stored_box(values, box);
+      const bw::Box own = stored_box(model_, values, box);
       for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis];
            ++t) {
         if (!values.encoding_at({t, 0, 0, 0}).has_valid_range()) continue;
@@ -146,9 +147,16 @@ class FileSource : public Source {
         field.values.path_at({invalid.snapshot, 0, 0, 0}), field.name, invalid.count);
   }
 
+  void look_for_lost_land(const bw::Box& box, Extremes& extremes) override {
+    census::look_for_lost_land(model_, box, extremes);
+  }
+  void check_no_packed_land(const Extremes& extremes) const override {
+    census::check_no_packed_land(model_, extremes);
+  }
+
   void release(const bw::Box& box) override {
     for (const ModelField& field : model_.fields) {
-      const bw::Box own = stored_box(field.values, box);
+      const bw::Box own = stored_box(model_, field.values, box);
       if (own.cells() > 0) field.values.release(own);
     }
   }
@@ -176,15 +184,6 @@ class FileSource : public Source {
  private:
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
-
-  // The values that belong to a box of cells. A face beyond the last cell goes with that cell.
-  bw::Box stored_box(const bw::Variable& values, bw::Box box) const {
-    if (box.cells() == 0) return box;
-    for (const Axis axis : {y_axis, x_axis}) {
-      if (box.upper[axis] == model_.axes.shape()[axis]) ++box.upper[axis];
-    }
-    return box.intersect(values.box());
-  }
 
   static std::int64_t count_invalid(const bw::Variable& values, const bw::Box& slice) {
     std::int64_t count = 0;

@@ -7,6 +7,14 @@
 
 namespace census {
 
+bw::Box stored_box(const ModelGrid& model, const bw::Variable& values, bw::Box box) {
+  if (box.cells() == 0) return box;
+  for (const Axis axis : {y_axis, x_axis}) {
+    if (box.upper[axis] == model.axes.shape()[axis]) ++box.upper[axis];
+  }
+  return box.intersect(values.box());
+}
+
 ModelRows::ModelRows(const ModelGrid& model, const bw::Variable& variable)
     : variable_(variable), period_(model.axes.periodic() ? std::ssize(model.axes.x.values) : 0) {}
 

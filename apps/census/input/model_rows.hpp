@@ -4,6 +4,9 @@
 
 namespace census {
 
+// The values that belong to a box of cells. A face beyond the last cell goes with that cell.
+bw::Box stored_box(const ModelGrid& model, const bw::Variable& values, bw::Box box);
+
 // Unpacks, a row at a time, part of one level of one of a model's variables. Its columns
 // wrap at the seam. What lies outside the variable is undefined.
 class ModelRows {

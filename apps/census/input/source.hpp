@@ -72,6 +72,28 @@ struct InvalidValues {
   }
 };
 
+// The least or the greatest value of a field, and the shapes of the cells that hold it.
+struct Extreme {
+  double height = -INFINITY;  // the value; of the least, its negative
+  std::int64_t flat = 0;      // squares of four such cells
+  std::int64_t in_sea = 0;    // those of the squares that a mask says are water
+  // Steps from one to another value: those over twice as high as the next step, and the rest.
+  std::int64_t sharp = 0;
+  std::int64_t smooth = 0;
+
+  void add(const Extreme& more) {
+    if (more.height > height) {
+      *this = more;
+    } else if (more.height == height) {
+      flat += more.flat;
+      in_sea += more.in_sea;
+      sharp += more.sharp;
+      smooth += more.smooth;
+    }
+  }
+};
+using Extremes = Components<std::array<Extreme, 2>>;  // of each field, the least and the greatest
+
 // Reads from one snapshot of one box.
 class Reader {
  public:
@@ -127,6 +149,11 @@ class Source {
   // Reads nothing unless the input gives a valid range. Call it before the box is released.
   virtual InvalidValues find_invalid(const bw::Box& /*box*/) { return {}; }
   virtual std::string warning_about(const InvalidValues& /*invalid*/) const { return ""; }
+
+  // These throw BadInput for land that has become a number: see lost_land.hpp. Call the first
+  // before the box is released, and the second with the extremes of all blocks.
+  virtual void look_for_lost_land(const bw::Box& /*box*/, Extremes& /*extremes*/) {}
+  virtual void check_no_packed_land(const Extremes& /*extremes*/) const {}
 
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}

@@ -83,6 +83,8 @@ struct ModelField {
   std::string name;
   Variable values;
   std::vector<float> scales;  // from each snapshot's units to metres, or to metres per second
+  // xarray has written or computed it, so land that its model did not mark may now be a number.
+  bool may_have_lost_land = false;
 };
 
 // What the files were taken to hold: all that is needed to make east and north velocities on cells.
@@ -106,6 +108,7 @@ struct ModelGrid {
   // with the bits that the census starts from. Both are NaN on land. The box may reach outside the
   // grid, as ghost bounds do: columns then wrap if the grid is periodic, and all else outside is
   // NaN. Throws std::invalid_argument if the model has heights, and passes on what reading throws.
+  // Throws BadInput for a fill value that xarray has written as a number.
   std::array<Array<float>, 2> velocities(const Box& cells) const;
 
   bool has_heights() const { return fields.size() == 1; }

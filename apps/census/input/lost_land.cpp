@@ -1,0 +1,230 @@
+#include "census/input/lost_land.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <blockwork/errors.hpp>
+
+#include "census/input/model_rows.hpp"
+#include "census/kernel.hpp"
+
+namespace census {
+namespace {
+
+constexpr float default_fill = 0x1.ep122F;  // NetCDF's
+constexpr float least_fill = 1e30F;         // which arithmetic leaves of it, and no velocity has
+constexpr std::int64_t cells_at_once = 1 << 14;
+
+// The least and the greatest of the finite values, or infinities. They are compared as integers of
+// the same order, since a loop that must mind NaN is not vectorized.
+BW_KERNEL std::array<float, 2> range_of(const float* values, std::int64_t count) {
+  const auto ordered = [](std::int32_t bits) { return bits ^ ((bits >> 31) & INT32_MAX); };
+  constexpr std::int32_t infinity = 0x7f800000;
+  std::int32_t least = infinity;
+  std::int32_t greatest = ~infinity;
+  for (std::int64_t i = 0; i < count; ++i) {
+    const auto bits = std::bit_cast<std::int32_t>(values[i]);
+    const std::int32_t finite = (bits & infinity) != infinity ? -1 : 0;
+    least = std::min(least, (ordered(bits) & finite) | (infinity & ~finite));
+    greatest = std::max(greatest, (ordered(bits) & finite) | (~infinity & ~finite));
+  }
+  return {std::bit_cast<float>(ordered(least)), std::bit_cast<float>(ordered(greatest))};
+}
+
+BW_KERNEL std::int64_t count_equal(const float* values, std::int64_t count, float value) {
+  std::int64_t equal = 0;
+  for (std::int64_t i = 0; i < count; ++i) equal += values[i] == value ? 1 : 0;
+  return equal;
+}
+
+Rect widened(const Rect& rect, std::int64_t by) {
+  return {rect.first_row - by, rect.first_column - by, rect.rows + 2 * by, rect.columns + 2 * by};
+}
+
+// One level of one snapshot of a field.
+class Level {
+ public:
+  Level(const ModelGrid& model, std::size_t field, std::int64_t snapshot, std::int64_t level)
+      : model_(model), field_(field), snapshot_(snapshot), level_(level) {}
+
+  void look(const Rect& rect, std::array<Extreme, 2>& extremes) const {
+    ModelRows rows(model_, own().values);
+    rows.select(box_of(rect, snapshot_, level_));
+    const std::int64_t step = divide_up(cells_at_once, rect.columns);
+    std::vector<float> values(std::min(step, rect.rows) * rect.columns);
+    for (std::int64_t j = 0; j < rect.rows; j += step) {
+      const Rect band{rect.first_row + j, rect.first_column, std::min(step, rect.rows - j),
+                      rect.columns};
+      rows.unpack(band, values.data());
+      apply_mask(band, values.data());
+      const auto [least, greatest] = range_of(values.data(), band.cells());
+      if (least <= -least_fill || greatest >= least_fill) check_no_fill(band);
+      if (!own().may_have_lost_land || least > greatest) continue;
+      for (const int side : {0, 1}) {
+        const float value = side == 0 ? least : greatest;
+        Extreme found{.height = side == 0 ? -value : value};
+        if (found.height < extremes[side].height) continue;
+        // This reads the neighbors' cells, so it is left out where they cannot matter much.
+        if (value != 0 && count_equal(values.data(), band.cells(), value) >= 4)
+          count_shapes(band, value, found);
+        extremes[side].add(found);
+      }
+    }
+  }
+
+ private:
+  const ModelField& own() const { return model_.fields[field_]; }
+  bool is_staggered() const { return model_.stagger != bw::Stagger::none; }
+
+  static bw::Box box_of(const Rect& rect, std::int64_t snapshot, std::int64_t level) {
+    return {
+        {snapshot, level, rect.first_row, rect.first_column},
+        {snapshot + 1, level + 1, rect.first_row + rect.rows, rect.first_column + rect.columns}};
+  }
+
+  template <class T>
+  bw::Array<T> read(const bw::Variable& variable, const Rect& rect, std::int64_t snapshot,
+                    std::int64_t level) const {
+    ModelRows rows(model_, variable);
+    rows.select(box_of(rect, snapshot, level));
+    bw::Array<T> values(rect.box());
+    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j)
+      rows.unpack(j, rect.first_column, rect.columns, &values(j, rect.first_column));
+    return values;
+  }
+
+  // Whether the mask describes this level, and not only the surface.
+  bool has_own_mask() const {
+    return model_.mask && (level_ == 0 || model_.mask->shape()[depth_axis] > 1);
+  }
+
+  // Without a mask, all is sea.
+  bw::Array<double> read_mask(const Rect& rect) const {
+    if (!model_.mask) return bw::Array<double>(rect.box(), 1);
+    return read<double>(*model_.mask, rect, 0, has_own_mask() ? level_ : 0);
+  }
+
+  // A mask removes cells. But on a C-grid, one on the coast still takes in its closed face.
+  void apply_mask(const Rect& rect, float* values) const {
+    if (!model_.mask || is_staggered()) return;
+    const bw::Array<double> mask = read_mask(rect);
+    for (const double sea : mask.values()) {
+      *values = sea >= 0.01 ? *values : undefined;
+      ++values;
+    }
+  }
+
+  void check_no_fill(const Rect& rect) const {
+    const bw::Array<float> values = read<float>(own().values, rect, snapshot_, level_);
+    const bw::Array<float> other = read<float>(
+        model_.fields[model_.fields.size() - 1 - field_].values, rect, snapshot_, level_);
+    const bw::Array<double> mask = read_mask(widened(rect, 1));
+    const std::int64_t across = model_.stagger == bw::Stagger::after ? 1 : -1;
+    const auto is_used = [&](std::int64_t j, std::int64_t i) {
+      if (!is_staggered()) return mask(j, i) >= 0.01 && std::isfinite(other(j, i));
+      return mask(j, i) >= 0.01 ||
+             (field_ == 0 ? mask(j, i + across) : mask(j + across, i)) >= 0.01;
+    };
+    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
+      for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
+        const float size = std::abs(values(j, i));
+        const bool is_fill =
+            own().may_have_lost_land ? size >= least_fill && size < INFINITY : size == default_fill;
+        if (!is_fill || !is_used(j, i)) continue;
+        throw bw::BadInput(fmt::format(
+            "{}: '{}' holds {:.3g} in level {} of snapshot {}, as NetCDF's default fill value is "
+            "where xarray has not masked it; give the model's own files, or mask the land with "
+            ".where()",
+            own().values.path_at({snapshot_, 0, 0, 0}), own().name, values(j, i), level_,
+            snapshot_));
+      }
+    }
+  }
+
+  // Water that is clipped, or flows evenly, joins the rest by steps like those beyond.
+  void count_shapes(const Rect& rect, float value, Extreme& found) const {
+    bw::Array<float> values = read<float>(own().values, widened(rect, 2), snapshot_, level_);
+    apply_mask(widened(rect, 2), values.values().data());
+    const bw::Array<double> mask = read_mask(widened(rect, 1));
+    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
+      for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
+        if (values(j, i) != value) continue;
+        const auto in_square = [&](const auto& cells, auto holds) {
+          return holds(cells(j, i)) && holds(cells(j, i + 1)) && holds(cells(j + 1, i)) &&
+                 holds(cells(j + 1, i + 1));
+        };
+        if (in_square(values, [&](float one) { return one == value; })) {
+          ++found.flat;
+          if (has_own_mask() && in_square(mask, [](double sea) { return sea >= 0.01; }))
+            ++found.in_sea;
+        }
+        for (const auto [dj, di] : {std::array{0, 1}, {0, -1}, {1, 0}, {-1, 0}}) {
+          const float next = values(j + dj, i + di);
+          const float beyond = values(j + 2 * dj, i + 2 * di);
+          if (next == value || beyond == value || beyond == next || !std::isfinite(beyond - next))
+            continue;
+          ++(std::abs(next - value) > 2 * std::abs(beyond - next) ? found.sharp : found.smooth);
+        }
+      }
+    }
+  }
+
+  const ModelGrid& model_;
+  std::size_t field_;
+  std::int64_t snapshot_;
+  std::int64_t level_;
+};
+
+// A `_FillValue` takes the place of the default, which is then read as a number.
+bool can_hold_default_fill(const Encoding& encoding) {
+  const auto lacks_it = []<class T>(const std::vector<T>& missing) {
+    if constexpr (std::is_floating_point_v<T>) {
+      return std::ranges::count(missing, default_fill) == 0;
+    }
+    return false;
+  };
+  return std::visit(lacks_it, encoding.missing);
+}
+
+// Fewer cells than these may fit the pattern by chance, as may a few of very many.
+bool is_land(const Extreme& extreme) {
+  constexpr std::int64_t min_telling_cells = 8;
+  return extreme.in_sea == 0 && extreme.flat >= min_telling_cells &&
+         extreme.sharp >= min_telling_cells && extreme.sharp > 2 * extreme.smooth &&
+         64 * extreme.flat >= extreme.sharp;
+}
+
+}  // namespace
+
+void look_for_lost_land(const ModelGrid& model, const bw::Box& cells, Extremes& extremes) {
+  for (std::size_t c = 0; c < model.fields.size(); ++c) {
+    const ModelField& field = model.fields[c];
+    const bw::Box own = stored_box(model, field.values, cells);
+    for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis]; ++t) {
+      if (!field.may_have_lost_land &&
+          !can_hold_default_fill(field.values.encoding_at({t, 0, 0, 0}))) {
+        continue;
+      }
+      for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k)
+        Level(model, c, t, k).look(Rect::of(own), extremes[c]);
+    }
+  }
+}
+
+// The default fill of integers is about their least, or if they are unsigned, their greatest. Land
+// is in both velocities, which a jet with a sharp edge mostly is not.
+void check_no_packed_land(const ModelGrid& model, const Extremes& extremes) {
+  for (const int side : {0, 1}) {
+    if (!is_land(extremes[0][side]) || !is_land(extremes[model.fields.size() - 1][side])) continue;
+    const ModelField& field = model.fields[0];
+    throw bw::BadInput(fmt::format(
+        "{}: '{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has "
+        "not masked; give the model's own files, or mask the land with .where(). If it is water, "
+        "give a --mask that says so at its level",
+        field.values.path_at({0, 0, 0, 0}), field.name,
+        side == 0 ? -extremes[0][side].height : extremes[0][side].height));
+  }
+}
+
+}  // namespace census

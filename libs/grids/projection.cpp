@@ -1,0 +1,230 @@
+// Only directions matter here, and only to a degree, so the Earth is a sphere.
+
+#include "grids/projection.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <complex>
+#include <sstream>
+
+#include "grids/stagger.hpp"
+
+namespace bw::grids {
+namespace {
+
+constexpr double pi = std::numbers::pi;
+constexpr double radians = pi / 180;
+constexpr double radius = 6'371'000;  // of the Earth, in metres
+
+// x + iy on the map, in radii of the Earth; or longitude + i latitude, in radians.
+using Point = std::complex<double>;
+// From the map to the globe, but for a constant in the longitude. NaN where it shows no place.
+using Inverse = std::function<Point(Point)>;
+
+// `ahead`, `east` and `north` are the parts of a unit vector, as seen above a place at `latitude`.
+Point seen_from(double latitude, double ahead, double east, double north) {
+  const double outward = ahead * std::cos(latitude) - north * std::sin(latitude);
+  const double up = ahead * std::sin(latitude) + north * std::cos(latitude);
+  return {std::atan2(east, outward), std::atan2(up, std::hypot(east, outward))};
+}
+
+// `arc` gives the distance from the centre on the globe, for that on the map.
+Inverse azimuthal(double latitude, const std::function<double(double)>& arc) {
+  return [=](Point at) {
+    const double angle = arc(std::abs(at));
+    return seen_from(latitude, std::cos(angle), std::sin(angle) * std::cos(std::arg(at)),
+                     std::sin(angle) * std::sin(std::arg(at)));
+  };
+}
+
+// The meridians are rays from the apex, and the parallels are circles around it. So the directions
+// are those of a polar map with its pole there, and this gives the places of that.
+Inverse conic(double cone, double apex) {
+  if (std::abs(cone) < 0.01) return [](Point at) { return at / 4.0; };  // nearly a cylinder
+  return [=](Point at) {
+    const double sign = std::copysign(1, cone);
+    const Point ray = (Point(0, apex) - at) / Point(0, sign);
+    return sign * Point(std::arg(ray), pi / 2 - 2 * std::atan(std::abs(ray)));
+  };
+}
+
+std::optional<Inverse> conic_of(const VariableInfo& mapping, double origin, bool is_conformal) {
+  const auto parallels = mapping.attributes.find("standard_parallel");
+  if (parallels == mapping.attributes.end() || parallels->second.numbers.empty()) return {};
+  const double first = parallels->second.numbers.front() * radians;
+  const double second = parallels->second.numbers.back() * radians;
+  if (!is_conformal) {
+    const double cone = (std::sin(first) + std::sin(second)) / 2;
+    const double square =
+        std::pow(std::cos(first), 2) + 2 * cone * (std::sin(first) - std::sin(origin));
+    return conic(cone, std::sqrt(std::max(square, 0.0)) / cone);
+  }
+  const auto stretched = [](double latitude) { return std::asinh(std::tan(latitude)); };
+  const double cone =
+      std::abs(first - second) < 1e-6
+          ? std::sin(first)
+          : std::log(std::cos(first) / std::cos(second)) / (stretched(second) - stretched(first));
+  return conic(cone,
+               std::cos(first) / cone * std::exp(cone * (stretched(first) - stretched(origin))));
+}
+
+// CF has no name for the projection of web maps, nor for the plate carree.
+bool is_cylindrical(const VariableInfo& mapping) {
+  const std::string name = mapping.text("grid_mapping_name");
+  if (name == "mercator" || name == "latitude_longitude" || name == "equirectangular" ||
+      name.find("cylindrical") != std::string::npos) {
+    return true;
+  }
+  return name.empty() && std::ranges::any_of(mapping.attributes, [](const auto& attribute) {
+           return std::ranges::any_of(
+               std::array{"Pseudo-Mercator", "Pseudo Mercator", "Equidistant Cylindrical",
+                          "Equirectangular", "proj=merc", "proj=eqc", "proj=cea"},
+               [&](const char* word) {
+                 return attribute.second.text.find(word) != std::string::npos;
+               });
+         });
+}
+
+// PROJ leaves it out where the standard parallel implies it.
+double latitude_of_origin(const VariableInfo& mapping) {
+  const std::string name = mapping.text("grid_mapping_name");
+  if (name == "rotated_latitude_longitude")
+    return mapping.number_or("grid_north_pole_latitude", NAN);
+  const double parallel = mapping.number_or("standard_parallel", NAN);
+  const bool is_polar = name == "polar_stereographic" && !std::isnan(parallel);
+  return mapping.number_or("latitude_of_projection_origin",
+                           is_polar ? std::copysign(90, parallel) : parallel);
+}
+
+// None if the projection is not known, or lacks a parameter.
+std::optional<Inverse> inverse_of(const VariableInfo& mapping) {
+  const std::string name = mapping.text("grid_mapping_name");
+  if (name == "sinusoidal") {
+    return [](Point at) { return Point(at.real() / std::cos(at.imag()), at.imag()); };
+  }
+  const double origin = radians * latitude_of_origin(mapping);
+  if (std::isnan(origin)) return {};
+  if (name == "rotated_latitude_longitude") {
+    const double meridian = radians * mapping.number_or("north_pole_grid_longitude", 0);
+    return [=](Point at) {
+      return seen_from(pi / 2 - origin, std::cos(at.imag()) * std::cos(at.real() - meridian),
+                       std::cos(at.imag()) * std::sin(at.real() - meridian), std::sin(at.imag()));
+    };
+  }
+  if (name == "lambert_conformal_conic") return conic_of(mapping, origin, /*is_conformal=*/true);
+  if (name == "albers_conical_equal_area") return conic_of(mapping, origin, /*is_conformal=*/false);
+  if (name == "transverse_mercator") {
+    return [=](Point at) {
+      return seen_from(origin + at.imag(), 1 / std::cosh(at.real()), std::tanh(at.real()), 0);
+    };
+  }
+  if (name == "stereographic" || name == "polar_stereographic")
+    return azimuthal(origin, [](double r) { return 2 * std::atan(r / 2); });
+  if (name == "lambert_azimuthal_equal_area")
+    return azimuthal(origin, [](double r) { return 2 * std::asin(r / 2); });
+  if (name == "azimuthal_equidistant") return azimuthal(origin, [](double r) { return r; });
+  if (name == "orthographic") return azimuthal(origin, [](double r) { return std::asin(r); });
+  return {};
+}
+
+// Whether x is far from the east there, or y from the north. None if the map shows no place.
+std::optional<bool> is_turned(const Inverse& inverse, Point at) {
+  constexpr double step = 1e-6;
+  const Point here = inverse(at);
+  double worst = 0;
+  for (const Point axis : {Point(1, 0), Point(0, 1)}) {
+    const Point moved = inverse(at + step * axis) - here;
+    const Point way(std::remainder(moved.real(), 2 * pi) * std::cos(here.imag()), moved.imag());
+    if (!std::isfinite(std::abs(way))) return std::nullopt;
+    worst = std::max(worst, std::abs(std::arg(way / axis)));
+  }
+  return worst > max_angle_to_east;
+}
+
+// From the cells' own units to those of a Point.
+std::function<Point(double, double)> placing(const VariableInfo& mapping,
+                                             const Coordinates2D& points) {
+  if (!points.metres) return [](double x, double y) { return Point(x, y) * radians; };
+  const auto [x_metres, y_metres] = *points.metres;
+  const Point offset(mapping.number_or("false_easting", 0), mapping.number_or("false_northing", 0));
+  // CF has these in the units of the axes. Many files have them in metres beside axes in km.
+  const Point origin = std::abs(offset) * x_metres > 8 * radius
+                           ? offset
+                           : Point(offset.real() * x_metres, offset.imag() * y_metres);
+  return [origin, metres = *points.metres](double x, double y) {
+    return (Point(x * metres[0], y * metres[1]) - origin) / radius;
+  };
+}
+
+// None if no cell has a place on the globe.
+std::optional<bool> is_turned(const VariableInfo& mapping, const Coordinates2D& points) {
+  if (is_cylindrical(mapping)) return false;
+  const std::optional<Inverse> inverse = inverse_of(mapping);
+  if (!inverse) return std::nullopt;
+  const auto place = placing(mapping, points);
+  std::int64_t measured = 0;
+  std::int64_t turned = 0;
+  for (const Box& rows : sample_rows(points)) {
+    std::vector<double> x(rows.cells());
+    std::vector<double> y(rows.cells());
+    points.read(rows, x.data(), y.data());
+    for (std::int64_t at = 0; at < rows.cells(); ++at) {
+      const std::optional<bool> here = is_turned(*inverse, place(x[at], y[at]));
+      measured += here ? 1 : 0;
+      turned += here.value_or(false) ? 1 : 0;
+    }
+  }
+  return measured == 0 ? std::nullopt : std::optional(10 * turned > measured);
+}
+
+// The attribute is one name, or lists each with its coordinates: "crs: x y wgs84: lat lon". xarray
+// may drop it in arithmetic, and keep the variable.
+std::string name_of_mapping(const FileVariable& u, const FileVariable& x) {
+  std::istringstream words(u.info->text("grid_mapping"));
+  std::string name;
+  for (std::string word; words >> word && word != x.name();) {
+    if (word.ends_with(':')) {
+      name = word.substr(0, word.size() - 1);
+    } else if (name.empty()) {
+      name = word;
+    }
+  }
+  for (const VariableInfo& other : u.file->variables()) {
+    const std::string kind = other.text("grid_mapping_name");
+    if (name.empty() && !kind.empty() && kind != "latitude_longitude") name = other.name;
+  }
+  return name;
+}
+
+// Whether coordinates in degrees are those of a globe whose pole was moved.
+bool is_rotated(const FileVariable& x, const VariableInfo* mapping) {
+  const std::string meaning = x.info->text("standard_name");
+  return meaning == "grid_longitude" ||
+         (mapping != nullptr && x.rank() == 1 && meaning != "longitude" &&
+          (!x.in_degrees_toward('e') || x.name() == "rlon") &&
+          mapping->text("grid_mapping_name") == "rotated_latitude_longitude");
+}
+
+}  // namespace
+
+void check_projection(const FileVariable& u, const CoordinatePair& cells, const Dataset& dataset) {
+  const std::string name = name_of_mapping(u, cells.x);
+  const VariableInfo* mapping = u.file->find(name);
+  const std::vector<FileVariable> elsewhere = variables_named(dataset, name);
+  if (mapping == nullptr && !elsewhere.empty()) mapping = elsewhere[0].info;
+  if (cells.x.metres() ? name.empty() : !is_rotated(cells.x, mapping)) return;
+  const std::optional<bool> turned =
+      mapping != nullptr ? is_turned(*mapping, cells.points()) : std::nullopt;
+  if (turned == false) return;
+  u.refuse(fmt::format(
+      "'{}' is eastward by its standard_name, but {}; add 2-D longitudes and latitudes and give "
+      "them as --x and --y, or if it does point along x, give --components east",
+      u.name(),
+      turned ? fmt::format("by its grid_mapping '{}' the axes do not point east and north", name)
+             : fmt::format("its grid_mapping '{}' is {}, so the east may lie anywhere", name,
+                           mapping != nullptr ? "not one that is known" : "missing")));
+}
+
+}  // namespace bw::grids
