@@ -85,6 +85,8 @@ struct OutputContext {
   // A random number by which the record knows this launcher's node, or 0 on local machines.
   std::uint64_t instance = 0;
   RunId run{};  // known from Output::on_run on
+  // The words of jobs that --from-start has dropped. Their writers may only have stalled.
+  std::vector<std::string> dropped_jobs{};
 };
 
 // A piece whose bytes a worker has stored beside the output, in place of sending them.

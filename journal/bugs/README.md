@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 650 bugs, 615 are fixed and 35 are open.
+Of 651 bugs, 616 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -367,6 +367,7 @@ Of 650 bugs, 615 are fixed and 35 are open.
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [Slow code between two jobs leaves the next one to a single machine](slow-code-between-jobs-leaves-the-next-to-one-machine.md) | broken promise | 3 | open |
+| [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
 | [`bw.census` without `output` saved when it was stopped, and then deleted what it had saved](census-in-python-deletes-what-it-has-saved.md) | lost data | 1 | fixed |

@@ -373,9 +373,19 @@ void JobSequence::check_run_of(int job) {
       dir_.path().string(), job));
 }
 
+// Empty if they are of a start that has been dropped, and so say nothing about this job's result.
+fs::path JobSequence::own_dependencies() const {
+  const JobDir first(first_.node->dir);
+  const JobDir store(job_ == 1 ? first.path() : first.later_job(job_));
+  try {
+    if (store.read().start < dir_.start()) return {};
+  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it is absent or damaged
+  }
+  return store.dependencies();
+}
+
 void JobSequence::check_dependencies(const detail::Plan& plan) {
-  const JobDir store(first_.node->dir);
-  const fs::path file = JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies();
+  const fs::path file = own_dependencies();
   if (!storage::status_of(file)) return;  // this machine took no part in it
   EarlierLaunch launch{file, resume_command(), resume_command(/*from_start=*/true),
                        [&] { return is_running() ? EarlierWork::running : EarlierWork::saved; }};
@@ -406,9 +416,7 @@ void JobSequence::check_shared_dependencies(const detail::Plan& plan) {
   wait_for_ledger([&] { return ledger.refresh(); }, stop);
   const std::optional<Record>& record = ledger.latest().record;
   if (!record || !record->is_done()) return;
-  const JobDir store(first_.node->dir);
-  EarlierLaunch launch{JobDir(job_ == 1 ? store.path() : store.later_job(job_)).dependencies(),
-                       resume_command(), resume_command(/*from_start=*/true),
+  EarlierLaunch launch{own_dependencies(), resume_command(), resume_command(/*from_start=*/true),
                        [&] { return is_running() ? EarlierWork::running : EarlierWork::saved; }};
   launch.is_wiped =
       record->view->find(first_.node->name) && !storage::status_of(launch.dependencies);
@@ -468,6 +476,7 @@ Handover JobSequence::handover_for(int job) const {
 
 // The program has not ended, so a leader leaves its role to the machines that are not stopping.
 void JobSequence::stop_if_asked() {
+  fail_if_dropped();
   if (StopSignals::count() == 0) return;
   cease_to_lead();
   const bool is_still_to_start = !dir_.has_begun() || (job_ == 0 && first_.from_start);
@@ -525,6 +534,7 @@ void JobSequence::on_published(bool is_here) {
 }
 
 RoleLease::Answer JobSequence::try_to_lead() {
+  fail_if_dropped();
   const RoleLease::Answer answer = lease_->try_take(clock_.now());
   if (answer != RoleLease::Answer::yes) return answer;
   keeper_ = {};

@@ -37,6 +37,7 @@ class JobSequence {
   Hash identify(const detail::Plan& plan, const RunOptions& options);
   Hash as_first(Hash fingerprint) const;  // the same again, for its launcher
   bool is_of_this_launch(int job) const;  // whether no earlier launch had begun it
+  void fail_if_dropped() const { dir_.fail_if_dropped(); }
   bool has_ended() const { return has_ended_; }
   [[noreturn]] void exit_as_the_leader_did() const;
 
@@ -69,6 +70,7 @@ class JobSequence {
   void run_job(Hash identity, const detail::RunTurn& run);
   // For a job whose result was saved by an earlier launch. See launcher/dependencies.hpp.
   void check_run_of(int job);
+  fs::path own_dependencies() const;
   void check_dependencies(const detail::Plan& plan);
   void tell_later_job(const Change& change) const;
   void check_shared_dependencies(const detail::Plan& plan);

@@ -31,11 +31,12 @@ int guard_signal() { return SIGRTMAX - 2; }
 }  // namespace
 
 LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
-                         std::unique_ptr<Relaunch> relaunch)
+                         const fs::path& next_start, std::unique_ptr<Relaunch> relaunch)
     : folder_(open(through_held(folder).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
       leases_(claims.parent_path()),
       claims_(claims),
       claim_(claim),
+      next_start_(next_start),
       process_(getpid()),
       own_lock_("WRITE " + std::to_string(process_) + " "),
       relaunch_(std::move(relaunch)) {
@@ -78,7 +79,8 @@ void LeaderGuard::arm(std::chrono::nanoseconds delay) const {
 // has it fire again.
 bool LeaderGuard::put_off() const {
   const bool is_replaced = has_successor();
-  arm(is_replaced && !has_waited_ ? std::chrono::nanoseconds(1) : Timeouts::role_stall_timeout / 2);
+  const bool must_fire = (is_replaced && !has_waited_) || is_dropped();
+  arm(must_fire ? std::chrono::nanoseconds(1) : Timeouts::role_stall_timeout / 2);
   return !is_replaced;
 }
 
@@ -94,6 +96,19 @@ bool LeaderGuard::has(const char* name) const {
   return faccessat(folder_.get(), name, F_OK, 0) == 0;
 }
 
+bool LeaderGuard::is_dropped() const {
+  const Fd starts(openat(folder_.get(), "../..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd next(openat(starts.get(), next_start_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return faccessat(next.get(), "begun", F_OK, 0) == 0;
+}
+
+void LeaderGuard::end_if_dropped() const {
+  if (!is_dropped()) return;
+  for (const std::string_view text : {std::string_view("blockwork: "), start_is_dropped})
+    std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  end(1, "\n");
+}
+
 // Each renewal of a lease replaces a file in that folder, which this opens too.
 std::int64_t LeaderGuard::last_sign_of_life() const {
   const Fd leases(openat(folder_.get(), leases_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -106,6 +121,7 @@ void LeaderGuard::on_signal(int /*signal*/) {
   const int saved_errno = errno;
   ++handlers_running;
   const LeaderGuard* const guard = present_guard;
+  if (guard != nullptr) guard->end_if_dropped();
   if (guard != nullptr && !guard->has_waited_ && guard->has_successor()) {
     guard->wait_for_successors();
   }
@@ -152,6 +168,7 @@ void LeaderGuard::wait_for_successors() const {
   std::int64_t sign = last_sign_of_life();
   for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
     if (present_guard != this) return;
+    end_if_dropped();
     if (has("ended")) follow_ending();
     if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) {
       if (!has_successor()) return;  // this machine has taken the role back

@@ -9,6 +9,7 @@
 // process if the program has ended. It also does so rather than wait with a file locked, since the
 // successor runs the same code and may need that lock. If the successor has failed meanwhile, the
 // lock may be why. The program cannot go on from where it was, so it is then started again.
+// The handler also ends the process if --from-start has begun a later start of the program.
 
 #include "base/fd.hpp"
 #include "launcher/relaunch.hpp"
@@ -20,10 +21,15 @@ namespace bw {
 // A process has one at a time.
 class LeaderGuard {
  public:
+  static constexpr std::string_view start_is_dropped =
+      "--from-start on another machine has dropped what this one was doing; to join the new start, "
+      "run `blockwork resume --from-start` here too";
+
   // `folder` is the job's in the SequenceDir, and `claims` how the names of the claims there begin.
-  // They end with a number, and this leader's is `claim`. `relaunch` may be null.
+  // They end with a number, and this leader's is `claim`. `next_start` is the name that the folder
+  // of the next start would have. `relaunch` may be null.
   LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
-              std::unique_ptr<Relaunch> relaunch);
+              const fs::path& next_start, std::unique_ptr<Relaunch> relaunch);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
@@ -37,6 +43,8 @@ class LeaderGuard {
   void arm(std::chrono::nanoseconds delay) const;
   bool has(const char* name) const;
   bool has_successor() const;
+  bool is_dropped() const;
+  void end_if_dropped() const;
   std::int64_t last_sign_of_life() const;
   bool holds_a_lock() const;
   void wait_for_successors() const;
@@ -46,6 +54,7 @@ class LeaderGuard {
   std::string leases_;  // these two are within it
   std::string claims_;
   std::atomic<std::size_t> claim_;
+  std::string next_start_;
   pid_t process_;
   std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
   std::unique_ptr<Relaunch> relaunch_;

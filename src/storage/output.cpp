@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <blockwork/detail/publisher_role.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
@@ -67,7 +68,7 @@ class TemporaryFile {
     const auto names = storage::names_in(absolute(folder_).parent_path());
     detail::publisher_role()->confirm();
     for (const std::string& name : names.value_or(std::vector<std::string>())) {
-      if (!name.starts_with(prefix_) || name == folder_.filename()) continue;
+      if (!is_of_a_predecessor(name)) continue;
       const Path other = folder_.parent_path() / name;
       const HeldFolder held = HeldFolder::temporary(other, ownership_);
       if (!held.is_own()) continue;
@@ -78,16 +79,22 @@ class TemporaryFile {
     }
   }
 
+  bool is_of_a_predecessor(const std::string& name) const {
+    if (name.starts_with(prefix_)) return name != folder_.filename();
+    return std::ranges::any_of(detail::publisher_role()->context.dropped_jobs,
+                               [&](const auto& job) { return name.starts_with(prefix_for(job)); });
+  }
+
   // It does not contain the name of `path`, which may already be as long as a name can be.
-  static std::string prefix_for(const Path& target) {
-    const std::string job = detail::publisher_role() ? detail::publisher_role()->context.job : "";
+  std::string prefix_for(const std::string& job) const {
     return fmt::format(".blockwork-{:016x}-",
-                       hash_of(to_bytes(job, target.filename().native())).low);
+                       hash_of(to_bytes(job, target_.filename().native())).low);
   }
 
   std::string path_;
   Path target_;
-  std::string prefix_ = prefix_for(target_);
+  std::string prefix_ =
+      prefix_for(detail::publisher_role() ? detail::publisher_role()->context.job : "");
   Path folder_ =
       target_.parent_path() / fmt::format("{}{:08x}.part", prefix_, std::random_device()());
   Ownership ownership_;

@@ -770,3 +770,65 @@ def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(
     assert "mine" not in xr.load_dataset(jobs.folder / name), "it died too early"
     assert jobs.resume(first).wait() == 0
     assert any("mine" in loaded(path) for path in jobs.folder.glob("displaced-*"))
+
+
+# The first job reads the setting. The second writes it in one of several ways, and the script's end does so too.
+TWO_STARTS = """
+import os, pathlib, signal, numpy as np, xarray as xr, blockwork as bw
+
+def stall(place):
+    if os.environ.get("STALL") == place:
+        os.symlink(str(os.getpid()), os.environ["DRAFT_STOP_AT_SYNC"])
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+job = bw.Job(blocks=2)
+job.load(lambda: int(pathlib.Path("setting").read_text()), rereadable=True)
+setting = job.merge(int, max)
+setting = job.run().get(setting)
+name = os.environ["OUTPUT"]
+if name.startswith("mean"):
+    bw.reduce(xr.DataArray([float(setting)], dims="x", name="cells"), "mean", output=name)
+else:
+    job = bw.Job({"x": 8}, blocks=2)
+    job.load(lambda block: np.full(block.shape, setting), rereadable=True)
+    if name:
+        job.write_field(name, cells=lambda own: own)
+    job.run(lambda result: stall("finish"))
+stall("end")
+pathlib.Path("told").write_text(str(setting))
+"""
+
+
+@pytest.mark.parametrize("name, place", [("out.nc", "draft"), ("out.zarr", "draft"), ("mean.nc", "draft"),
+                                         ("", "finish"), ("", "end")])
+def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, name, place):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(TWO_STARTS)
+    (folder / "setting").write_text("1")
+    poor_disk.setenv("OUTPUT", name)
+    poor_disk.setenv("STALL", place)
+    assert blockwork("secret", folder / "secret").returncode == 0
+    options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
+    nodes = {}
+    for node in "ab":  # whichever takes over stalls as well
+        poor_disk.setenv("DRAFT_STOP_AT_SYNC", str(folder / f"{node}-stalled"))
+        nodes[node] = jobs.spawn([BLOCKWORK, "node", "--name", node, "--store", node, *options.split(),
+                                  sys.executable, "analysis.py"], folder / node)
+    stalled = nodes.pop(wait_until(lambda: next((n for n in nodes if (folder / f"{n}-stalled").is_symlink()), None),
+                                   "a machine to stall"))
+    os.killpg(stalled.process.pid, signal.SIGSTOP)
+    [other] = nodes.values()
+    other.kill()
+    for variable in "STALL", "DRAFT_STOP_AT_SYNC":
+        poor_disk.delenv(variable)
+    (folder / "setting").write_text("2")
+    again = jobs.spawn([BLOCKWORK, "resume", "--from-start", other.dir], other.dir)
+    assert again.wait() == 0, again.stderr
+    os.killpg(stalled.process.pid, signal.SIGCONT)
+    status = stalled.wait()
+    assert not name or (xr.load_dataset(folder / name).cells == 2).all()
+    assert (folder / "told").read_text() == "2"
+    assert status == 1 and "blockwork resume" in stalled.stderr.splitlines()[-1], stalled.stderr
+    assert not list(folder.glob(".blockwork-*"))
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    assert joined.wait() == 0 and (folder / "told").read_text() == "2", joined.stderr

@@ -4,6 +4,7 @@
 
 #include <blockwork/errors.hpp>
 
+#include "base/attempt_name.hpp"
 #include "base/held_folder.hpp"
 #include "io/output/bucket_area.hpp"
 #include "io/output/folder_area.hpp"
@@ -54,6 +55,20 @@ void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
   const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start);
   if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
+}
+
+// The area is that of the job in `context_`, so each dropped job is put there in turn.
+void Destination::prepare(const OutputContext& context) {
+  context_ = context;
+  for (const std::string& job : context.dropped_jobs) {
+    BW_REQUIRE(job != context.job);
+    context_.job = job;
+    for (const std::string& attempt : area_->attempts()) {
+      if (is_writers_attempt(attempt)) area_->erase(area_->fence(attempt));
+    }
+    area_->leave(/*is_over=*/true);
+  }
+  context_.job = context.job;
 }
 
 Attributes Destination::with_provenance(Attributes attributes) const {

@@ -33,7 +33,7 @@ class Destination {
 
   // As those of Output.
   void check_for(const Provenance& provenance);
-  void prepare(const OutputContext& context) { context_ = context; }
+  void prepare(const OutputContext& context);  // fences the dropped jobs, or throws JobFailed
   void set_run(RunId run) { context_.run = run; }
   const Provenance& provenance() const { return provenance_; }
   const OutputContext& context() const { return context_; }
