@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 651 bugs, 616 are fixed and 35 are open.
+Of 651 bugs, 617 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -362,7 +362,6 @@ Of 651 bugs, 616 are fixed and 35 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [A machine that resumes late calls an output gone that another has written again and renamed](a-late-machine-calls-a-renamed-output-gone.md) | broken promise | 3 | open |
 | [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | open |
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
@@ -434,6 +433,7 @@ Of 651 bugs, 616 are fixed and 35 are open.
 | [On separate machines, a program could not be resumed once a finished job's input had been restored](a-finished-job-on-restored-input-strands-its-program.md) | lost data | 3 | fixed |
 | [A finished job waited for ever to hash an earlier output whose storage hung](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) | hang | 3 | fixed |
 | [A script hung for good if its leader stalled with a file locked](a-held-leader-keeps-its-lock-for-ever.md) | hang | 3 | fixed |
+| [A machine that resumes late calls an output gone that another has written again and renamed](a-late-machine-calls-a-renamed-output-gone.md) | broken promise | 3 | fixed |
 | [A machine that came late was refused if the `--jobs-dir` had been too full for a result](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md) | broken promise | 3 | fixed |
 | [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |

@@ -27,6 +27,9 @@ using Fate = SequenceDir::Fate;
 // If the program itself is what kills its leaders, it must not be tried on every machine in turn.
 constexpr std::size_t max_takeovers = 2;
 
+// Among a job's registers; see JobSequence::show_that_it_goes_on.
+const std::string sign_of_writer = "writer-goes-on";
+
 int exit_status = 0;  // of this process, once it is exiting
 
 // For as long as it lives, the launcher and the programs that it starts are told of another job.
@@ -162,11 +165,12 @@ void JobSequence::choose_start() {
 }
 
 JobSequence::~JobSequence() {
-  if (!is_leader_) return;
-  if (getpid() != process_) {  // a child that the program forked has no such thread to wait for
+  if (getpid() != process_) {  // a child that the program forked has no such threads to wait for
     std::construct_at(&keeper_);
+    std::construct_at(&going_on_);
     return;
   }
+  if (!is_leader_) return;
   cease_to_lead();  // or the guard could take this ending for a successor's
   try {
     exit_status == 0 ? dir_.clear(job_, Fate::failed) : dir_.set(job_, Fate::failed);
@@ -183,6 +187,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
   stop_if_asked();
+  going_on_ = {};  // no thread may run when the launcher forks
   if (plan == nullptr) identified_ = {};
   if (job_ == 0) refuse_a_second_program();
   if (job_ == 0 && dir_.has(1, Fate::continued)) check_run_of(1);  // the program may skip that job
@@ -245,8 +250,21 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   if (must_run && is_leader_) dir_.note_inodes(job_, inodes_of(outputs));
   const std::vector<int> numbers = remember_outputs(outputs, dir_.inodes(job_));
   for (std::size_t i = 0; i < numbers.size(); ++i) published_[numbers[i]] = {job_, outputs, i};
+  show_that_it_goes_on();
   has_failed_ = false;
   return saved;
+}
+
+// The program may rename an output that this machine has written again. Until the stopped job runs,
+// nothing else would tell a machine that comes later that the output has been seen to.
+void JobSequence::show_that_it_goes_on() {
+  if (written_again_.empty()) return;
+  std::vector<std::shared_ptr<Registers>> jobs;
+  for (const int job : written_again_) jobs.push_back(dir_.registers_of(job));
+  going_on_ = at_each_renewal([jobs] {
+    for (const auto& registers : jobs)
+      registers->overwrite(sign_of_writer, to_bytes(random_number()));
+  });
 }
 
 Hash JobSequence::identify(const detail::Plan& plan, const RunOptions& options) {
@@ -428,6 +446,7 @@ void JobSequence::check_shared_dependencies(const detail::Plan& plan) {
 
 void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
   Handover handover = handover_for(job_);
+  written_again_.clear();
   first_.from_start = false;  // it acts once, although the job may be launched twice
   handover.may_be_followed = dir_.has(job_, Fate::continued);
   const HandoverInForce in_force(handover, first_);
@@ -648,6 +667,7 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const SavedResult& save
   std::optional<std::size_t> known;
   std::optional<bool> is_holder;
   const std::optional<bool> saw = dir_.saw_outputs(job_, first_.node->name);
+  std::optional<Bytes> first_sign;
   for (Time busy_at = lease_clock();;) {
     while (lease.refresh(lease_clock()) == RoleLease::Answer::yes && lease.is_done()) {
     }
@@ -664,6 +684,9 @@ void JobSequence::see_to_outputs(const Outputs& outputs, const SavedResult& save
       }
       // This machine need not see the writer's disk.
       if (gone.empty() || (lease.is_done() && lease.entries().size() > *known)) return;
+      const std::optional<Bytes> sign = registers_->glance(sign_of_writer);
+      if (sign && first_sign && sign != first_sign) return;
+      if (!first_sign) first_sign = sign;
       if (!is_holder && is_running()) return;
       if (!is_holder) is_holder = holds_result();
       if (*is_holder && lease.try_take(lease_clock()) == RoleLease::Answer::yes) {
@@ -705,6 +728,8 @@ void JobSequence::write_again(RoleLease& lease, const Outputs& outputs,
     dir_.note_inodes(job_, inodes_of(outputs));
   }
   lease.try_finish(lease_clock(), {});
+  // After the latest job a leader shows that, and its signs must be the only ones there.
+  if (dir_.has(job_, Fate::continued)) written_again_.push_back(job_);
 }
 
 void JobSequence::note_written(const std::string& path) const {

@@ -93,6 +93,7 @@ class JobSequence {
   void wait_for_leader(Hash identity, bool has_run);
   void see_to_outputs(const Outputs& outputs, const SavedResult& saved, const detail::RunTurn& run);
   void write_again(RoleLease& lease, const Outputs& outputs, const detail::RunTurn& run);
+  void show_that_it_goes_on();
   bool adopt_own_file(const Outputs& outputs, std::size_t index, const Bytes& recorded);
   const Output* check_published(const Outputs& outputs, const SavedResult& saved);
   std::optional<std::vector<Bytes>> summaries_in_ledger(const Outputs& outputs,
@@ -118,6 +119,8 @@ class JobSequence {
   bool has_begun_first_job_ = false;
   bool has_failed_ = false;
   bool has_ended_ = false;
+  std::vector<int> written_again_;  // the jobs, since the last one that ran here
+  std::jthread going_on_;
 
   // The rest is about the present job.
   bool is_writing_again_ = false;  // an output that is gone, although the job is settled

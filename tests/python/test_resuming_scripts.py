@@ -2440,14 +2440,14 @@ def test_a_machine_knows_an_output_that_another_has_written_again_and_renamed(jo
 
 
 @pytest.mark.long
-@pytest.mark.known_issue("a-late-machine-calls-a-renamed-output-gone")
 def test_so_does_one_that_comes_only_after_the_rename(jobs):
     """As if they had died before the second job's first record: a slow read of a record counts as a sign of life."""
     holders = kill_after_a_rename(jobs)
     for folder in jobs.folder.glob("*/job-2"):
         shutil.rmtree(folder)
     (jobs.folder / "hold-reached").unlink(missing_ok=True)
+    (jobs.folder / "hold").touch()
     (jobs.folder / "stay").touch()
     wait_until_reached(jobs, jobs.spawn([BLOCKWORK, "resume", holders[0]], jobs.folder / holders[0]), "rename")
     other, = set("abc") - set(holders)
-    wait_until_reached(jobs, jobs.spawn([BLOCKWORK, "resume", other], jobs.folder / other))
+    wait_until_reached(jobs, jobs.spawn([BLOCKWORK, "resume", other, "--unchanged"], jobs.folder / other))
