@@ -9,9 +9,10 @@ But `resume --from-start` failed too, in the second job, with "the ledger has go
 
 **Cause.** Starts are counted in that directory, so the new one gets a number that the machines' stores have had already, and those are not taken for void.
 
-**Attempts.** None was built. To remove the later jobs' stores as the start begins would not be enough. A machine that comes late cannot tell the new start from the lost one of that number, and in etcd or a bucket the lost one's ledgers have the same keys.
+**Attempts.** That case is fixed. A machine now numbers the new start after the highest that its stores of later jobs have had, and marks those between as begun. The first job's store does not count, since it may have the number of a start that was refused.
+What is left is that a machine which reached no later job of the lost start is the first to be given the option. It uses the lost number again, and the others fail as before. To remove the later jobs' stores as the start begins would not be enough. A machine that comes late cannot tell the new start from the lost one of that number, and in etcd or a bucket the lost one's ledgers have the same keys.
 Left to try: let the machines agree on a name for each start, and put that into the later jobs' stores and ledger keys.
 
 **To avoid it.** Give `resume --from-start` once more.
 
-**Test.** `test_sweeps.py::test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one`, which is expected to fail.
+**Test.** `test_sweeps.py::test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one`, which is expected to fail. The one before it shows what is fixed.

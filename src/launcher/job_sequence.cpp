@@ -134,9 +134,15 @@ bool JobSequence::has_live_leader(int job) const {
 void JobSequence::choose_start() {
   const JobDir store(first_.node->dir);
   std::map<fs::path, int> starts;
+  // The shared directory may have been restored from a backup, and so have lost some starts. Their
+  // numbers must not be used again. Only a later job's store proves that its start had begun.
+  int last_begun = dir_.start();
   for (const fs::path& dir : jobs_in(store)) {
     try {
-      starts[dir] = JobDir(dir).read().start;
+      const JobFile file = JobDir(dir).read();
+      starts[dir] = file.start;
+      if (file.first_node && file.first_node->ledger.key == first_.node->ledger.key)
+        last_begun = std::max(last_begun, file.start);
     } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it holds no job
     }
   }
@@ -148,7 +154,7 @@ void JobSequence::choose_start() {
       say("--from-start is ignored here: other machines are running the program");
       dir_ = SequenceDir(dir_.path());  // they may just have begun the next start
     } else {
-      dir_.turn_to_next_start();
+      dir_ = SequenceDir(dir_.path(), last_begun + 1);
     }
   }
   first_.start = dir_.start();

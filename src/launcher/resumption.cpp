@@ -210,9 +210,8 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger) {
 // begun, so a record that was read while it had not is still of the earlier one. Returns false if
 // another machine has begun it.
 bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
-  SequenceDir sequence(job.file.node->jobs_dir);
-  if (sequence.start() >= job.file.start) return false;
-  sequence.turn_to_next_start();
+  if (SequenceDir(job.file.node->jobs_dir).start() >= job.file.start) return false;
+  const SequenceDir sequence(job.file.node->jobs_dir, job.file.start);
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) {
       throw BadInput(

@@ -59,9 +59,12 @@ bool SequenceDir::has_begun() const {
   return start_ == 0 || is_there(folder_of_start(start_) / "begun");
 }
 
+// Any starts that it passes over are marked last, so that nobody takes one for the latest.
 void SequenceDir::begin_start() const {
   make_folder(1);
   replace_file(folder_of_start(start_) / "begun", "", Durable::yes);
+  if (const SequenceDir before(path_, start_ - 1); SequenceDir(path_).start() < before.start())
+    before.begin_start();
 }
 
 void SequenceDir::fail_if_dropped() const {

@@ -57,15 +57,15 @@ def test_a_job_that_nodes_skip_unfinished_gives_its_commit_to_no_other(jobs):
     check_answers(jobs, [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder) for name in "ab"])
 
 
-@pytest.mark.known_issue("a-restored-jobs-dir-needs-from-start-twice")
-def test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one(jobs):
-    def from_start():
-        return [jobs.spawn([BLOCKWORK, "resume", name, "--from-start"], jobs.folder / name) for name in "ab"]
+def from_start(jobs, names="ab"):
+    return [jobs.spawn([BLOCKWORK, "resume", name, "--from-start"], jobs.folder / name) for name in names]
 
+
+def lose_a_start(jobs):
     for node in nodes_in_second_job(jobs, ""):
         node.kill()
     shutil.copytree(jobs.folder / "jobs", jobs.folder / "backup", symlinks=True)
-    for node in (nodes := from_start()):
+    for node in (nodes := from_start(jobs)):
         wait_until((jobs.folder / "jobs/job-2/ledger-1").exists, lambda: node.stderr)
         wait_until(lambda: re.search(r"done(.|\n)*committed \d\d", node.stderr), lambda: node.stderr)
     for node in nodes:
@@ -73,8 +73,22 @@ def test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one(jobs):
     shutil.rmtree(jobs.folder / "jobs")
     (jobs.folder / "backup").rename(jobs.folder / "jobs")
     (jobs.folder / "gate").touch()
-    nodes = from_start()
+
+
+def test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one(jobs):
+    lose_a_start(jobs)
+    nodes = from_start(jobs)
     assert [node.wait() for node in nodes] == [0, 0], nodes[0].stderr
+
+
+@pytest.mark.known_issue("a-restored-jobs-dir-needs-from-start-twice")
+def test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one(jobs):
+    lose_a_start(jobs)
+    shutil.rmtree(jobs.folder / "a/job-2")
+    nodes = from_start(jobs, "a")
+    wait_until((jobs.folder / "jobs/job-sequence/start-1/begun").exists, lambda: nodes[0].stderr)
+    nodes.append(jobs.spawn([BLOCKWORK, "resume", "b"], jobs.folder / "b"))
+    assert [node.wait() for node in nodes] == [0, 0], nodes[1].stderr
 
 
 def test_the_printed_command_can_be_pasted_whatever_the_directory_is_called(jobs):
