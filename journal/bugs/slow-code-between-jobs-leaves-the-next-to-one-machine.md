@@ -8,7 +8,10 @@ Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** The others begin that code only when the first machine has reached the next job, so they come later by as long as it takes. A coordinator waits 10 s for its members, or the failure timeout if that is longer.
 
-**Attempts.** None was built. A longer wait would only move the limit. What is left to try is for each machine to show, in the shared directory, that it is alive and catching up, and for the coordinator to wait while one is.
+**Attempts.** A longer wait would only move the limit. So it was built that each machine shows, in the shared directory, that it is alive and catching up, and that the next job waits while one is.
+After 22 s of sleep the second job then had both of two machines. But a script that takes a file lock between its jobs, and ends in 12 s today, was still waiting after 60 s: the first machine held the lock, and waited for the one that wanted it.
+A machine that is slow cannot be told from one that is blocked, and a hang is worse than a result with one copy, so it was taken out.
+Left to try: wait only for as long as the first machine took over that code. That would not help where the code is slow only on the others, as in the test.
 
 **To avoid it.** Give a `--failure-timeout` that is longer than that code takes, or move the code before the first job.
 
