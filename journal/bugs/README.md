@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 651 bugs, 617 are fixed and 34 are open.
+Of 652 bugs, 618 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -321,6 +321,7 @@ Of 651 bugs, 617 are fixed and 34 are open.
 | [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
 | [Under Slurm, a finished job's old result was given although its file was gone, or one node had refused it](slurm-gives-a-result-that-one-node-has-refused.md) | wrong answer | 2 | fixed |
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
+| [`--unchanged` also covered a second change to a program, a package or another machine's file](unchanged-covers-a-second-change-to-a-program-or-a-package.md) | wrong answer | 2 | fixed |
 | [`--unchanged` also covers a second change to the same file](unchanged-covers-a-second-change.md) | wrong answer | 2 | fixed |
 | [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [An unchanged job was refused for joblib's start time, or for the order of a set](what-decides-nothing-refuses-a-resume.md) | broken promise | 2 | fixed |

@@ -27,7 +27,8 @@ What is left:
 - A file that the script made in one launch and not in the next, since it may have been only for work that is skipped. A variable that a callback picks from a loop over the whole environment, which looks like a copy.
   What an installed package has read and cached before the job, since most of such caches describe the machine. We made each of the three count. That caught its change, but refused an unchanged job too, and was undone: one whose first launch alone had left a marker file,
   one that copied the environment for a program and was resumed in another `screen`, and one whose package had cached the allocation's count of cores.
-- A second change after `--unchanged`, to what [that does not note again](unchanged-covers-a-second-change.md): a file that was gone or in an earlier working directory, a program, a package that only callbacks import, or what only another machine had noted. No fix was tried for those.
+- A second change after `--unchanged`, in [the few cases that are not noted again](unchanged-covers-a-second-change-to-a-program-or-a-package.md): a removed file that comes back different before the job is done, or that only another machine had read;
+  and another machine's variable, on a machine that was not the one to waive its note.
 - A variable that a program reads, if the first launch had inherited it.
 - Whatever only a machine had noted that is absent from the resume. The others cannot tell whether it had noted anything. [The notes that are now shared after each commit](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) are compared only for a finished job.
   We compared them for a stopped one too, with a waiver by `--unchanged` that lasts for the run. That caught the change. But it refused an unchanged job whose callbacks read a file as they load, and update it just before a SIGTERM or a kill:
@@ -36,7 +37,7 @@ What is left:
 
 **To avoid it.** Declare such files and folders in `load(..., rereadable=)`, and pass such variables to `add_to_fingerprint`.
 
-**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` and `test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts`, `test_nor_the_return_of_a_file_that_was_removed`, and `test_resuming_scripts.py::test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent`, which are expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
+**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` and `test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts`, and `test_resuming_scripts.py::test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent`, which are expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
 `test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
 
 **Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.

@@ -10,7 +10,7 @@ So it was for a file that had appeared, a folder's listing, and a variable of th
 **Cause.** `--unchanged` dropped the notes that were no longer true, and left it to the callbacks to make new ones. In a job that is done, or past the step that reads the file, none does.
 
 **Fix.** The launcher notes those things as they are when the user vouches for them (`Dependencies.renew`).
-Not renewed, and so [open](resume-mixes-what-a-callback-looks-up.md) as before: the note on a file that was removed or lies in an earlier working directory, a program, a package that only callbacks import, and a note that only another machine holds.
+[A later fix](unchanged-covers-a-second-change-to-a-program-or-a-package.md) renews the note on a file that was removed or lies in an earlier working directory, a program, a package that only callbacks import, and a note that only another machine holds.
 
 **Test.** `test_resuming.py::test_nor_a_second_change_to_the_same_thing`.
 

@@ -234,6 +234,12 @@ def _place_of(package: str) -> str | None:
     return spec and (spec.origin if spec.has_location else next(iter(spec.submodule_search_locations or ()), None))
 
 
+def folder_of(package: str) -> str | None:
+    """That of the installed packages in which an import would find it."""
+    found = installed_package(_place_of(package) or "")
+    return found and found[0]
+
+
 @functools.cache
 def version_of(module: Any) -> str:
     """Of the installed package that has a module of this name; else empty. Blockwork counts anyway."""

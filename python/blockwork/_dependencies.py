@@ -13,6 +13,7 @@ import importlib.util
 import itertools
 import json
 import linecache
+import math
 import os
 import pathlib
 import re
@@ -61,7 +62,8 @@ _EVENTS_IN_A_FOLDER = {"os.rename", "os.remove", "os.mkdir", "os.link", "os.syml
 _EVENTS_OF_PROGRAMS = {"os.posix_spawn", "os.system", "subprocess.Popen"}
 _EVENTS_OF_NATIVE_CODE = {"ctypes.dlsym", *_EVENTS_OF_PROGRAMS}
 # Notes that say how to compare the others. Those that begin with "own" are not given to other machines.
-_REMARKS = {"scratch", "signal", "working directory", "written series", "own environment", "own first epoch"}
+_REMARKS = {"scratch", "signal", "working directory", "written series", "own environment", "own first epoch",
+            "own end"}
 _ANY_TEMPORARY_NAME = "<temporary>"  # not "#", which is the series of input that is named by its year, say
 _TESTS_OF_PRESENCE = {"exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"}
 
@@ -263,8 +265,23 @@ def _is_searched(folder: str) -> bool:
     return folder in map(os.path.abspath, ["", *sys.path])
 
 
-def _entry(kind: str, key: str, value: Any) -> tuple[str, str]:
+def _entry(kind: str, key: Any, value: Any) -> tuple[str, str]:
     return json.dumps([kind, key]), json.dumps(value)
+
+
+def _unwrapped(note: tuple[str, str]) -> tuple:
+    """Its kind, key and value, also if another machine has shared it."""
+    (kind, key), value = map(json.loads, note)
+    return (*key, value[1]) if kind == "shared" else (kind, key, value)
+
+
+def _has_returned_changed(path: str, vouched_ns: int, state: list, done_ns: float) -> bool:
+    """Of a file whose removal the user has vouched for. Until the job is done, a callback may make it again, on
+    another machine or in a worker that dies before it has noted that."""
+    with contextlib.suppress(OSError):
+        is_from_job = vouched_ns - 10**9 < os.stat(path).st_ctime_ns <= done_ns  # its time may be rounded down
+        return not is_from_job and not _is_same_file(path, *state)
+    return False
 
 
 def _is_touched_since(path: str, since_ns: int) -> bool:
@@ -422,7 +439,7 @@ class Dependencies:
     def find_change(self, earlier: Iterable[tuple[str, str]]) -> str:
         entries = _as_seen_here([(*json.loads(name), json.loads(value)) for name, value in earlier])
         for kind, key, _ in self._false_among(entries):
-            return ascii(key if kind == "value" else f"the {kind} {key}")[1:-1]
+            return ascii(key if kind == "value" else f"the {kind.removeprefix('own ')} {key}")[1:-1]
         return min({key for kind, key, _ in entries if kind == "value"} ^ self._values.keys(), default="")
 
     def _false_among(self, entries: list[tuple]) -> Iterator[tuple]:
@@ -433,6 +450,7 @@ class Dependencies:
         signals = {key for kind, key, _ in entries if kind == "signal"}  # they come and go while the job runs
         scratches = {key for kind, key, _ in entries if kind == "scratch"}
         left = {key for kind, key, _ in entries if kind == "working directory"} - {self._directory}
+        done_ns = max((value for kind, _, value in entries if kind == "own end"), default=math.inf)
         for kind, key, value in entries:
             if kind in ("folder", "pattern"):
                 listing, holds_output, is_recent = value
@@ -442,6 +460,8 @@ class Dependencies:
                     is_recent and not os.path.exists(folder))  # the script had made it in a temporary folder
             elif kind == "cached result of" and type(value) is list:
                 is_same = _is_like_folder(value, self._if_present[kind].get(key, value), written_in)
+            elif kind == "removed file":
+                is_same = not _has_returned_changed(key, *value, done_ns)
             elif kind == "environment":
                 exported, present = value
                 names = (set(exported) - self._environment.keys()) | (self._exports.keys() - set(present))
@@ -450,36 +470,74 @@ class Dependencies:
                     _listings.series_of(key) in made and (not value or os.path.dirname(key) in written_in))):
                 continue  # the value says whether its folder is an old one, which may be L2 beside the job's L3
             else:
-                place = self._in_this_launch(key, scratches) if kind in ("file", "entry") else key
+                place = self._in_this_launch(key, scratches) if kind in ("file", "vouched file", "entry") else key
                 is_same = kind in _REMARKS or key in written or (self._is_same(kind, place, value) and (
                     kind != "file" or all(_is_same_namesake(key, then, self._directory, value) for then in left)))
             if not is_same:
                 yield kind, key, value
 
     def renew(self, changed: Iterable[tuple[str, str]], kept: Iterable[tuple[str, str]]) -> dict[str, str]:
-        """The notes that take the place of those for whose change the user has vouched."""
-        remarks = [note for note in kept if json.loads(note[0])[0] in {"written", *_REMARKS}]
-        renewed = []
-
-        def false_among(notes: Iterable[tuple[str, str]]) -> Iterator[tuple]:
-            """All in one pass, since there may be a note and a remark for each block."""
-            return self._false_among([(*json.loads(name), json.loads(value)) for name, value in [*remarks, *notes]])
-
-        for kind, key, value in false_among(changed):  # the others are about the job's own output, or a signal
+        """The notes that take the place of those for whose change the user has vouched. Another machine's note is
+        followed by one to be shared, but for a variable, of which each machine may have its own value."""
+        remarks = [entry for entry in map(_unwrapped, kept) if entry[0] in {"written", *_REMARKS}]
+        scratches = {key for kind, key, _ in remarks if kind == "scratch"}
+        left = {key for kind, key, _ in remarks if kind == "working directory"} - {self._directory}
+        changed, renewed = list(changed), []
+        for kind, key, value in self._false_among([*remarks, *map(_unwrapped, changed)]):  # not output, or a signal
             with contextlib.suppress(OSError):
-                if kind == "environment variable":
-                    renewed.append(_entry(kind, key, _hash_of(self._environment.get(key))))
-                elif kind in ("folder", "pattern"):
-                    now = _listings.describe(f"{key}/*" if kind == "folder" else key, self._began_ns)
-                    listing = {series: [names, series in value[0] and value[0][series][1]]  # as old as it was
-                               for series, (names, _) in now.items()}
-                    renewed.append(_entry(kind, key, [listing, *value[1:]]))
-                elif kind in ("file", "absent file") and os.path.isfile(key):
-                    about, may_go = os.stat(key), kind == "file" and value[4]
-                    is_recent = about.st_ctime_ns > self._began_ns
-                    renewed.append(_entry("file", key, _state_of_file(key, about, is_recent, may_go, 0)))
-        false = {one[:2] for one in false_among(renewed)}  # a namesake in a new working directory may differ
-        return {name: value for name, value in renewed if tuple(json.loads(name)) not in false}
+                if kind in ("file", "absent file", "vouched file", "removed file"):
+                    renewed += self._renew_file(kind, key, value, self._in_this_launch(key, scratches), left)
+                else:
+                    renewed += self._renew(kind, key, value)
+        false = {entry[:2] for entry in self._false_among([*remarks, *renewed])}
+        renewed = [entry for entry in renewed if entry[:2] not in false]
+        if any(json.loads(name)[0] == "shared" for name, _ in changed):
+            renewed = [(f"own {kind}", key, value) if kind == "environment variable" else
+                       ("shared", [kind, key], [self.launched_ns, value]) for kind, key, value in renewed]
+        return dict(_entry(*entry) for entry in renewed)
+
+    def _renew(self, kind: str, key: str, value: Any) -> Iterator[tuple]:
+        if kind.endswith("environment variable"):
+            yield kind, key, _hash_of(self._environment.get(key))
+        elif kind in ("folder", "pattern"):
+            now = _listings.describe(f"{key}/*" if kind == "folder" else key, self._began_ns)
+            listing = {series: [names, series in value[0] and value[0][series][1]]  # as old as it was
+                       for series, (names, _) in now.items()}
+            yield kind, key, [listing, *value[1:]]
+        elif kind == "program" and (path := self._program_named(key)):
+            yield kind, key, [path, *self._state_now(path, may_go=False)]
+        elif kind == "package" and key not in self._packages:
+            folder = value[0] if _code.version_in(value[0], key) else _code.folder_of(key) or value[0]
+            yield _unwrapped(self._entry_of_package(folder, key))
+        elif kind == "temporary file":
+            variable, rest, _ = value
+            place = self._temporary[variable]
+            yield kind, key, [variable, rest, _contents_without(place, place + rest)]
+        elif kind == "exported variable" and type(value) is list:
+            yield "environment", "of programs", [sorted(self._exports), sorted(self._environment)]
+
+    def _renew_file(self, kind: str, path: str, value: Any, place: str, left: set[str]) -> Iterator[tuple]:
+        """`left` has the earlier working directories. A "vouched file" is not compared with its namesakes."""
+        state = None if kind == "absent file" else value[1] if kind == "removed file" else value
+        if is_there := os.path.isfile(place):
+            state = self._state_now(place, may_go=bool(state and state[4]))
+        if state is None:
+            return
+        namesakes = {self._directory + path.removeprefix(then) for then in left if path.startswith(f"{then}/")
+                     and not (is_there and _is_same_namesake(path, then, self._directory, state))}
+        for namesake in filter(os.path.isfile, namesakes):
+            yield "file", namesake, self._state_now(namesake, may_go=True)
+        if not is_there:
+            yield "removed file", path, [self.launched_ns, state]
+        else:
+            yield "vouched file" if namesakes else "file", path, state
+
+    def _state_now(self, path: str, may_go: bool, about: os.stat_result | None = None) -> list:
+        about = about or os.stat(path)
+        state = _state_of_file(path, about, about.st_ctime_ns > self._began_ns, may_go, self._spare_hashed_bytes)
+        if _MAX_HASHED_BYTES < about.st_size <= self._spare_hashed_bytes:
+            self._spare_hashed_bytes -= about.st_size
+        return state
 
     def _in_this_launch(self, path: str, scratches: Iterable[str]) -> str:
         """A batch system gives each launch its own TMPDIR, and removes the last one."""
@@ -500,7 +558,7 @@ class Dependencies:
         if kind == "program":
             found = self._program_named(key)
             return found in (None, value[0]) or _is_same_file(found, *value[1:])
-        if kind == "environment variable":
+        if kind.endswith("environment variable"):
             return _hash_of(self._environment.get(key)) == value
         if kind == "absent file":
             return not os.path.exists(key)
@@ -511,7 +569,7 @@ class Dependencies:
             with contextlib.suppress(KeyError, OSError):  # it was only for work that this launch has skipped
                 return _contents_without(self._temporary[variable], self._temporary[variable] + rest) == checksum
             return True
-        return _is_same_file(key, *value) if kind == "file" else self._values.get(key) == value
+        return _is_same_file(key, *value) if kind in ("file", "vouched file") else self._values.get(key) == value
 
     def _program_named(self, name: str) -> str | None:
         """A cluster's `module load` leaves the old version where it was, and changes PATH."""
@@ -758,10 +816,7 @@ class Dependencies:
         if kind == "entry" and not may_go:
             _engine.note_dependency(*_entry(kind, path, self._is_in_old_folder(path)))
         elif kind == "file" and stat.S_ISREG(about.st_mode):
-            state = _state_of_file(path, about, about.st_ctime_ns > self._began_ns, may_go, self._spare_hashed_bytes)
-            if _MAX_HASHED_BYTES < about.st_size <= self._spare_hashed_bytes:
-                self._spare_hashed_bytes -= about.st_size
-            self._note_file(path, state)
+            self._note_file(path, state := self._state_now(path, may_go, about))
             if about.st_mode & stat.S_IXUSR:
                 self._note_program(os.path.basename(path), os.path.realpath(path), state)
 

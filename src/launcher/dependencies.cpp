@@ -26,6 +26,7 @@ constexpr std::string_view library_prefix = "the library ";
 // These are in the form that python/blockwork/_dependencies.py reads.
 constexpr std::string_view own_prefix = R"(["own )";
 constexpr std::string_view first_epoch_name = R"(["own first epoch", ""])";
+constexpr std::string_view end_name = R"(["own end", ""])";
 
 std::vector<Dependency> dependencies_at_start(const detail::Plan& plan) {
   std::vector<Dependency> all;
@@ -95,15 +96,19 @@ std::vector<Dependency> still_true(const detail::Plan& plan, std::span<const Dep
 }
 
 // The user's word covers one change. No callback may look that thing up again, so it is noted here.
+std::vector<Dependency> renewed(const detail::Plan& plan, const std::vector<Dependency>& changed,
+                                std::vector<Dependency> kept) {
+  std::erase_if(kept, is_library);
+  return plan.dependencies->renew(changed, kept);
+}
+
 std::vector<Dependency> vouched_for(const detail::Plan& plan, std::vector<Dependency> earlier,
                                     const std::vector<Dependency>& present) {
   std::vector<Dependency> notes = still_true(plan, earlier, present);
   const std::set<Dependency> kept(notes.begin(), notes.end());
   std::erase_if(earlier,
                 [&](const Dependency& one) { return is_library(one) || kept.contains(one); });
-  std::vector<Dependency> context = notes;
-  std::erase_if(context, is_library);
-  std::ranges::move(plan.dependencies->renew(earlier, context), std::back_inserter(notes));
+  std::ranges::move(renewed(plan, earlier, notes), std::back_inserter(notes));
   return notes;
 }
 
@@ -268,6 +273,13 @@ void check_dependencies_after_from_start(PreparedJob& job, const std::optional<R
                                       [&](const Change& change) { report_change(job, change); }});
 }
 
+void note_end_of_callbacks(const PreparedJob& job) {
+  if (!job.setup.plan.dependencies) return;
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  const Dependency note{std::string(end_name), std::to_string(now.count())};
+  DependencyFile(job.dir.dependencies()).append({&note, 1});
+}
+
 void share_dependencies(const PreparedJob& job, const Record& done,
                         std::chrono::system_clock::time_point launched_at) {
   const detail::Plan& plan = job.setup.plan;
@@ -330,7 +342,13 @@ void check_shared_dependencies(const detail::Plan& plan, const EarlierLaunch& la
     const std::vector<Dependency> true_ones = still_true(plan, *notes, own);
     const std::set<Dependency> kept(true_ones.begin(), true_ones.end());
     std::erase_if(*notes, [&](const Dependency& one) { return kept.contains(one); });
-    return wait_for_ledger([&] { return shared.waive(*notes); }, stop);
+    own.insert(own.end(), true_ones.begin(), true_ones.end());
+    std::vector<Dependency> for_all;
+    std::vector<Dependency> for_host;
+    for (Dependency& one : renewed(plan, *notes, std::move(own)))
+      (one.name.starts_with(own_prefix) ? for_host : for_all).push_back(std::move(one));
+    if (!for_host.empty()) DependencyFile(launch.dependencies).append(for_host);
+    return wait_for_ledger([&] { return shared.waive(*notes, for_all); }, stop);
   }
   // A program that is running has taken the result already, and may itself have changed the file.
   if (launch.find_work() != EarlierWork::running) refuse_change(launch, changed);

@@ -43,6 +43,9 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch);
 // read_earlier_launches().
 void check_dependencies_after_from_start(PreparedJob& job, const std::optional<Record>& record);
 
+// For a job that has just become done. A file that appears from now on is not from its callbacks.
+void note_end_of_callbacks(const PreparedJob& job);
+
 // For a job on separate machines that is done. See launcher/shared_notes.hpp. `launched_at` is from
 // before this launch had compared or read any of the files.
 void share_dependencies(const PreparedJob& job, const Record& done,

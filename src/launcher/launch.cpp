@@ -103,6 +103,7 @@ std::optional<Result> run_once(PreparedJob& job, const RunOptions& options, cons
     if (job.file.node) object_to_input(job);
     throw;
   }
+  if (!is_known_done && ledger.latest().record->is_done()) note_end_of_callbacks(job);
   if (job.file.node && ledger.latest().record->is_done())
     share_dependencies(job, *ledger.latest().record, launched_at);
   if (job.file.node) machines.write_profile();  // now: Slurm ends us once another has delivered

@@ -12,6 +12,7 @@ namespace bw {
 namespace {
 
 constexpr std::string_view waiver = "waived";
+constexpr std::string_view renewal = "renewed";
 
 struct Part {
   Epoch epoch;  // in which it was shared
@@ -81,6 +82,7 @@ std::optional<SharedNotes::Notes> SharedNotes::read(std::optional<Epoch> first_e
       parts = read_chain(interim_chain_of(member), *first_epoch, notes);
     if (!parts) return std::nullopt;
   }
+  if (!read_chain(last_chain_of(renewal), epoch_, notes)) return std::nullopt;
   Notes waived;
   if (!read_chain(last_chain_of(waiver), epoch_, waived)) return std::nullopt;
   const std::set<detail::Dependency> dropped(waived.begin(), waived.end());
@@ -88,9 +90,11 @@ std::optional<SharedNotes::Notes> SharedNotes::read(std::optional<Epoch> first_e
   return notes;
 }
 
-bool SharedNotes::waive(const Notes& notes) {
-  std::size_t known_parts = 0;
-  return append(last_chain_of(waiver), notes, known_parts);
+bool SharedNotes::waive(const Notes& notes, const Notes& renewed) {
+  std::size_t known_renewals = 0;
+  std::size_t known_waivers = 0;
+  return (renewed.empty() || append(last_chain_of(renewal), renewed, known_renewals)) &&
+         append(last_chain_of(waiver), notes, known_waivers);
 }
 
 // A job that is computed again keeps its run, but ends in another epoch.

@@ -38,8 +38,9 @@ class SharedNotes {
   // Throws BadInput if they are of another secret.
   std::optional<Notes> read(std::optional<Epoch> first_epoch);
 
-  // The user has said that their change does not matter. False if the ledger does not answer.
-  bool waive(const Notes& notes);
+  // The user has said that their change does not matter, and `renewed` take their place. False if
+  // the ledger does not answer.
+  bool waive(const Notes& notes, const Notes& renewed);
 
  private:
   std::string last_chain_of(std::string_view owner) const;

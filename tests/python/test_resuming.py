@@ -282,14 +282,73 @@ def test_what_is_noted_again_is_not_compared_with_each_output(tmp_path, monkeypa
     assert 0 < steps_for(40) <= 4 * steps_for(10)
 
 
-@pytest.mark.known_issue("resume-mixes-what-a-callback-looks-up")
 def test_nor_the_return_of_a_file_that_was_removed(tmp_path):
     job = Stopped(tmp_path, "value = lambda: float(open('a').read())", {"a": "1"})
     job.answer()
     (tmp_path / "a").unlink()
     job.answer("--unchanged")
-    job.write({"a": "2"})
-    job.refusal()
+    assert job.answer() == 11
+    follows_its_input(job, {"a": "1"}, {"a": "2"}, "/a has changed")
+
+
+def test_but_a_callback_may_make_it_again_and_die(tmp_path):
+    job = Stopped(tmp_path, """
+def value():
+    if not os.path.exists("cache"):
+        os.system("echo 1.0 > cache")
+        os._exit(1)
+    return float(open("cache").read())
+""", {"cache": "1"})
+    (tmp_path / "cache").unlink()
+    job.resume("--unchanged")
+    assert job.answer() == job.answer() == 11
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_nor_a_second_change_in_a_new_working_directory(tmp_path, is_moved):
+    (tmp_path / "job").mkdir(mode=0o700)
+    for run in "12":
+        (tmp_path / run).mkdir()
+        (tmp_path / run / "go").symlink_to("../go")
+        (tmp_path / run / "job").symlink_to("../job")
+    job = Stopped(tmp_path, "os.chdir(str(setting))\nvalue = lambda: float(open('gain.txt').read())",
+                  {"1/gain.txt": "1", "2/gain.txt": "1.0"}, is_old=is_moved)
+    job.answer()
+    job.write(setting(2))
+    if is_moved:
+        shutil.rmtree(tmp_path / "1")
+    assert job.answer("--unchanged") == job.answer() == 11
+    for name, text in [("2/gain.txt", "1.0")] + [("1/gain.txt", "1")] * (not is_moved):
+        follows_its_input(job, {name: text}, {name: "2"}, f"{name} has changed")
+
+
+@pytest.mark.parametrize("definitions, files_for", [
+    (importing("physics = importlib.import_module('physics')"), package), (None, setting)],
+    ids=["a late package", "a temporary file"])
+def test_nor_to_a_late_package_or_a_temporary_file(tmp_path, definitions, files_for):
+    job = Stopped(tmp_path, definitions or UNSEEN["a temporary file"], files_for(1))
+    job.answer()
+    job.write(files_for(1.0))
+    assert job.answer("--unchanged") == job.answer() == 11
+    follows_its_input(job, files_for(1.0), files_for(2), "has changed")
+
+
+def test_nor_a_third_version_of_a_program(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(os.popen('gain').read())", **build_gain(tmp_path / "first", 1))
+    job.answer()
+    job.environment |= build_gain(tmp_path / "second", 1.0)
+    assert job.answer("--unchanged") == job.answer() == 11
+    job.environment |= build_gain(tmp_path / "third", 2)
+    assert "the program gain has changed" in job.refusal()
+
+
+def test_nor_a_second_variable_that_the_script_exports_for_a_program(tmp_path):
+    job = Stopped(tmp_path, "for name in ['NOTE', 'GAIN'][:setting - 1]: os.environ[name] = '2'\n"
+                            "value = lambda: float(os.popen('printenv GAIN || echo 1').read())")
+    job.answer()
+    job.write(setting(2))
+    assert job.answer("--unchanged") == job.answer() == 11
+    follows_its_input(job, setting(2), setting(3), "the exported variable GAIN")
 
 
 def test_what_the_job_itself_writes_is_no_change(tmp_path):

@@ -2003,6 +2003,31 @@ def test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_va
     assert printed(jobs, ["resume", machine_that_has_not_read(jobs, "SHARE_1")]) == "2\n"
 
 
+def test_the_users_word_does_not_cover_a_second_change_to_what_another_machine_had_read(jobs):
+    assert [node.wait() for node in start_on_shares(jobs, "print(total)", "--ledger ledger")] == [0, 0]
+    name = machine_that_has_not_read(jobs, "shares/1")
+    for text in "01", "001":
+        (jobs.folder / "shares/1").write_text(text)
+        assert_refused_alone(jobs, "shares/1")
+        for options in ["--unchanged"], []:
+            assert printed(jobs, ["resume", name, *options]) == "2\n"
+
+
+def test_nor_to_a_variable_although_each_machine_may_vouch_for_its_own_value(jobs, monkeypatch):
+    write(jobs, SUM_OF_SHARES.replace('int(pathlib.Path(f"shares/{block.id}").read_text())',
+                                      'block.id or len(os.environ["DISK"])') + "print(total)")
+    monkeypatch.setenv("DISK", "0")
+    assert [node.wait() for node in start_nodes(jobs, "--ledger ledger")] == [0, 0]
+    other = machine_that_has_not_read(jobs, "DISK")
+    for options in ["--unchanged"], []:
+        for name in "ab":
+            monkeypatch.setenv("DISK", name)
+            assert printed(jobs, ["resume", name, *options]) == "2\n"
+    monkeypatch.setenv("DISK", "22")
+    node = jobs.spawn([BLOCKWORK, "resume", other], jobs.folder / other)
+    assert node.wait() == 2 and "the environment variable DISK has changed" in node.stderr, node.stderr
+
+
 def test_a_variable_of_which_each_machine_has_its_own_value_is_no_change(jobs, monkeypatch):
     write(jobs, SUM_OF_SHARES.replace('int(pathlib.Path(f"shares/{block.id}").read_text())',
                                       'block.id or len(os.environ["DISK"])') + "print(total)")
