@@ -52,6 +52,10 @@ _SESSION_VARIABLES = re.compile(
     r"MPLCONFIGDIR|JOB_NAME|KRB5\w+|_", re.I)
 # What a script or a cluster of Dask exports about one launch. A callback's own reading of one still counts.
 _EXPORTED_MEANS = re.compile(r"\w+_(PID|NUM_WORKERS|TEMPORARY_DIRECTORY)|\w*API_KEY|MALLOC_\w+")
+# What shells, and the runtimes that are linked into programs, read for themselves.
+_VARIABLES_OF_RUNTIMES = re.compile(
+    r"(GFORTRAN|FORT?|GOMP|HYDRA|PRTE|OPAL|FI|PSM2?|PALS|ALPS|SRUN|SBATCH|_?JAVA|JDK|GIT|BASH)_\w+|"
+    r"SHLVL|PPID|STY|WINDOW(ID)?|TMUX_PANE|TERMCAP")
 _WRAPPERS = {"os", "collections", "collections.abc", "_collections_abc", "configparser", "posixpath", "genericpath",
              "pathlib", "pathlib._abc", "pathlib._local", "string"}
 _EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir",
@@ -230,6 +234,13 @@ def _lines_that_wait(file: str) -> set[int]:
 
 def _is_waiting(frame: Any) -> bool:
     return frame.f_lineno in _lines_that_wait(frame.f_code.co_filename)
+
+
+def _variables_in_command(command: str) -> set[str]:
+    """Those that a shell would take from its environment, but not the `$NF` of `awk '{print $NF}'`."""
+    code = re.sub(r"""("(?:\\.|[^"\\])*")|\\.|'[^']*'""", lambda found: found[1] or "", command)
+    assigned = re.findall(r"(?:\b(?:for|read(?: -r)?) +(\w+)|\b(\w+)=(?![\"']?\$\{?\2\b))", code)
+    return set(re.findall(r"(?<!\\)\$\{?([A-Za-z_]\w*)", code)) - set(itertools.chain(*assigned))
 
 
 def _absolute(path: Any, folder: int | None) -> str:
@@ -431,7 +442,10 @@ class Dependencies:
         return {name: _hash_of(value) for name, value in self._environment.items()
                 if f"{name}={value}" not in inherited and self._counts(name) and not _EXPORTED_MEANS.fullmatch(name)
                 and not _SESSION_VARIABLES.fullmatch(name) and not _PLACEMENT_VARIABLES.fullmatch(name)
-                and not f"{value}/".startswith(f"{self._scratch}/") and not _code.installed_package(value)}
+                and not self._is_place_of_launch(value)}
+
+    def _is_place_of_launch(self, value: str) -> bool:
+        return f"{value}/".startswith(f"{self._scratch}/") or bool(_code.installed_package(value))
 
     def _entry_of_package(self, folder: str, name: str) -> tuple[str, str]:
         return _entry("package", name, [folder, _code.version_in(folder, name), _code.edits_in(folder, name)])
@@ -586,6 +600,8 @@ class Dependencies:
                 self.read_open_log()
                 if event in _EVENTS_OF_PROGRAMS:  # to a program it also matters whether a variable is set
                     self._note_once("environment", "of programs", [sorted(self._exports), sorted(self._environment)])
+                    with contextlib.suppress(OSError, ValueError, TypeError):
+                        self._on_program(event, arguments, sys._getframe(1))
 
         listed: dict[str, str] = {}  # a loop over the environment gets these very objects, which tells it from a use
 
@@ -646,6 +662,9 @@ class Dependencies:
 
     def read_open_log(self) -> None:
         for use, path, target in self._open_log.take() if self._open_log else ():
+            if use == "v":
+                self._on_variable_of_program(path, target[1:] if target else None)
+                continue
             with contextlib.suppress(OSError, ValueError):
                 if target and not _is_there(path):  # a link in a folder that was made for one run of a program
                     path = target
@@ -704,8 +723,37 @@ class Dependencies:
         is_setting = _is_analysts(frame) or (
             _code.installed_package(frame.f_code.co_filename) and not _SESSION_VARIABLES.fullmatch(name)
             and module.partition(".")[0] not in (*_code.PACKAGES_OF_MEANS, __package__))
-        if is_setting and self._is_new("environment variable", name) and not _PLACEMENT_VARIABLES.fullmatch(name):
+        if is_setting:
+            self._note_variable(name)
+
+    def _note_variable(self, name: str) -> None:
+        if self._is_new("environment variable", name) and not _PLACEMENT_VARIABLES.fullmatch(name):
             _engine.note_dependency(*_entry("environment variable", name, _hash_of(self._environment.get(name))))
+
+    def _on_variable_of_program(self, name: str, value: str | None) -> None:
+        """Only if the program has it from this launch, and not from the callback."""
+        if value == self._environment.get(name) and not (
+                _SESSION_VARIABLES.fullmatch(name) or _EXPORTED_MEANS.fullmatch(name)
+                or _VARIABLES_OF_RUNTIMES.fullmatch(name) or self._is_place_of_launch(value or "")):
+            self._note_variable(name)
+
+    def _on_program(self, event: str, arguments: tuple, frame: Any) -> None:
+        """A static program cannot report itself, and a shell reads its variables by no call."""
+        if event == "os.system":
+            arguments = "/bin/sh", ["sh", "-c", arguments[0]], None, None
+        elif event == "os.posix_spawn":
+            arguments = *arguments[:2], None, arguments[2]
+        program, words, folder, given = arguments
+        environment = os.environ if given is None else given
+        if "/" in (program := os.fsdecode(program)):
+            program = os.path.join(os.fsdecode(folder or ""), program)
+        if found := shutil.which(program, path=os.pathsep.join(os.get_exec_path(given))):
+            self._on_read("file", os.path.realpath(found))
+        while frame.f_back and frame.f_globals.get("__name__") in ("os", "subprocess", OpenLog.__module__):
+            frame = frame.f_back
+        if _is_analysts(frame) and os.path.basename(program) in ("sh", "bash") and len(words) > 2 and words[1] == "-c":
+            for name in _variables_in_command(os.fsdecode(words[2])):
+                self._on_variable_of_program(name, environment.get(name))
 
     def _on_event(self, event: str, arguments: tuple) -> None:
         given = arguments[event in ("import", "os.rename", "os.link", "os.symlink")]

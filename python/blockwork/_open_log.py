@@ -59,7 +59,8 @@ class OpenLog:
 
     def take(self) -> Iterator[tuple[str, str, str]]:
         """The new entries: "r" for reading, "w" for writing or "e" for either; the path; and where that led, if it
-        was read by way of a link."""
+        was read by way of a link. Or "v" for a variable that a program has read; its name; and "=" with its value, if
+        it had one."""
         if os.getpid() != self._owner:
             return
         self.watch_new_libraries()
@@ -68,7 +69,7 @@ class OpenLog:
             self._fallocate(self._file, _FREE_PAGES, ctypes.c_int64(0), ctypes.c_int64(self._bytes_taken))
             for entry in dict.fromkeys(entries.split(b"\0")):
                 path, _, target = os.fsdecode(entry[1:]).partition("\x01")
-                yield chr(entry[0]), os.path.abspath(path), target
+                yield (use := chr(entry[0])), path if use == "v" else os.path.abspath(path), target
 
 
 def _set_variables(values: Mapping[str, str | None]) -> None:

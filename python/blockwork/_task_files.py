@@ -151,7 +151,8 @@ class _ScriptsOpenLog:
             if self._users and not OpenLog.is_in_use:
                 self._log = OpenLog()
             for use, path, target in self._log.take() if self._log else ():
-                note(target if target and not os.path.exists(path) else path, is_written=use != "r")
+                if use != "v":
+                    note(target if target and not os.path.exists(path) else path, is_written=use != "r")
 
 
 _scripts_open_log = _ScriptsOpenLog()

@@ -14,6 +14,7 @@
 #include <cerrno>
 #include <climits>
 #include <cstdarg>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -23,12 +24,23 @@ namespace bw::open_log {
 namespace {
 
 // The first byte of an entry. An absolute path and a zero follow. If the file was read by way of a
-// link, a byte of 1 and its real path come before the zero.
-enum class Use : char { read = 'r', write = 'w', either = 'e' };
+// link, a byte of 1 and its real path come before the zero. For a variable of the environment there
+// are its name and, if it is set, a byte of 1, an equals sign and its value.
+enum class Use : char { read = 'r', write = 'w', either = 'e', variable = 'v' };
 
 // A call may come before this library's constructors have run, so there are no strings here.
 char log_path[64];
 char log_name[64];
+
+// The code whose reading of a variable counts. Libraries read many that describe the machine.
+struct Code {
+  std::uintptr_t begin = 0;
+  std::uintptr_t end = 0;
+};
+Code programs_code;
+Code fortran_runtime;  // which reads them for a program
+
+decltype(execve)* real_execve;  // a child of vfork must not look it up
 
 // The name is checked since mpirun takes the environment to hosts where the path is another file.
 void append(const char* entry, std::size_t bytes) {
@@ -83,6 +95,44 @@ void note(Use use, int folder, const char* path, int file = -1) {
   errno = error;
 }
 
+// A program may ask in its inner loop, so the last few entries are not repeated.
+void note_variable(const char* name, const char* value) {
+  static std::uint64_t recent[64];
+  const int error = errno;
+  char entry[PATH_MAX];
+  const int bytes =
+      std::snprintf(entry, sizeof entry, "%c%s%s%s", static_cast<char>(Use::variable), name,
+                    value != nullptr ? "\1=" : "", value != nullptr ? value : "");
+  if (bytes > 0 && bytes < PATH_MAX) {
+    std::uint64_t hash = 0;
+    for (const char letter : std::span(entry, bytes)) hash = hash * 1'000'003 + letter;
+    if (__atomic_exchange_n(&recent[hash % std::size(recent)], hash, __ATOMIC_RELAXED) != hash)
+      append(entry, bytes + 1);
+  }
+  errno = error;
+}
+
+bool is_in(const Code& code, const void* address) {
+  return reinterpret_cast<std::uintptr_t>(address) - code.begin < code.end - code.begin;
+}
+
+Code code_of(const dl_phdr_info& object) {
+  Code code{UINTPTR_MAX, 0};
+  for (const auto& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD) continue;
+    if (code.end == 0) code.begin = object.dlpi_addr + segment.p_vaddr;
+    code.end = object.dlpi_addr + segment.p_vaddr + segment.p_memsz;
+  }
+  return code;
+}
+
+bool is_of_system(const char* program) {
+  for (const char* folder : {"/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/", "/usr/libexec/"}) {
+    if (std::strncmp(program, folder, std::strlen(folder)) == 0) return true;
+  }
+  return describes_machine(program);
+}
+
 template <class Function>
 Function* real(const char* name) {
   for (Hook& hook : hooks()) {
@@ -122,15 +172,20 @@ __attribute__((constructor)) void start() {
   const int error = errno;
   use_log(std::getenv("BLOCKWORK_OPEN_LOG"));
   for (Hook& hook : hooks()) hook.real = dlsym(RTLD_NEXT, hook.name);
+  real_execve = reinterpret_cast<decltype(execve)*>(dlsym(RTLD_NEXT, "execve"));
   char program[PATH_MAX] = {};
   if (programs_symbol("blockwork_redirect_opens") != nullptr &&  // it was preloaded
       readlink("/proc/self/exe", program, sizeof program - 1) > 0) {
     note(Use::read, AT_FDCWD, program);
-    const auto note_each = [](dl_phdr_info* library, std::size_t, void*) {
+    const auto note_each = [](dl_phdr_info* library, std::size_t, void* path) {
       note_library(library->dlpi_name);
+      if (is_of_system(static_cast<const char*>(path))) return 0;
+      if (programs_code.end == 0) programs_code = code_of(*library);  // it comes first
+      if (std::strstr(library->dlpi_name, "/libgfortran") != nullptr)
+        fortran_runtime = code_of(*library);
       return 0;
     };
-    dl_iterate_phdr(note_each, nullptr);
+    dl_iterate_phdr(note_each, program);
   }
   dlerror();
   errno = error;
@@ -177,6 +232,31 @@ BW_HOOK_OPENAT(openat64, __openat64_2)
 std::FILE* fopen(const char* path, const char* mode) { return open_stream("fopen", path, mode); }
 std::FILE* fopen64(const char* path, const char* mode) {
   return open_stream("fopen64", path, mode);
+}
+
+// It does not ask the loader for the real one, since an allocator calls it as that starts.
+char* getenv(const char* name) noexcept {
+  const std::size_t length = std::strlen(name);
+  char* value = nullptr;
+  for (char** entry = environ; entry != nullptr && *entry != nullptr && length > 0; ++entry) {
+    if (std::strncmp(*entry, name, length) != 0 || (*entry)[length] != '=') continue;
+    value = *entry + length + 1;
+    break;
+  }
+  const void* caller = __builtin_return_address(0);
+  if (log_path[0] != 0 && (is_in(programs_code, caller) || is_in(fortran_runtime, caller)))
+    note_variable(name, value);
+  return value;
+}
+
+// A shell starts programs by this. A static one cannot report itself.
+int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
+  if (char program[PATH_MAX];
+      access(path, X_OK) == 0 && realpath(path, program) != nullptr && !is_of_system(program)) {
+    note(Use::read, AT_FDCWD, program);
+  }
+  if (real_execve != nullptr) return real_execve(path, arguments, environment);
+  return static_cast<int>(syscall(SYS_execve, path, arguments, environment));
 }
 
 int rename(const char* from, const char* to) noexcept {

@@ -935,6 +935,45 @@ def test_but_not_one_that_the_first_launch_had_inherited_already(tmp_path):
     assert job.answer() == 11
 
 
+def compile_model(folder, body, *options):
+    subprocess.run(["cc", "-o", "model", *options, "-xc", "-"], cwd=folder, text=True, check=True,
+                   input=f"#include <stdio.h>\n#include <stdlib.h>\nint main() {{ {body}; }}")
+
+
+@pytest.mark.parametrize("command", ["./model", "echo ${GAIN:-1}", 'GAIN=${GAIN:-1}; echo "$GAIN"'])
+@pytest.mark.parametrize("first", [{"GAIN": "1"}, {}], ids=["set", "unset"])
+def test_an_inherited_variable_that_a_program_or_a_command_reads_counts(tmp_path, command, first):
+    compile_model(tmp_path, 'puts(getenv("GAIN") ? getenv("GAIN") : "1")')
+    job = Stopped(tmp_path, f"value = lambda: float(os.popen({command!r}).read())", **first)
+    job.environment = {"GAIN": "2"}
+    assert "the environment variable GAIN has changed" in job.refusal()
+    job.environment = first
+    assert job.answer() == 11
+
+
+def test_but_not_one_that_the_callback_sets_or_that_describes_the_launch(tmp_path):
+    def launch(number):
+        names = "DAY", "NF", "TERM", "STY", "SLURM_JOB_ID", "TZ", "UNREAD", "GFORTRAN_STDOUT_UNIT"
+        return dict.fromkeys(names, str(number)) | {"TMPDIR": str(tmp_path), "WORK": f"{tmp_path}/{number}"}
+
+    compile_model(tmp_path, "puts(getenv(\"DAY\")); return !(%s)" % " && ".join(
+        f'getenv("{name}")' for name in ("TERM", "STY", "SLURM_JOB_ID", "WORK", "GFORTRAN_STDOUT_UNIT")))
+    command = "date > /dev/null; for DAY in 1; do DAY=$DAY ./model; done | awk '{print $NF}'"
+    job = Stopped(tmp_path, f"value = lambda: float(os.popen({command!r}).read())", **launch(5))
+    job.environment = launch(6)
+    assert job.answer() == 11
+
+
+@pytest.mark.parametrize("options", ["", ", shell=True"], ids=["directly", "by a shell"])
+def test_a_static_program_counts(tmp_path, options):
+    compile_model(tmp_path, 'puts("1")', "-static")
+    job = Stopped(tmp_path, f"import subprocess\nvalue = lambda: float(subprocess.check_output('./model'{options}))")
+    compile_model(tmp_path, 'puts("2")', "-static")
+    assert "/model has changed" in job.refusal()
+    compile_model(tmp_path, 'puts("1")', "-static")
+    assert job.answer() == 11
+
+
 @pytest.mark.parametrize("definitions", [
     "import functools, tempfile\nfolder = functools.cache(lambda: tempfile.mkdtemp(dir='.'))\nfolder()\n"
     "value = lambda: bool(folder())",
