@@ -474,8 +474,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             dependencies = Dependencies(digest.unshared, digest.uncompared, rereadable.paths(), digest.imported,
-                                        self._left_out, _settings.digests(self._left_out), digest.temporary,
-                                        digest.cached_results())
+                                        self._left_out, _settings.digests(self._left_out, reachable),
+                                        digest.temporary, digest.cached_results())
             self._has_tasks = any(map(_task_files.may_open_files, [*inputs, *self._loaded, *reachable]))
             if self._has_tasks or self.grid._input.may_be_filled():
                 self._check_task_files_in_last_step(dependencies, run_options.check)

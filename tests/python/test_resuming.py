@@ -953,11 +953,11 @@ def test_an_inherited_variable_that_a_program_or_a_command_reads_counts(tmp_path
 
 def test_but_not_one_that_the_callback_sets_or_that_describes_the_launch(tmp_path):
     def launch(number):
-        names = "DAY", "NF", "TERM", "STY", "SLURM_JOB_ID", "TZ", "UNREAD", "GFORTRAN_STDOUT_UNIT"
+        names = "DAY", "NF", "TERM", "STY", "SLURM_JOB_ID", "TZ", "UNREAD", "GFORTRAN_SHOW_LOCUS"
         return dict.fromkeys(names, str(number)) | {"TMPDIR": str(tmp_path), "WORK": f"{tmp_path}/{number}"}
 
     compile_model(tmp_path, "puts(getenv(\"DAY\")); return !(%s)" % " && ".join(
-        f'getenv("{name}")' for name in ("TERM", "STY", "SLURM_JOB_ID", "WORK", "GFORTRAN_STDOUT_UNIT")))
+        f'getenv("{name}")' for name in ("TERM", "STY", "SLURM_JOB_ID", "WORK", "GFORTRAN_SHOW_LOCUS")))
     command = "date > /dev/null; for DAY in 1; do DAY=$DAY ./model; done | awk '{print $NF}'"
     job = Stopped(tmp_path, f"value = lambda: float(os.popen({command!r}).read())", **launch(5))
     job.environment = launch(6)
@@ -1108,13 +1108,61 @@ def test_a_setting_that_a_package_passes_on_counts(tmp_path):
     job.refusal()
 
 
-@pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
 def test_a_setting_that_a_package_keeps_in_an_object_counts(tmp_path):
     source = "class Options:\n    def set(self, n): self.n = n\noptions = Options()\ngain = lambda: options.n"
     files = package(1) | {"site-packages/physics/__init__.py": source}
     job = Stopped(tmp_path, "import physics\nphysics.options.set(setting)\nvalue = lambda: physics.gain()", files)
     job.write(setting(2))
     job.refusal()
+
+
+OPTIONS = """
+import time
+SCALE = 1
+class Options:
+    shared = 1
+    def __init__(self): self.n, self.table, self.log = 1, {"u": 1}, ""
+    def __setitem__(self, name, value): self.table[name] = value
+    def __getitem__(self, name): return self.table[name]
+    def configure(self, n): self._keep(float(n))
+    def _keep(self, n): self.n, self.since = n, None
+    def set_log(self, path):
+        self.log = path
+        self.began = time.time()
+    @classmethod
+    def set_shared(cls, n): cls.shared = n
+options = Options()
+def set_scale(scale):
+    global SCALE
+    old, SCALE = SCALE, scale
+    return old
+def init(place):
+    global PLACE
+    PLACE = place
+    return options
+def gain(): return SCALE * options.n * options["u"] * Options.shared + 0 * options.began
+"""
+
+
+@pytest.mark.parametrize("statement", [
+    "physics.options.configure(setting)", "physics.options['u'] = setting", "physics.Options.set_shared(setting)",
+    "old = physics.set_scale(setting)"])
+def test_so_does_one_from_any_setter_but_not_what_the_callbacks_cannot_reach(tmp_path, statement):
+    files = package(1) | {"site-packages/physics/__init__.py": OPTIONS}
+    job = Stopped(tmp_path, "import physics\nphysics.options.set_log(f'{os.getpid()}.log')\n"
+                            f"handle = physics.init(os.getpid())\n{statement}\nvalue = lambda: physics.gain()", files)
+    follows_its_input(job, setting(1), setting(2), "the setting physics.")
+
+
+def test_a_packages_level_of_logging_and_its_number_of_threads_are_no_settings(tmp_path):
+    job = Stopped(tmp_path, """
+import zarr, zarr.core.sync
+zarr.config.update({"threading": {"max_workers": setting}})
+zarr.core.sync.logger.setLevel(20 + setting)
+value = lambda: float(zarr.ones(1)[0])
+""")
+    job.write(setting(2))
+    assert job.answer() == 11
 
 
 @pytest.mark.known_issue("resume-misses-a-setting-inside-a-package")
