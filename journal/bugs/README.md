@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 652 bugs, 618 are fixed and 34 are open.
+Of 655 bugs, 621 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -312,8 +312,11 @@ Of 652 bugs, 618 are fixed and 34 are open.
 | [A resume missed a change to a database that a callback opened by a URI](resume-misses-a-database-that-is-opened-by-a-uri.md) | wrong answer | 2 | fixed |
 | [A resume missed an edit to a module that only a library calls](resume-misses-a-module-that-only-a-library-calls.md) | wrong answer | 2 | fixed |
 | [A resume missed a package's new table, or an edit to an installed file](resume-misses-a-packages-table-or-an-edit-in-place.md) | wrong answer | 2 | fixed |
+| [A resume missed a setting that a package keeps in an object, or whose setter gives a result](resume-misses-a-setting-in-a-packages-object.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |
+| [A resume missed a rebuilt static program, and another version of a library that a callback loads](resume-misses-a-static-program-or-a-late-library.md) | wrong answer | 2 | fixed |
 | [A resume missed a value in a future, a store, a ufunc or a package's decorator](resume-misses-a-value-in-a-future-a-store-or-a-ufunc.md) | wrong answer | 2 | fixed |
+| [A resume missed an inherited variable that a program or a shell command reads](resume-misses-a-variable-that-a-program-reads.md) | wrong answer | 2 | fixed |
 | [A resume missed a variable that only one launch had exported](resume-misses-a-variable-that-only-one-launch-exports.md) | wrong answer | 2 | fixed |
 | [A resume missed another version of a library or a program on the search path](resume-misses-another-version-on-the-search-path.md) | wrong answer | 2 | fixed |
 | [A resume missed what the script had left in a cache or in the environment](resume-misses-what-a-script-has-cached-or-exported.md) | wrong answer | 2 | fixed |

@@ -11,14 +11,17 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 **Attempts.** Most of it is fixed. Python keeps no record of who has assigned to a global, but the analyst's source shows it. `_settings.py` finds what that source assigns to or updates in a package, such as `physics.GAIN` or `physics.TABLE["u"]`,
 and the globals into which a function that it calls as a statement puts its arguments, as `physics.set_gain(2)` does. Those that hold a number, a text, an array or a plain table are dependencies of the job.
 An argument is followed through three further calls that are statements too. Over 12,798 public functions of installed packages, that added 16 globals, 12 of them of f2py.
-A setting that goes into an object of the package's own class, or by a call whose result is used, or is given by `setattr` under a computed name, is not found. For the last, we tried counting all of the module's plain globals:
+[Methods, and calls whose result is used](resume-misses-a-setting-in-a-packages-object.md), are followed too if they are named like setters. For other names they are not, since those mostly fill caches.
+Nor is a setting found that goes into a table that also describes the machine, that a class's constructor stores, or that is given by `setattr` under a computed name. For the last, we tried counting all of the module's plain globals:
 a table of start times then had the unchanged job refused. Dask and matplotlib keep such things beside their settings too.
 Nor is a setting found that a compiled library keeps. Its variables lie among pointers, as [a closure's](resume-mixes-two-values-captured-in-cpp.md) do: we hashed the writable pages of a library with one variable, and two launches with the same setting gave two hashes.
+Then we counted the numbers that the script passes to a library's setters. That caught `library.set_gain(setting)`, but refused an unchanged job that calls `library.set_owner(pid)`, and was undone: nothing shows whether compiled callbacks read such a number.
 Values cannot decide it: a start time and a seed both differ between launches, and callbacks read both.
+Two fixes are left to try: following constructors, and reading back the variables of an f2py module that the script assigns to. The second would have the flaw of the setters. For the rest we know of none.
 
 **To avoid it.** Pass such a setting to `add_to_fingerprint`, or take it from the command line. A package that was installed with `pip install -e` counts as your own code.
 
-**Test.** `test_resuming.py::test_a_setting_that_a_package_keeps_in_an_object_counts` and `test_a_setting_that_a_compiled_library_keeps_counts`, which are expected to fail; for what is fixed, `test_a_setting_that_a_package_passes_on_counts`, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
+**Test.** `test_resuming.py::test_a_setting_that_a_compiled_library_keeps_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_a_package_passes_on_counts`, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
 
 **Review.** A tester gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
 

@@ -13,6 +13,9 @@ merge's value made of it. A resume runs them again, and is refused if they give 
 A merge's `combine` and a scan's `receive` are tried too, with the sampled value, both when the sample is taken and on a resume; but not after steps that read the job's input. It cannot see a value that makes no difference to the sampled
 blocks, or that only an exchange, a condition or an output uses. Steps that overwrite a file or talk to a server are passed over. States above 4 MB are sampled only in the first round, from re-readable input, and those above 64 MB not at all.
 No sample can show that two functions are equal: `x > limit` gives the same for two limits on every block that lies outside them. Nor can a closure's bytes, since one that captures by reference holds only an address.
+We sampled conditions too. That caught a changed limit of a loop, but refused an unchanged job whose loop runs until a time of day, and was undone. A condition may look at a clock or a file, and a trial cannot tell that from another captured value.
+`--unchanged` drops the samples untried, so that there is a way past callbacks that upset a trial. So a second change is missed in the steps that do not run again.
+Fixes that are left to try: sampling exchanges and outputs, and trying the old samples anew after `--unchanged`. Neither was built. They would narrow this bug, and no fix can close it.
 
 **To avoid it.** Pass every setting that does not come from the command line to `add_to_fingerprint`.
 

@@ -411,6 +411,7 @@ class Dependencies:
         self._made_by_tempfile: set[str] = set()
         self._named_by_analyst: set[str] = set()  # of the files in hidden folders
         self._hard_linked: set[str] = set()
+        self._libraries_asked_for: set[str] = set()  # by their bare names
         self._spare_hashed_bytes = _MAX_HASHED_BYTES_OF_COPIES if _node.shared_name() else 0
         self._seen: set[tuple[str, str]] = set()
         # Callbacks reach more code than the fingerprint's walk meets, by way of libraries.
@@ -518,7 +519,7 @@ class Dependencies:
             listing = {series: [names, series in value[0] and value[0][series][1]]  # as old as it was
                        for series, (names, _) in now.items()}
             yield kind, key, [listing, *value[1:]]
-        elif kind == "program" and (path := self._program_named(key)):
+        elif kind in ("program", "library") and (path := self._found_by_search(kind, key)):
             yield kind, key, [path, *self._state_now(path, may_go=False)]
         elif kind == "package" and key not in self._packages:
             folder = value[0] if _code.version_in(value[0], key) else _code.folder_of(key) or value[0]
@@ -569,8 +570,8 @@ class Dependencies:
             return _hash_of(self._environment[key]) == value
         if kind in self._if_present:
             return self._if_present[kind].get(key, value) == value
-        if kind == "program":
-            found = self._program_named(key)
+        if kind in ("program", "library"):
+            found = self._found_by_search(kind, key)
             return found in (None, value[0]) or _is_same_file(found, *value[1:])
         if kind.endswith("environment variable"):
             return _hash_of(self._environment.get(key)) == value
@@ -585,9 +586,10 @@ class Dependencies:
             return True
         return _is_same_file(key, *value) if kind in ("file", "vouched file") else self._values.get(key) == value
 
-    def _program_named(self, name: str) -> str | None:
-        """A cluster's `module load` leaves the old version where it was, and changes PATH."""
-        found = shutil.which(name, path=self._environment.get("PATH"))
+    def _found_by_search(self, kind: str, name: str) -> str | None:
+        """A cluster's `module load` leaves the old version where it was, and changes PATH or LD_LIBRARY_PATH."""
+        found = shutil.which(name, path=self._environment.get("PATH")) if kind == "program" else shutil.which(
+            name, os.R_OK, self._environment.get("LD_LIBRARY_PATH", ""))
         return found and os.path.realpath(found)
 
     def start_worker(self) -> None:
@@ -761,6 +763,8 @@ class Dependencies:
             given = "."
         if not isinstance(given, (str, bytes, os.PathLike)):  # such as a descriptor
             return
+        if event == "ctypes.dlopen" and "/" not in os.fsdecode(given):
+            self._libraries_asked_for.add(os.fsdecode(given))
         if event == "sqlite3.connect" and os.fsdecode(given).startswith("file:"):
             given = urllib.parse.unquote(urllib.parse.urlsplit(os.fsdecode(given)).path) or ":memory:"
         frame, folder = sys._getframe(2), arguments[-1] if event in _EVENTS_IN_A_FOLDER else None
@@ -867,10 +871,13 @@ class Dependencies:
             self._note_file(path, state := self._state_now(path, may_go, about))
             if about.st_mode & stat.S_IXUSR:
                 self._note_program(os.path.basename(path), os.path.realpath(path), state)
+            if (name := os.path.basename(path)) in self._libraries_asked_for and (
+                    self._found_by_search("library", name) == os.path.realpath(path)):
+                self._note_once("library", name, [os.path.realpath(path), *state])
 
     def _note_program(self, name: str, path: str, state: list) -> None:
         """If PATH leads to it. This interpreter is started by its full path, also from a shell where PATH does not."""
-        if self._program_named(name) == path != os.path.realpath(sys.executable):
+        if self._found_by_search("program", name) == path != os.path.realpath(sys.executable):
             self._note_once("program", name, [path, *state])
 
     def _is_from_script(self, changed_ns: int) -> bool:

@@ -771,6 +771,15 @@ def test_a_library_that_a_callback_loads_by_its_name_counts(tmp_path):
     assert job.answer() == 11
 
 
+def test_so_does_another_version_of_it_on_the_search_path(tmp_path):
+    job = Stopped(tmp_path, "import ctypes\nvalue = lambda: ctypes.CDLL('libgain.so').gain()",
+                  **build_gain(tmp_path / "first", 1))
+    job.environment |= build_gain(tmp_path / "second", 2)
+    assert "the library libgain.so has changed" in job.refusal()
+    job.environment |= build_gain(tmp_path / "copy", 1)
+    assert job.answer() == 11
+
+
 def test_a_library_that_the_script_compiles_in_a_new_folder_counts_by_its_code(tmp_path):
     def source(gain):
         return {"gain.c": f"int n = {gain}; int gain() {{ return n; }}"}
