@@ -52,10 +52,10 @@ _SESSION_VARIABLES = re.compile(
     r"MPLCONFIGDIR|JOB_NAME|KRB5\w+|_", re.I)
 # What a script or a cluster of Dask exports about one launch. A callback's own reading of one still counts.
 _EXPORTED_MEANS = re.compile(r"\w+_(PID|NUM_WORKERS|TEMPORARY_DIRECTORY)|\w*API_KEY|MALLOC_\w+")
-# What shells, and the runtimes that are linked into programs, read for themselves.
+# What shells, and the runtimes that are linked into programs, read for themselves; and a node's scratch folder.
 _VARIABLES_OF_RUNTIMES = re.compile(
     r"(GFORTRAN|FORT?|GOMP|HYDRA|PRTE|OPAL|FI|PSM2?|PALS|ALPS|SRUN|SBATCH|_?JAVA|JDK|GIT|BASH)_\w+|"
-    r"SHLVL|PPID|STY|WINDOW(ID)?|TMUX_PANE|TERMCAP")
+    r"SHLVL|PPID|STY|WINDOW(ID)?|TMUX_PANE|TERMCAP|(\w+_)?(\w*SCRATCH|TMP|JOBFS|WORK_?DIR)(_?DIR|_\w+)?")
 _WRAPPERS = {"os", "collections", "collections.abc", "_collections_abc", "configparser", "posixpath", "genericpath",
              "pathlib", "pathlib._abc", "pathlib._local", "string"}
 _EVENTS = {"open", "import", "ctypes.dlopen", "os.listdir", "os.scandir", "os.rename", "os.remove", "os.mkdir",

@@ -962,12 +962,12 @@ def test_an_inherited_variable_that_a_program_or_a_command_reads_counts(tmp_path
 
 def test_but_not_one_that_the_callback_sets_or_that_describes_the_launch(tmp_path):
     def launch(number):
-        names = "DAY", "NF", "TERM", "STY", "SLURM_JOB_ID", "TZ", "UNREAD", "GFORTRAN_SHOW_LOCUS"
+        names = "DAY", "NF", "TERM", "STY", "SLURM_JOB_ID", "TZ", "LOCAL_SCRATCH", "GFORTRAN_SHOW_LOCUS"
         return dict.fromkeys(names, str(number)) | {"TMPDIR": str(tmp_path), "WORK": f"{tmp_path}/{number}"}
 
     compile_model(tmp_path, "puts(getenv(\"DAY\")); return !(%s)" % " && ".join(
         f'getenv("{name}")' for name in ("TERM", "STY", "SLURM_JOB_ID", "WORK", "GFORTRAN_SHOW_LOCUS")))
-    command = "date > /dev/null; for DAY in 1; do DAY=$DAY ./model; done | awk '{print $NF}'"
+    command = "date > /dev/null; : $LOCAL_SCRATCH; for DAY in 1; do DAY=$DAY ./model; done | awk '{print $NF}'"
     job = Stopped(tmp_path, f"value = lambda: float(os.popen({command!r}).read())", **launch(5))
     job.environment = launch(6)
     assert job.answer() == 11
