@@ -772,11 +772,13 @@ def test_a_library_that_a_callback_loads_by_its_name_counts(tmp_path):
 
 
 def test_so_does_another_version_of_it_on_the_search_path(tmp_path):
-    job = Stopped(tmp_path, "import ctypes\nvalue = lambda: ctypes.CDLL('libgain.so').gain()",
-                  **build_gain(tmp_path / "first", 1))
-    job.environment |= build_gain(tmp_path / "second", 2)
+    def version(name, gain):
+        return {"LD_LIBRARY_PATH": build_gain(tmp_path / name, gain)["LD_LIBRARY_PATH"]}
+
+    job = Stopped(tmp_path, "import ctypes\nvalue = lambda: ctypes.CDLL('libgain.so').gain()", **version("first", 1))
+    job.environment = version("second", 2)
     assert "the library libgain.so has changed" in job.refusal()
-    job.environment |= build_gain(tmp_path / "copy", 1)
+    job.environment = version("copy", 1)
     assert job.answer() == 11
 
 
