@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 655 bugs, 621 are fixed and 34 are open.
+Of 657 bugs, 623 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -169,6 +169,7 @@ Of 655 bugs, 621 are fixed and 34 are open.
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A Zarr array could change unseen if another host filled a part of it](an-array-that-another-host-fills-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |
 | [With an untested version of xarray, a job lost the masks of Dask's chunks](an-untested-xarray-drops-the-mask-of-dask.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
@@ -181,6 +182,7 @@ Of 655 bugs, 621 are fixed and 34 are open.
 | [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
+| [New, linked and open files beneath a declared path could change unseen](new-linked-and-open-files-of-a-declared-path-are-not-watched.md) | wrong answer | 3 | fixed |
 | [A part of a replaced forecast gets its old dates if they all lie within the new range](old-dates-within-a-new-stores-range-pass.md) | wrong answer | 3 | fixed |
 | [One 503 failed a call on what xarray had opened](one-503-fails-a-call-on-xarray-input.md) | broken promise | 3 | fixed |
 | [One level of a Dataset had its records taken for levels](one-level-of-a-dataset-takes-records-for-depth.md) | wrong answer | 3 | fixed |

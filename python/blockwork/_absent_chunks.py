@@ -37,16 +37,16 @@ def chunks_under(paths: Iterable[str], without: Container[str]) -> dict[str, set
     """The files of each Zarr array in or at these paths, by the real path of its folder."""
     arrays: dict[str, set[str]] = {}
     for path in paths:
-        for folder, inner, files in _walk(path):
+        for folder, inner, files in walk(path):
             if {"zarr.json", ".zarray"}.intersection(files) and _is_array(pathlib.Path(folder)):
                 inner.clear()
                 if folder not in without:
                     arrays[os.path.realpath(folder)] = {os.path.join(below, name)[len(folder) + 1:]
-                                                        for below, _, names in _walk(folder) for name in names}
+                                                        for below, _, names in walk(folder) for name in names}
     return arrays
 
 
-def _walk(top: str) -> Iterable[tuple[str, list[str], list[str]]]:
+def walk(top: str) -> Iterable[tuple[str, list[str], list[str]]]:
     """Follows links, but not in a circle."""
     for folder, inner, files in os.walk(top, followlinks=True):
         if os.path.islink(folder) and folder != top and any(

@@ -68,8 +68,9 @@ def start_worker(read_only: Mapping[str, Mapping[str, int | None]], writable: Co
             async def write(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
                 path = normalised(store.root / key)
                 if folder := _array_with(path, writable) or _array_with(path, read_only):
-                    # With new metadata, the array may have been emptied or made anew.
-                    files.note_filled(folder, folder if os.path.basename(path) in DOCUMENTS else path)
+                    is_made_anew = os.path.basename(path) in DOCUMENTS and not any(
+                        os.path.exists(os.path.join(os.path.dirname(path), name)) for name in ("zarr.json", ".zarray"))
+                    files.note_placed(folder if is_made_anew else path)
                 return await plain(store, key, *arguments, **keywords)
 
             return write

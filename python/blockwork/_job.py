@@ -478,7 +478,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                                         digest.temporary, digest.cached_results())
             self._has_tasks = any(map(_task_files.may_open_files, [*inputs, *self._loaded, *reachable]))
             if self._has_tasks or self.grid._input.may_be_filled():
-                self._check_task_files_in_last_step(dependencies, run_options.check)
+                self._check_task_files_in_last_step(dependencies)
             if dependencies.uncompared:
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
                      "--unchanged. If it does not bear on the answer, name it in job.leave_out_of_fingerprint")
@@ -542,26 +542,31 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             self._plan.close_when(self._plan.open_when(is_changed))
         self._remote = remote
 
-    def _check_task_files_in_last_step(self, dependencies: Dependencies, is_check: bool) -> None:
-        """Each host knows only what its own workers have opened. An error on one alone would be blamed on that
-        machine, and its blocks given to another. So all learn of a change before any raises it."""
-        def has_read(state: Any, lent: Any) -> list[tuple[int, str]]:
-            """Gives the folders that this worker has written to, since another host may only read them."""
-            self._changed_task_file = None
-            return files.filled_among(self._may_be_filled)
+    def _check_task_files_in_last_step(self, dependencies: Dependencies) -> None:
+        """Each host knows only what its own workers have opened and written. So each names the files that it has seen
+        change, and each strikes out those that it wrote. An error on one alone would be blamed on that machine, and
+        its blocks given to another. So all learn of a change before any raises it."""
+        def has_read(state: Any, lent: Any) -> int:
+            self._changed_task_files = None
+            return 0
 
-        def look(state: Any, lent: Any) -> str:
-            filled = all_have_read._value(self.grid, lent, False)
-            if self._changed_task_file is None:  # once in each worker
-                files.learn_filled(filled)
-                self._changed_task_file = files.find_change(self._may_be_input)
-            return self._changed_task_file
+        def look(state: Any, lent: Any) -> tuple[str, ...]:
+            all_have_read._value(self.grid, lent, False)
+            if self._changed_task_files is None:  # once in each worker
+                self._changed_task_files = files.find_changes(self._may_be_input)
+            return self._changed_task_files
+
+        def strike_out(state: Any, lent: Any) -> tuple[str, ...]:
+            return files.not_written(suspected._value(self.grid, lent, False))
 
         def learn(state: Any, lent: Any) -> str:
-            if path := found._value(self.grid, lent, False):
+            if path := min(found._value(self.grid, lent, False)[:1], default=""):
                 files.note_changed(path)
-                self._changed_task_file = path
+                self._changed_task_files = (path,)
             return path
+
+        def joining(join: Callable) -> Callable:
+            return lambda a, b: a if a is b or a == b else tuple(sorted(join(set(a), b)))
 
         def refuse(lent: Any) -> bool:
             _task_files.refuse_if_changed(PlanContext(self.grid, lent).get(known))
@@ -571,13 +576,12 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         if not self._checks_task_files:  # a job may be run again
             self._checks_task_files = True
             self._plan.name_steps("check input")
-            all_have_read, found, known = (
+            all_have_read, suspected, found, known = (
                 Merged(self.grid, self._plan.merge(value_of, combine, _merging.hints(())))
-                for value_of, combine in ((has_read, lambda a, b: sorted({*a, *b})), (look, max), (learn, max)))
+                for value_of, combine in ((has_read, max), (look, joining(set.union)),
+                                          (strike_out, joining(set.intersection)), (learn, max)))
             self._plan.close_when(self._plan.open_when(refuse))
-        self._may_be_input, self._changed_task_file = dependencies.may_be_input, None
-        # A check compares each block's value between placements. It runs on one host, whose workers share a log.
-        self._may_be_filled = () if is_check else self.grid._input.may_be_filled()
+        self._may_be_input, self._changed_task_files = dependencies.may_be_input, None
 
     def _launch(self, run_options: Any, identity: str, loose: Any, times: Any, rereadable: Any,
                 dependencies: Dependencies, remote: _remote.RemoteInput, live: list[Any],

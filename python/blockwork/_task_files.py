@@ -7,6 +7,7 @@ has written the file, as it may a cache. The stamps are also saved with the bloc
 import contextlib
 import fcntl
 import functools
+import itertools
 import json
 import os
 import pathlib
@@ -14,7 +15,7 @@ import stat
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import IO, Any
 
 from ._errors import BadInput
@@ -26,7 +27,7 @@ TAKERS_OF_PATHS = {"netCDF4._netCDF4": "_tostr", "h5py._hl.files": "filename_enc
 _WRITTEN, _CHANGED = "written", "changed"  # in place of a stamp
 _PLACED = "placed"  # likewise: a task has put a link or a folder there, so the name may lead to one file after another
 _INHERITED = "inherited "  # before the size and time in a stamp that came with a saved state
-_FILLED = "/<filled>"  # after a folder, a name that is placed if the job has written anything there
+_BY_PROGRAMS = "/<as named in commands>"  # after a path, a name under which only such uses of the file are noted
 _STARTS_OF_PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 
@@ -83,7 +84,8 @@ def _on_event(event: str, arguments: tuple) -> None:
         note(arguments[1], is_written=True, is_placed=event != "os.rename" or os.path.isdir(arguments[0]))
     elif _noting and event in _STARTS_OF_PROGRAMS:
         for files in set(_noting):
-            files.note_program()
+            files.note_program(arguments[0] if event == "os.system" else arguments[1],
+                               arguments[2] if event == "subprocess.Popen" else None)
     elif _noting and event == "ctypes.dlsym":
         _scripts_open_log.watch_new_libraries()
 
@@ -211,6 +213,7 @@ class TaskFiles:
         self._unstamped: list[tuple[str, set[Any]]] = []  # each with the tasks of which one has opened it
         self._first_program_ns: int | None = None  # in what the script itself is computing
         self._launched_ns = 0
+        self._not_written: tuple[Any, tuple[str, ...]] = None, ()
 
     def note(self, path: str, is_written: bool | None) -> None:
         if is_written is None and self._log is None:  # only a worker learns the mode later, so the task must end first
@@ -234,21 +237,12 @@ class TaskFiles:
     def note_placed(self, path: str) -> None:
         self._add(path, _PLACED)
 
-    def note_filled(self, folder: str, path: str) -> None:
-        """The job itself writes `path`. Other hosts learn only the folder, since it may hold millions of chunks."""
-        self.note_placed(path)
-        self.note_placed(folder + _FILLED)
+    def note_named(self, path: str, is_written: bool) -> None:
+        """A command has named a file that differs from that of the launch. What such a program seems to have written
+        excuses only this use, since the write may have been another's."""
+        (self.note_placed if is_written else self.note_second_version)(path + _BY_PROGRAMS)
 
-    def filled_among(self, folders: Iterable[str]) -> list[tuple[int, str]]:
-        """Each with the time of this launch, which tells one host's log from another's."""
-        return sorted((self._launched_ns, one) for one in folders if (one + _FILLED, _PLACED) in self._entries)
-
-    def learn_filled(self, filled: Iterable[tuple[int, str]]) -> None:
-        for launched_ns, folder in filled:
-            if launched_ns != self._launched_ns:
-                self.note_placed(folder)
-
-    def note_program(self) -> None:
+    def note_program(self, command: Any, folder: Any) -> None:
         """A static program writes unseen. So the script stamps no version that one may have made."""
         if self._log is None and self._first_program_ns is None:
             self._first_program_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
@@ -311,17 +305,28 @@ class TaskFiles:
         if has_tasks:  # or Dask may not even be installed
             self._callback().register()
 
-    def find_change(self, may_be_input: Callable[[str], bool]) -> str:
-        """Call it once all has been read. Gives a path, or nothing."""
+    def _stamps(self) -> dict[str, set[str]]:
         stamps: dict[str, set[str]] = {}
         for path, stamp in [*self._entries, *(_entries_in(self._log) if self._log else ())]:
             stamps.setdefault(path, set()).add(stamp)
-        written = {os.path.realpath(path) for path, seen in stamps.items() if _WRITTEN in seen}
-        placed = {os.path.abspath(path) for path, seen in stamps.items() if _PLACED in seen}
+        return stamps
 
-        def is_of_tasks(path: str) -> bool:
-            name = pathlib.PurePath(os.path.abspath(path))
-            return os.path.realpath(path) in written or not placed.isdisjoint(map(str, [name, *name.parents]))
+    def not_written(self, paths: tuple[str, ...]) -> tuple[str, ...]:
+        """Those that no worker of this host has written. Each block asks, so the answer is kept."""
+        assert self._log is not None
+        key = paths, os.fstat(self._log.fileno()).st_size
+        if paths and self._not_written[0] != key:
+            self._not_written = key, tuple(itertools.filterfalse(_is_written_by(self._stamps()), paths))
+        return paths and self._not_written[1]
+
+    def find_change(self, may_be_input: Callable[[str], bool]) -> str:
+        """Gives a path, or nothing."""
+        return min(self.find_changes(may_be_input), default="")
+
+    def find_changes(self, may_be_input: Callable[[str], bool]) -> tuple[str, ...]:
+        """Call it once all has been read. Another host may yet say that the job wrote them."""
+        stamps = self._stamps()
+        is_of_tasks = _is_written_by(stamps)
 
         def has_two_versions(path: str, seen: set[str]) -> bool:
             """Another host may have a copy of its own, and a resume has been compared already. So an inherited stamp
@@ -332,11 +337,24 @@ class TaskFiles:
                     _has_changed_since(str(one), self._launched_ns, follows=one is path)
                     for one in [path, *filter(os.path.islink, pathlib.PurePath(path).parents)]))
 
-        return min((os.path.abspath(path) for path, seen in stamps.items() if _CHANGED in seen or (
+        return tuple(sorted({os.path.abspath(path) for path, seen in stamps.items() if _CHANGED in seen or (
             _WRITTEN not in seen and has_two_versions(path, seen)
-            and not is_of_tasks(path) and may_be_input(os.path.abspath(path)))), default="")
+            and not is_of_tasks(path) and may_be_input(os.path.abspath(path).removesuffix(_BY_PROGRAMS)))}))
+
+
+def _is_written_by(stamps: dict[str, set[str]]) -> Callable[[str], bool]:
+    written = {os.path.realpath(path) for path, seen in stamps.items() if _WRITTEN in seen}
+    placed = {os.path.abspath(path) for path, seen in stamps.items() if _PLACED in seen}
+
+    def is_written(path: str) -> bool:
+        name = pathlib.PurePath(os.path.abspath(path))
+        return not placed.isdisjoint(map(str, [name, *name.parents])) or (
+            os.path.realpath(path.removesuffix(_BY_PROGRAMS)) in written)
+
+    return is_written
 
 
 def refuse_if_changed(path: str) -> None:
     if path:
-        raise BadInput(f"{path}, which a task or a callback reads, changed while it was in use: start a new job")
+        name = path.removesuffix(_BY_PROGRAMS)
+        raise BadInput(f"{name}, which a task or a callback reads, changed while it was in use: start a new job")

@@ -1196,6 +1196,113 @@ def test_but_only_if_it_is_opened_and_the_job_has_not_written_it(run, reader, wr
         run(job)
 
 
+def declared_folder():
+    os.mkdir("data")
+    for name, value in ("data/a.bin", 1.), ("one.bin", 1.), ("seven.bin", 7.):
+        np.full(2000, value).tofile(name)
+
+
+def read_or_land(path):
+    try:
+        return np.fromfile(path).max()
+    except FileNotFoundError:
+        return 0
+
+
+@pytest.mark.parametrize("route", ["a link beneath it", "a link to it", "a new file", "a file that was absent"])
+def test_nor_may_a_declared_file_that_is_new_or_is_reached_by_a_link(run, route):
+    def read(state, block):
+        if route == "a new file" and not os.path.exists(path):
+            os.system(f"{UNSEEN} ln one.bin {path} 2> /dev/null")
+        return read_or_land(path)
+
+    declared_folder()
+    os.mkdir("archive")
+    shutil.copy("one.bin", "archive/a.bin")
+    os.symlink("../archive", "data/older")
+    os.symlink("data", "latest")
+    path = {"a link beneath it": "data/older/a.bin", "a link to it": "latest/a.bin"}.get(route, "data/new.bin")
+    assert refuses_or_reads_the_same(run, read, f"{UNSEEN} mv seven.bin {path}", rereadable="data")
+
+
+@pytest.mark.parametrize("written, read", [("data/new.bin", "latest/new.bin"), ("latest/a.bin", "data/a.bin"),
+                                           ("archive/a.bin", "data/older/a.bin")])
+def test_but_the_job_may_write_one_by_any_of_its_names(run, written, read):
+    declared_folder()
+    os.mkdir("archive")
+    shutil.copy("one.bin", "archive/a.bin")
+    os.symlink("../archive", "data/older")
+    os.symlink("data", "latest")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable="data")
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state: read_or_land(read), max)
+    job.merge(lambda state, block: block.id or np.full(9, 7.).tofile(written) or 0, max)
+    job.merge(lambda state: 0, max)
+    largest = job.merge(lambda state: read_or_land(read), max)
+    assert run(job).get(largest) == 7
+
+
+@pytest.mark.parametrize("handle", ["a file", "a map"])
+@pytest.mark.parametrize("change", ["cp", "mv"])
+def test_nor_may_one_that_is_read_through_a_handle_from_an_earlier_callback(run, handle, change):
+    def read(state):
+        if not kept:
+            kept.append(np.memmap("data/a.bin", "f8", "r") if handle == "a map" else os.open("data/a.bin", os.O_RDONLY))
+        return (kept[0] if handle == "a map" else np.frombuffer(os.pread(kept[0], 80, 0))).max()
+
+    declared_folder()
+    os.utime("data/a.bin", (1, 1))
+    kept, job = [], bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable="data")
+    job.merge(lambda state: 0, max)
+    job.merge(read, max)
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or os.system(f"{UNSEEN} {change} seven.bin data/a.bin"), max)
+    job.merge(lambda state: 0, max)
+    largest = job.merge(read, max)
+    with pytest.raises(bw.BadInput, match="changed") if change == "cp" else contextlib.nullcontext():
+        assert run(job).get(largest) == 1  # the handle still leads to a file that was replaced
+
+
+def test_but_one_that_load_has_only_failed_to_close_may_grow(run):
+    write_day(0, 1)
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: float(xr.open_dataset("0.nc", engine="netcdf4").sst.max()), rereadable="0.nc")
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or os.system(f"{UNSEEN} sh -c 'echo >> 0.nc'"), max)
+    job.merge(lambda state: 0, max)
+    largest = job.merge(float, max)
+    assert run(job).get(largest) == 1
+
+
+@pytest.mark.parametrize("command", ["/bin/cat data/a.bin", pytest.param(
+    "/bin/sh read.sh", marks=pytest.mark.known_issue("an-array-that-is-open-for-writing-can-change-after-loading"))],
+    ids=["named", "not named"])
+def test_nor_may_one_that_a_program_without_the_hooks_reads(run, command):
+    def read(state):
+        return np.frombuffer(subprocess.check_output(["env", "-i", *command.split()])).max()
+
+    declared_folder()
+    with open("read.sh", "w") as file:
+        file.write("/bin/cat data/a.bin")
+    assert refuses_or_reads_the_same(run, read, f"{UNSEEN} sh -c 'mv seven.bin data/a.*'", rereadable="data")
+
+
+@pytest.mark.parametrize("writer", [f"{UNSEEN} cp seven.bin data/a.bin", "sh -c 'cp seven.bin data/a.*'"])
+def test_but_such_a_program_may_read_what_another_has_written(run, writer):
+    declared_folder()
+    os.utime("data/a.bin", (1, 1))
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable="data")
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or os.system(writer), max)
+    job.merge(lambda state: 0, max)
+    largest = job.merge(lambda state: np.frombuffer(
+        subprocess.check_output(["env", "-i", "/bin/cat", "data/a.bin"])).max(), max)
+    assert run(job).get(largest) == 7
+
+
 @pytest.mark.parametrize("opener", ["the script", "the callback"])
 def test_a_job_may_fill_a_map_beneath_a_declared_path_and_read_it(run, opener):
     def store(array, row):
@@ -1226,6 +1333,49 @@ def test_nor_one_part_of_an_array_while_the_job_fills_another(run):
 
     rewrite, rows = ones_and_sevens(), zarr.open_array("a.zarr/sst", mode="r+")
     assert refuses_or_reads_the_same(run, read, rewrite)
+
+
+def test_nor_an_array_whose_attributes_the_job_writes(run):
+    def mark(array):
+        array.attrs["is_checked"] = True
+
+    def read(state, block):
+        cells = np.asarray(rows)
+        if block.id == 1:
+            mark(rows)
+        return float(cells.sum())
+
+    rewrite, rows = ones_and_sevens(), zarr.open_array("a.zarr/sst", mode="r+")
+    assert refuses_or_reads_the_same(run, read, rewrite)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("way", ["overwritten", "removed", "resized"])
+def test_but_the_job_may_empty_it(run, zarr_format, way):
+    def make():
+        return zarr.create_array("rows.zarr", shape=4, chunks=(1,), dtype="f8", zarr_format=zarr_format, overwrite=True)
+
+    def empty(array):
+        if way == "resized":
+            return array.resize(0), array.resize(4)
+        if way == "removed":
+            shutil.rmtree("rows.zarr")
+        return make()
+
+    def fill(array):
+        array[:] = 1
+
+    rows, job = make(), bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or fill(rows) is None, max)
+    job.merge(lambda state: 0, max)
+    before = job.merge(lambda state: np.asarray(rows).sum(), max)
+    job.merge(lambda state, block: block.id or empty(rows) is None, max)
+    job.merge(lambda state: 0, max)
+    after = job.merge(lambda state: np.asarray(rows).sum(), max)
+    result = run(job)
+    assert (result.get(before), result.get(after)) == (4, 0)
 
 
 def test_a_writable_array_may_be_filled_in_parts_and_then_read(run):

@@ -2265,6 +2265,39 @@ def test_one_machine_may_fill_an_array_that_another_only_reads(jobs):
     assert {node.stdout for node in nodes} - {""} == {"40\n"}
 
 
+CHANGED_BESIDE_THE_FILLED_CHUNK = """
+import os, zarr
+
+def store(array, block):
+    if block.id == 0:
+        array[0] = 2
+    return 0
+
+def read(state, block):
+    return int(np.asarray(rows).sum()) if block.id == 1 else 0
+
+rows = zarr.open_array("rows.zarr")
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda: 0, rereadable=True)
+job.merge(lambda state: 0, max)
+job.merge(read, max)
+job.merge(lambda state, block: store(rows, block), max)
+job.merge(lambda state, block: block.id or os.system("env -u LD_PRELOAD cp rows.zarr/c/0 rows.zarr/c/1"), max)
+job.merge(lambda state: 0, max)
+job.merge(read, max)
+job.run()
+"""
+
+
+def test_but_a_chunk_that_it_does_not_fill_may_not_change(jobs):
+    write(jobs, CHANGED_BESIDE_THE_FILLED_CHUNK)
+    xr.Dataset({"rows": ("x", np.zeros(2))}).chunk(x=1).to_zarr(jobs.folder / "a.zarr", consolidated=False)
+    os.rename(jobs.folder / "a.zarr/rows", jobs.folder / "rows.zarr")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    assert [node.wait() for node in nodes] == [2, 2], [node.stderr for node in nodes]
+    assert "rows.zarr/c/1, which" in "".join(node.stderr for node in nodes)
+
+
 def test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change(jobs):
     write(jobs, SUM_OF_SHARES + "print(total)")
     (jobs.folder / "shares").mkdir()
