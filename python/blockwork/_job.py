@@ -9,7 +9,8 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from . import (_absent_chunks, _chunk_reads, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node,
-               _notebook, _options, _pickling, _remote, _seeds, _settings, _sources, _state, _task_files)
+               _notebook, _options, _pickling, _remote, _remote_chunks, _seeds, _settings, _sources, _state,
+               _task_files)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -477,7 +478,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                                         self._left_out, _settings.digests(self._left_out, reachable),
                                         digest.temporary, digest.cached_results())
             self._has_tasks = any(map(_task_files.may_open_files, [*inputs, *self._loaded, *reachable]))
-            if self._has_tasks or self.grid._input.may_be_filled():
+            if self._has_tasks or self.grid._input.may_be_filled() or _remote_chunks.may_be_opened(reachable):
                 self._check_task_files_in_last_step(dependencies)
             if dependencies.uncompared:
                 warn(f"the job's fingerprint cannot cover {dependencies.uncompared}, so a resume will need "
@@ -553,6 +554,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def look(state: Any, lent: Any) -> tuple[str, ...]:
             all_have_read._value(self.grid, lent, False)
             if self._changed_task_files is None:  # once in each worker
+                _remote_chunks.ask_again(files)
                 self._changed_task_files = files.find_changes(self._may_be_input)
             return self._changed_task_files
 
@@ -610,6 +612,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             dependencies.start_worker()
             if log:
                 files.start_worker(log, dependencies.read_open_log, dependencies.launched_ns, self._has_tasks)
+                _remote_chunks.start_worker(files)
             self.grid._input.declared_paths.start_worker(dependencies.read_open_log)
             _chunk_reads.start_worker(self.grid._input.read_only, self.grid._input.writable, files)
 

@@ -15,7 +15,7 @@ import posixpath
 import re
 import urllib.error
 import urllib.request
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from ._retries import repeated, repeated_async
@@ -228,13 +228,13 @@ async def _version_of_key(store: Any, key: str) -> Version:
     return Version(getattr(getattr(store, "session", None), "snapshot_id", ""))  # one of Icechunk never changes
 
 
-async def _ask_about(store: Any, keys: Iterable[str]) -> Chunks:
+async def _ask_about(store: Any, keys: Iterable[str], ask: Callable = _version_of_key) -> Chunks:
     waiting, found = iter(keys), {}
 
     async def take_turns() -> None:
         for key in waiting:
             with contextlib.suppress(FileNotFoundError):
-                found[key] = await _version_of_key(store, key)
+                found[key] = await ask(store, key)
 
     await asyncio.gather(*(take_turns() for _ in range(_REQUESTS_AT_ONCE)))
     return found
@@ -244,10 +244,10 @@ async def version_if_present(store: Any, key: str) -> Version | None:
     return (await _ask_about(store, [key])).get(key)
 
 
-def versions_of(store: Any, keys: Iterable[str]) -> Chunks:
+def versions_of(store: Any, keys: Iterable[str], ask: Callable = _version_of_key) -> Chunks:
     from zarr.core.sync import sync
 
-    return sync(_ask_about(store, keys))
+    return sync(_ask_about(store, keys, ask))
 
 
 async def _listing(store: Any, prefix: str) -> Chunks:

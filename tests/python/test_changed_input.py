@@ -227,6 +227,62 @@ def test_a_store_that_callbacks_fill_is_not_taken_for_one_that_was_away(run):
     assert count_of_unknown_store(run) == 450
 
 
+READ_IN_TWO_ROUNDS = """
+import os, shutil, sys, numpy as np, blockwork as bw
+url = sys.argv[1]
+
+def row(number):
+    {imports}
+    return float(np.nansum(np.asarray({opening}[number])))
+
+def on_first_block(act):
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: bool(block.id or act()), max)
+    job.merge(lambda state: 0, max)
+
+job = bw.Job(blocks=2)
+job.load(lambda: 0)
+first = job.merge(lambda state: row(0) + row(1), max)
+on_first_block(lambda: {change})
+second = job.merge(lambda state: row(2), max)
+on_first_block(lambda: {undoing})
+result = job.run(machines=2, processes=2, commit="every")
+print(result.get(first), result.get(second))
+"""
+REMOTE_OPENINGS = {
+    "Zarr": dict(imports="import zarr", opening="zarr.open_array(url, path='sst', mode='r')"),
+    "xarray": dict(imports="import xarray", opening="xarray.open_dataset(url, engine='zarr').sst"),
+    "obstore": dict(imports="import obstore.store, zarr", opening=(
+        "zarr.open_array(zarr.storage.ObjectStore(obstore.store.HTTPStore(url, client_options=dict(allow_http=True)), "
+        "read_only=True), path='sst', mode='r')"))}
+REMOTE_CHANGES = {
+    "none": ("None", "None"),
+    "grown": ("os.system('cp grown.json a.zarr/sst/zarr.json')", "None"),
+    "rewritten": ("os.system('cp -r b.zarr/sst/c a.zarr/sst')", "None"),
+    "away": ("os.rename('a.zarr/sst/c/2', 'away')", "os.rename('away', 'a.zarr/sst/c/2')"),
+    "emptied": ("shutil.rmtree('a.zarr/sst/c')", "None")}
+
+
+@pytest.mark.parametrize("opening, change", [*itertools.product(["Zarr"], REMOTE_CHANGES),
+                                             *itertools.product(["xarray", "obstore"], ["none", "away"])])
+def test_a_remote_store_that_only_a_callback_opens_may_be_sparse_but_may_not_change(tmp_path, script, opening, change):
+    create()[1:] = 7
+    os.rename("a.zarr", "b.zarr")
+    (stored := create())[1:] = 1
+    stored.resize((5, 20, 30))
+    shutil.copy("a.zarr/sst/zarr.json", "grown.json")
+    stored.resize((4, 20, 30))
+    zarr.consolidate_metadata("a.zarr")
+    job = script(READ_IN_TWO_ROUNDS.format(**REMOTE_OPENINGS[opening], change=REMOTE_CHANGES[change][0],
+                                           undoing=REMOTE_CHANGES[change][1]))
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    if change in ("none", "grown"):
+        assert done.stdout == "600.0 600.0\n", done.stderr
+    else:
+        assert done.returncode == 2 and f"{url}/a.zarr/sst/c/" in done.stderr.splitlines()[-1], done.stdout
+
+
 def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
     monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))  # as where it is a size and a time
     for day in 1, 2:

@@ -182,3 +182,34 @@ def test_a_store_that_was_packed_anew_is_not_unpacked_by_its_old_scale(s3, tmp_p
     with pytest.raises(bw.BadInput, match="changed"):
         bw.quantile(variable, 1, processes=1)
     assert bw.open(url, "v").values.max() == 119
+
+
+@pytest.mark.parametrize("writer", ["the job", "another"])
+def test_a_store_that_only_callbacks_open_may_change_only_if_they_fill_it(analyse, writer):
+    done = analyse(f"is_filled = {writer == 'the job'}", """
+        def opened():
+            return zarr.open_array("s3://bucket/rows.zarr", mode="r+", storage_options=options)
+
+        def write(state, block):
+            if is_filled:
+                opened()[block.id, :2] = 7 * block.id  # which removes the first chunk
+            else:
+                s3fs.S3FileSystem(**options).pipe(f"bucket/rows.zarr/c/{block.id}/0", bytes(32))
+            return 0
+
+        zarr.create_array("s3://bucket/rows.zarr", shape=(3, 4), chunks=(1, 4), dtype="f8", compressors=None,
+                          storage_options=options)[:2, :2] = 1
+        job = bw.Job(blocks=2)
+        job.load(lambda: 0)
+        before = job.merge(lambda state: opened()[:].sum(), max)
+        job.merge(lambda state: 0, max)
+        job.merge(write, max)
+        job.merge(lambda state: 0, max)
+        after = job.merge(lambda state: opened()[:].sum(), max)
+        result = job.run(machines=2, processes=2)
+        print(result.get(before), result.get(after))
+        """)
+    if writer == "the job":
+        assert done.stdout == "4.0 14.0\n", done.stderr
+    else:
+        assert done.returncode == 2 and "rows.zarr/c/0/0, which" in done.stderr, done.stdout
