@@ -20,6 +20,7 @@ from ._identity import paths_of_leaf, stacks_under
 from ._lazy import NOT_RECOGNISED, Expression, Indexed, Picked, View
 from ._openings import Axis, axes_as_opened, has_changed_since_opened
 from ._packing import PACKING
+from ._retries import repeated
 from ._stamps import Coordinate, coordinates_beside, has_other_shape, header_of, is_other_header, unwrapped
 
 
@@ -297,7 +298,7 @@ def _differs(array: Any, view: Any, name: str, theirs: Mapping[str, np.ndarray])
         return True
     is_equal = np.allclose if ours.dtype.kind == "f" else np.array_equal  # files of a series may differ by rounding
     # The coordinates of a formula are those of one of its operands, as in `diff`.
-    parts = view.nodes() if isinstance(view, Expression) else [view]
+    parts = view.nodes() if isinstance(view, Expression) else [] if view is None else [view]
     parts = [part for part in parts if not isinstance(part, (Expression, Indexed)) and part.shape == array.shape]
     return bool(parts) and all(isinstance(part, (View, Picked)) and not all(
         is_equal(values, theirs[path][indexes]) for path, values, indexes in _places_in_files(array, part, name))
@@ -325,6 +326,23 @@ def path_with_other_coordinates(array: Any, view: Any, files: Mapping[str, Calla
             if not all(dimensions.issuperset(filter(None, one.dimensions())) for one in stored.values()):
                 continue
             if _has_other_values(array, view, name, {path: _coordinate_of(one) for path, one in stored.items()}):
+                return recent[0]
+    return None
+
+
+def store_with_other_coordinates(array: Any, stores: Mapping[str, Any]) -> str | None:
+    """The same for a DataArray that only Zarr reads. `stores` has one of its arrays for the name of each store."""
+    openings = [axes_as_opened(stack[-1]) for stack in stacks_under(array.variable._data)]
+    if None not in openings or not (recent := list(filter(_is_recent, stores))):
+        return None
+    dimensions = {name for one in stores.values() for name in (
+        getattr(one.metadata, "dimension_names", None) or one.attrs.get("_ARRAY_DIMENSIONS", ()))}
+    names = [name for name, ours in array.coords.items() if name in dimensions and ours.ndim <= 1
+             and "dtype" in ours.encoding and "source" not in ours.encoding]
+    stored = {store: repeated(functools.partial(coordinates_beside, one, names)) for store, one in stores.items()}
+    for name in names:
+        with contextlib.suppress(*NOT_RECOGNISED):
+            if _has_other_values(array, None, name, {store: found[name] for store, found in stored.items()}):
                 return recent[0]
     return None
 

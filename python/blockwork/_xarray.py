@@ -23,7 +23,9 @@ from ._dask import Translator
 from ._errors import BadInput
 from ._identity import is_url, normalised, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
-from ._replaced import ReplacementCheck, changed_axis, moved, path_with_other_coordinates, refuse_replaced_by_xarray
+from ._replaced import (ReplacementCheck, changed_axis, moved, path_with_other_coordinates, refuse_replaced_by_xarray,
+                        store_with_other_coordinates)
+from ._stamps import unwrapped, without_secrets
 from ._task_files import TaskFiles, may_open_files
 from ._watching import Watch
 
@@ -59,6 +61,15 @@ def _path_of_zarr(array: Any) -> str:
     if type(array.store).__name__ not in ("LocalStore", "FolderStore"):
         return _urls.url_of_zarr(array)
     return normalised(os.path.join(array.store.root, array.path))
+
+
+def _name_of_zarr(array: Any) -> str | None:
+    """Its folder or its URL, whether or not the engine can read that. None if it has neither."""
+    store = unwrapped(array.store)
+    root = str(store) if type(store).__name__ == "ObjectStore" else getattr(store, "root", None)
+    if hasattr(store, "fs"):
+        root = getattr(store.fs, "sync_fs", store.fs).unstrip_protocol(store.path).removeprefix("file://")
+    return root and f"{without_secrets(str(root))}/{array.path}"
 
 
 def path_of(array: Any) -> str | None:
@@ -142,13 +153,20 @@ class Files:
             self._refuse_other_axes(leaf, file_of)
         for source in filter(_variables_of, sources):
             for array in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
-                if not getattr(array, "coords", None) or not (view := self.view_of(array)):
-                    continue
-                files = {path: functools.partial(file_of, path, name) for path, name in self._arrays_under(array)}
-                dimensions = {name for one in self.stored_under(array).values() for name in one.dimensions()}
-                if path := path_with_other_coordinates(array, view, files, dimensions):
+                if getattr(array, "coords", None) and (path := self._path_with_other_coordinates(array, file_of)):
                     raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinates show: open it "
                                    "again. (If you have only changed those in the script, call .drop_encoding())")
+
+    def _path_with_other_coordinates(self, array: Any, file_of: Callable[[str, str | None], Any]) -> str | None:
+        leaves = [stack[-1] for stack in stacks_under(array.variable._data)]
+        if all(type(leaf).__name__ == "ZarrArrayWrapper" and path_of(leaf) not in self._files for leaf in leaves):
+            return store_with_other_coordinates(array, {name: leaf._array for leaf in leaves
+                                                        if (name := _name_of_zarr(leaf._array))})
+        if not (view := self.view_of(array)):
+            return None
+        files = {path: functools.partial(file_of, path, name) for path, name in self._arrays_under(array)}
+        dimensions = {name for one in self.stored_under(array).values() for name in one.dimensions()}
+        return path_with_other_coordinates(array, view, files, dimensions)
 
     @staticmethod
     def _refuse_other_axes(leaf: Any, file_of: Callable[[str, str | None], Any]) -> None:

@@ -846,6 +846,31 @@ def test_moved_dates_are_noticed_where_the_engine_cannot_read(tmp_path, script, 
     assert done.stdout == "[1.0, 2.0, 3.0]\n" and "coordinate 'time' shows" in done.stderr, done.stderr
 
 
+@pytest.mark.parametrize("opening", ["url + '/a.zarr', storage_options={'headers': {'Authorization': 'x'}}",
+                                     "fsspec.get_mapper('a.zarr')"], ids=["a token", "a mapper"])
+@pytest.mark.parametrize("call", ["bw.reduce(sea.u, 'mean', 'x', processes=1)", "bw.census(sea, processes=1)"],
+                         ids=["a job", "a copy"])
+def test_so_are_they_if_such_a_store_was_opened_before_the_import(tmp_path, script, opening, call):
+    sea = currents().compute().drop_encoding()
+    for name, day in ("a.zarr", 1), ("b.zarr", 2):
+        sea.assign_coords(time=pd.date_range(f"2024-01-0{day}", periods=8)).to_zarr(name, mode="w")
+    job = script(f"""
+        import os, sys, fsspec, xarray as xr
+        url = sys.argv[1]
+        sea = xr.open_zarr({opening})
+        import blockwork as bw
+        for sound in sea.u[::-2, 3].diff("time"), sea.u.coarsen(time=2).mean():
+            assert bw.reduce(sound, "max", processes=1) == sound.max()
+        print(len({call}) > 0, flush=True)
+        os.rename("a.zarr", "old.zarr")
+        os.rename("b.zarr", "a.zarr")
+        {call}
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
+    assert done.stdout == "True\n" and "as its coordinates show" in done.stderr, done.stderr
+
+
 @pytest.mark.parametrize("form", ["a group", "for appending", "a wrapped store"])
 @pytest.mark.parametrize("day, scale", [(2, 0.5), (1, 0.25)], ids=["dates", "scale"])
 def test_so_is_local_input_that_the_engine_does_not_read(form, day, scale):
