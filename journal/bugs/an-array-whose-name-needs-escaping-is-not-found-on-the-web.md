@@ -1,6 +1,6 @@
-# A Zarr array with `#` or `%` in its name is not found on a web server
+# A Zarr array with `#` or `%` in its name was not found on a web server
 
-Group: input. Kind: broken promise. Rank: 3. State: open.
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A tester of the clients.
 
@@ -8,10 +8,9 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** The name is joined to the store's URL without percent-encoding.
 
-**Attempts.** A space is now encoded as each request is made, which mends that case. `#` and `%` cannot be encoded there, since they may be the user's own fragment or escape.
-A name with an escape such as `%20` is now refused in a store on the web, which ends that wrong answer (`test_nor_is_such_an_array_taken_for_another`).
-Left to try: encode the name where it is joined, in `zarr_store.cpp` and `url_of_zarr`, and decode it wherever a path gives the name back.
+**Fix.** A space is encoded as each request is made. `#`, `%` and `?` cannot be encoded there, since they may be the user's own fragment, escape or query.
+So they are encoded where the name is joined, in `zarr_store.cpp` and `url_of_zarr`. A name that comes from a link, or from the end of an array's URL, is decoded.
 
-**To avoid it.** Rename the array, or read the store from a folder or under `s3://`.
+**Test.** `test_changed_input.py::test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not` and `test_nor_is_such_an_array_taken_for_another`
 
-**Test.** `test_changed_input.py::test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not`
+**Cost.** An array whose URL ends in `a%20b`, or that a page links to so, is now named `a b`.

@@ -106,7 +106,8 @@ def url_of_zarr(array: Any) -> str:
     store = array.store
     require(type(store).__name__ in ("FsspecStore", "ObjectStore"))
     root = _url_in(store.fs, store.path) if hasattr(store, "fs") else _url_of_obstore(store.store)
-    url = _without_wildcards(f"{root.rstrip('/')}/{array.path}".rstrip("/"))
+    name = array.path if root.startswith("s3://") else array.path.replace("%", "%25").replace("#", "%23")
+    url = _without_wildcards(f"{root.rstrip('/')}/{name}".rstrip("/"))
     openers[url.rpartition("/")[0]] = functools.partial(
         xarray.open_dataset, store, engine="zarr", group=array.path.rpartition("/")[0] or None)
     return url

@@ -1759,8 +1759,7 @@ def test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole
     assert outcome in done.stderr.splitlines()[-1], done.stderr
 
 
-@pytest.mark.parametrize("name", ["sea level", pytest.param(
-    "level#2", marks=pytest.mark.known_issue("an-array-whose-name-needs-escaping-is-not-found-on-the-web"))])
+@pytest.mark.parametrize("name", ["sea level", "level#2", "ice_%", "is it?"])
 def test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not(tmp_path, script, name):
     xr.Dataset({name: ("x", np.ones(4))}).to_zarr("a.zarr")
     os.rename(f"a.zarr/{name}", f"a.zarr/{urllib.parse.quote(name)}")  # this server does not decode paths
@@ -1773,14 +1772,19 @@ def test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not(tmp_path, s
     assert done.stdout == "4.0\n", done.stderr
 
 
-def test_nor_is_such_an_array_taken_for_another(tmp_path, script):
-    xr.Dataset({"a b": ("x", np.ones(4)), "a%20b": ("x", np.zeros(4))}).to_zarr("a.zarr")
-    shutil.rmtree("a.zarr/a%20b")
-    os.rename("a.zarr/a b", "a.zarr/a%20b")  # as a server that decodes paths would answer
-    job = script("""
-        import sys, blockwork as bw
-        print(bw.open(f"{sys.argv[1]}/a.zarr", "a%20b").values.sum())
+@pytest.mark.parametrize("opening, is_consolidated", [
+    ("bw.open(url, 'a%20b')", True), ("bw.open(url, 'a%20b')", False), ("bw.open(url + '/a%2520b', 'a%20b')", True),
+    ("xr.open_zarr(url)['a%20b']", True)], ids=["the store", "its page of links", "the array", "xarray"])
+def test_nor_is_such_an_array_taken_for_another(tmp_path, script, opening, is_consolidated):
+    xr.Dataset({"a b": ("x", np.ones(4)), "a%20b": ("x", np.full(4, 2.))}).to_zarr(
+        "a.zarr", consolidated=is_consolidated)
+    for name in "a%20b", "a b":  # as a server that decodes paths would answer
+        os.rename(f"a.zarr/{name}", f"a.zarr/{urllib.parse.quote(name)}")
+    job = script(f"""
+        import sys, xarray as xr, blockwork as bw
+        url = sys.argv[1]
+        print(float(bw.reduce({opening}, "sum", processes=1)))
         """)
     with serving(tmp_path) as url:
-        done = subprocess.run([sys.executable, job, url], capture_output=True, text=True)
-    assert "a web server takes for another" in done.stderr, done.stdout
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.stdout == "8.0\n", done.stderr

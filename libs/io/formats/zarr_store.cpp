@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include <cctype>
 #include <filesystem>
 #include <set>
 
@@ -34,16 +33,7 @@ bool is_stale(const FileIndex& store, std::size_t variable, const FileIndex& own
          meaning(own.variables[0], own.storage[0]).text();
 }
 
-// Names are not encoded in URLs, so "a%20b" would give the chunks of "a b".
-bool has_escape(const std::string& name) {
-  const auto is_digit = [&](std::size_t at) {
-    return std::isxdigit(static_cast<unsigned char>(name[at])) != 0;
-  };
-  for (std::size_t at = 0; at + 2 < name.size(); ++at) {
-    if (name[at] == '%' && is_digit(at + 1) && is_digit(at + 2)) return true;
-  }
-  return false;
-}
+bool is_on_web(const std::string& path) { return objects::is_url(path) && !objects::is_s3(path); }
 
 class StoreReader {
  public:
@@ -88,6 +78,16 @@ class StoreReader {
   }
 
  private:
+  // Unescaped, these letters would begin an escape, a fragment or a query.
+  std::string path_of(const std::string& key) const {
+    std::string path = root_ + "/";
+    for (const char letter : key) {
+      const bool is_special = is_on_web(root_) && (letter == '%' || letter == '#' || letter == '?');
+      path += is_special ? objects::percent_encode({&letter, 1}) : std::string(1, letter);
+    }
+    return path;
+  }
+
   decltype(Storage::metadata) documents_in(const std::string& folder) const {
     decltype(Storage::metadata) found;
     for (const char* name : {"/zarr.json", "/.zarray", "/.zattrs", "/.zmetadata"}) {
@@ -101,10 +101,6 @@ class StoreReader {
   // array. In a remote store they would cost requests for arrays that nobody uses.
   void note_documents(std::size_t variable) {
     Storage& storage = index_.storage[variable];
-    if (objects::is_url(root_) && !objects::is_s3(root_) && storage.directory != root_ &&
-        has_escape(index_.variables[variable].name)) {
-      storage.unreadable = "has a name that a web server takes for another; rename it";
-    }
     storage.metadata = documents_in(storage.directory);
     if (!storage.metadata.empty()) return;
     storage.is_consolidated = objects::is_url(root_);
@@ -134,7 +130,7 @@ class StoreReader {
   };
 
   Document load(const std::string& key) const try {
-    const std::shared_ptr<const InputFile> file = InputFile::open_if_present(root_ + "/" + key);
+    const std::shared_ptr<const InputFile> file = InputFile::open_if_present(path_of(key));
     return file ? Document{file->stamp(), file->read(0, file->size())} : Document();
   } catch (const BadInput&) {
     return {.error = std::current_exception()};
@@ -163,7 +159,7 @@ class StoreReader {
     const Document document = fetched_.contains(key) ? std::move(fetched_[key]) : load(key);
     if (document.error) std::rethrow_exception(document.error);
     if (!document.stamp) return std::nullopt;
-    document_ = root_ + "/" + key;
+    document_ = path_of(key);
     used_[document_] = *document.stamp;
     FileStamp& stamp = index_.version.stamp;
     stamp = {stamp.bytes + document.stamp->bytes,
@@ -176,7 +172,7 @@ class StoreReader {
     std::set<std::string> names;
     if (objects::is_url(root_)) {
       for (const std::string& name : names_beneath(root_ + "/")) {
-        if (!name.starts_with(".z") && name != "zarr.json") names.insert(name);
+        if (!name.starts_with(".z") && name != "zarr.json") names.insert(as_named(name));
       }
       if (names.empty() && !objects::is_s3(root_)) {
         refuse(root_,
@@ -198,14 +194,17 @@ class StoreReader {
   static bool is_child(const std::string& name) {
     return !name.empty() && name != "." && name != ".." && name.find('/') == std::string::npos;
   }
-  std::string own_name() const { return fs::path(root_).stem(); }
+  std::string as_named(const std::string& part) const {
+    return is_on_web(root_) ? unescaped(part) : part;
+  }
+  std::string own_name() const { return as_named(fs::path(root_).stem()); }
 
   void inspect_version3(const Json& root) {
     if (root.at("zarr_format") != 3) throw Malformed("its version is not 3");
     if (root.at("node_type") == "array") return add_zarr3_array(index_, own_name(), root_, root);
     index_.attributes = zarr_attributes(root.value("attributes", Json()));
     const auto add = [&](const std::string& name, const Json& node) {
-      if (node.at("node_type") == "array") add_zarr3_array(index_, name, root_ + "/" + name, node);
+      if (node.at("node_type") == "array") add_zarr3_array(index_, name, path_of(name), node);
     };
     if (const auto found = root.find("consolidated_metadata");
         found != root.end() && !found->is_null()) {
@@ -226,7 +225,7 @@ class StoreReader {
       if (!key.ends_with(suffix)) continue;
       const std::string name = key.substr(0, key.size() - suffix.size());
       if (!is_child(name)) continue;
-      add_zarr2_array(index_, name, root_ + "/" + name, array,
+      add_zarr2_array(index_, name, path_of(name), array,
                       documents.value(name + "/.zattrs", Json()));
     }
   }
@@ -242,7 +241,7 @@ class StoreReader {
     for (const std::string& name : children({".zattrs", ".zarray"})) {
       const Json its_attributes = read(name + "/.zattrs").value_or(Json());
       if (const std::optional<Json> array = read(name + "/.zarray")) {
-        add_zarr2_array(index_, name, root_ + "/" + name, *array, its_attributes);
+        add_zarr2_array(index_, name, path_of(name), *array, its_attributes);
       }
     }
     return true;

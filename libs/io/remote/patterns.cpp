@@ -31,21 +31,6 @@ struct Names {
   std::set<std::string> linked_as_folders;
 };
 
-// Servers differ in which letters of a link they escape.
-std::string unescaped(const std::string& link) {
-  const auto is_digit = [&](std::size_t at) {
-    return at < link.size() && std::isxdigit(static_cast<unsigned char>(link[at])) != 0;
-  };
-  std::string name;
-  for (std::size_t at = 0; at < link.size(); ++at) {
-    const bool is_escape = link[at] == '%' && is_digit(at + 1) && is_digit(at + 2);
-    name +=
-        is_escape ? static_cast<char>(std::stoi(link.substr(at + 1, 2), nullptr, 16)) : link[at];
-    if (is_escape) at += 2;
-  }
-  return name;
-}
-
 bool matches(const std::string& pattern, const std::string& name) {
   return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD | FNM_NOESCAPE) == 0;
 }
@@ -118,6 +103,20 @@ std::vector<std::string> matches_of(const std::string& url, std::size_t from, bo
 }
 
 }  // namespace
+
+std::string unescaped(const std::string& link) {
+  const auto is_digit = [&](std::size_t at) {
+    return at < link.size() && std::isxdigit(static_cast<unsigned char>(link[at])) != 0;
+  };
+  std::string name;
+  for (std::size_t at = 0; at < link.size(); ++at) {
+    const bool is_escape = link[at] == '%' && is_digit(at + 1) && is_digit(at + 2);
+    name +=
+        is_escape ? static_cast<char>(std::stoi(link.substr(at + 1, 2), nullptr, 16)) : link[at];
+    if (is_escape) at += 2;
+  }
+  return name;
+}
 
 std::vector<std::string> names_beneath(const std::string& folder, const std::string& start) {
   const std::set<std::string> names = names_in(folder, start, false).all;

@@ -66,7 +66,6 @@ TESTS = {
 # The pages of journal/bugs that are open, or once were, and the promises that they break.
 BROKEN_BY = {
     "a-bare-page-that-is-always-cut-drops-snapshots": [6, 91],
-    "an-array-whose-name-needs-escaping-is-not-found-on-the-web": [51, 86],
     "a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates": [6, 94],
     "a-cached-or-exported-fact-of-one-launch-refuses-a-resume": [61],
     "a-filled-array-is-changed-input-after-a-recovery": [51],
