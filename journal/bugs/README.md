@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 659 bugs, 626 are fixed and 33 are open.
+Of 660 bugs, 627 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -72,7 +72,7 @@ Of 659 bugs, 626 are fixed and 33 are open.
 | --- | --- | --- | --- |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | open |
-| [An array that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
+| [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
 | [A writable memory map can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
@@ -159,6 +159,7 @@ Of 659 bugs, 626 are fixed and 33 are open.
 | [A field that named two longitudes got the first](a-field-that-names-two-longitudes-gets-the-first.md) | wrong answer | 3 | fixed |
 | [The census refused a Dataset that also held `relative_vorticity`](a-field-with-lat-in-its-name-is-a-moving-grid.md) | broken promise | 3 | fixed |
 | [A file that tasks of Dask had read only on a host that is lost is no longer watched](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A Zarr array that the job filled was taken for changed input after a recovery](a-filled-zarr-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |

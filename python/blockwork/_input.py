@@ -69,11 +69,11 @@ class Input:
                         digest.assume(cells_of(variable), known)
 
     def rereadable(self, declared: Sequence[Any], others: Sequence[Any], named_by_load: Sequence[Any],
-                   named_later: Sequence[Any]) -> tuple[Any, list]:
+                   named_later: Sequence[Any], reads_after_loading: bool) -> tuple[Any, list]:
         """The engine's Rereadable, and the sizes and times of the files that only `others` read.
 
         Those are all the input that the job can reach. They count even if the job is not re-readable. If it is,
-        the last two have what its callbacks can reach.
+        the two `named` have what its callbacks can reach.
         """
         stored = {path: variable for source in declared
                   for path, variable in self._files.stored_under(source).items() if path not in _identity.downloads}
@@ -92,6 +92,8 @@ class Input:
         self._choose_chunks_to_watch(others, set(more_paths), named_later)
         unloaded = self.read_only.keys() - _files_with_coordinates(
             _lazy_among(named_by_load, others) if self.read_only else [])
+        if not reads_after_loading:  # so the engine would compare them only as blocks are loaded, also after a failure
+            unloaded |= self._only_filled_later(set(more_paths), named_by_load, named_later)
         rereadable = _engine.Rereadable([path for path in paths + more_paths if path not in unloaded],
                                         [*parts, *more, _engine.Rereadable.checked_by_python(sorted(unloaded))])
         self.listed = {path for part in parts + more for path in part.paths()}
@@ -121,6 +123,16 @@ class Input:
         above = tuple(f"{folder}/" for one in named if (folder := _chunk_reads.folder_of(one)) and (
             place_to_write(one) or type(one).__name__ == "Group"))
         self.writable = {path for path in self._unchecked if f"{path}/".startswith(above)} | (folders & writable)
+
+    def _only_filled_later(self, undeclared: set[str], by_load: Sequence[Any], later: Sequence[Any]) -> set[str]:
+        """The Zarr arrays that are open for writing, and of which `load` can reach no part."""
+        def beneath(values: Iterable[Any]) -> set[str]:
+            above = tuple(f"{folder}/" for one in values if (folder := _chunk_reads.folder_of(one)))
+            return {path for path in self.writable if f"{path}/".startswith(above)}
+
+        if not (found := undeclared & beneath(filter(place_to_write, later)) - beneath(by_load)):
+            return found
+        return found.difference(_files_with_coordinates(_lazy_among(by_load, ())))
 
     def may_be_filled(self) -> set[str]:
         """What is watched file by file, since the job may write to it too."""

@@ -452,7 +452,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         named = self._variables.values()
         reachable = self._variables.reachable()
         digest, values, untimed = self._digest(inputs, named, self._is_rereadable)
-        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays, *self._named_by_load_and_later())
+        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays, *self._named_by_load_and_later(),
+                                                         self._plan.reads_after_loading())
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         with _seeds.global_state() as state:
             self._generators.find(reachable, self.grid.block_count)  # which draws from them

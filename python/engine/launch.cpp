@@ -187,6 +187,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job) {
   job.def("name_next_step", [](Job& self, const std::string& name) {
     self.plan().step_names.try_emplace(self.plan().steps.size(), name);
   });
+  job.def("reads_after_loading", [](Job& self) { return self.plan().reads_after_loading(); });
   job.def("step_names", [](Job& self) {
     Words names;
     for (std::uint32_t step = 0; step < self.plan().steps.size(); ++step)

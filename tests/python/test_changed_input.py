@@ -1111,10 +1111,11 @@ def test_but_a_callback_may_then_hand_an_array_on_to_be_written(run):
     assert rows[:].all()
 
 
-@pytest.mark.known_issue("a-filled-array-is-changed-input-after-a-recovery")
-def test_even_if_a_block_is_loaded_again_afterwards(run):
+@pytest.mark.parametrize("kind", ["an array", "a group", pytest.param(
+    "a map", marks=pytest.mark.known_issue("a-filled-array-is-changed-input-after-a-recovery"))])
+def test_even_if_a_block_is_loaded_again_afterwards(run, monkeypatch, kind):
     def store(array, row):
-        array[row] = 1
+        (array["rows"] if kind == "a group" else array)[row] = 1
         return 0
 
     def die_once(state, block):
@@ -1124,6 +1125,13 @@ def test_even_if_a_block_is_loaded_again_afterwards(run):
         return 0
 
     rows = zarr.create_array("rows.zarr", shape=(2, 10), chunks=(1, 10), dtype="f8")
+    if kind == "a group":
+        (rows := zarr.open_group("out.zarr")).create_array("rows", shape=(2, 10), chunks=(1, 10), dtype="f8")
+    elif kind == "a map":
+        monkeypatch.setattr("blockwork._identity.is_recent", lambda path: False)  # as if another had made it
+        np.save("rows.npy", np.zeros((2, 10)))
+        os.utime("rows.npy", (1, 1))
+        rows = np.load("rows.npy", mmap_mode="r+")
     job = bw.Job(cells=2, blocks=2)
     job.load(lambda: 0, rereadable=True)
     job.merge(lambda state: 0, max)
@@ -1134,6 +1142,20 @@ def test_even_if_a_block_is_loaded_again_afterwards(run):
         run(job, commit=1000)
     except bw.BadInput as refusal:
         raise AssertionError(refusal) from None
+
+
+def test_but_a_writable_array_that_load_reads_is_still_input(run):
+    def load(block):
+        cells = np.asarray(rows).sum()
+        os.system(rewrite)
+        return cells
+
+    rewrite, rows = ones_and_sevens(), zarr.open_array("a.zarr/sst", mode="r+")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(load, rereadable=True)
+    job.merge(lambda state: np.asarray(rows).sum(), max)
+    with pytest.raises(bw.BadInput, match="changed"):
+        run(job)
 
 
 def test_or_fill_a_store_that_xarray_has_opened(run):

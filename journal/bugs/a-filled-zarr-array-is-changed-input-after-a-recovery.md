@@ -1,0 +1,15 @@
+# A Zarr array that the job filled was taken for changed input after a recovery
+
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** A tester of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md). It is older than that fix.
+
+**How it showed.** A callback of a re-readable job handed a Zarr array to a function that wrote to it. A worker was killed before the first commit, and the job ended in "an input file has changed". Without the kill it finished.
+
+**Cause.** An array that is handed on counts as input, and the engine compared that whenever a worker had loaded its blocks.
+
+**Fix.** An array that is open for writing, and that `load` neither reaches nor declares, is left to the workers, which compare the chunks that Zarr reads and pass over those that the job writes. [A memory map](a-filled-array-is-changed-input-after-a-recovery.md) cannot be.
+
+**Test.** `test_changed_input.py::test_even_if_a_block_is_loaded_again_afterwards`; `test_but_a_writable_array_that_load_reads_is_still_input`
+
+**Cost.** None. As before, a job with windows or a `job.read` has such an array compared as a whole, with or without a failure, and needs `job.leave_out_of_fingerprint`. So does a resume.
