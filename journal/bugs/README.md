@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 660 bugs, 627 are fixed and 33 are open.
+Of 661 bugs, 628 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -74,7 +74,7 @@ Of 660 bugs, 627 are fixed and 33 are open.
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | open |
 | [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
-| [A writable memory map can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
+| [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
 | [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
 | [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
@@ -170,6 +170,7 @@ Of 660 bugs, 627 are fixed and 33 are open.
 | [A store that only Zarr reads got its old dates if it was opened before the import](a-store-with-a-token-that-was-opened-before-the-import-gets-old-dates.md) | wrong answer | 3 | fixed |
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
+| [A writable memory map that callbacks only read could change unseen](a-writable-map-that-callbacks-only-read-is-not-watched.md) | wrong answer | 3 | fixed |
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array could change unseen if another host filled a part of it](an-array-that-another-host-fills-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |

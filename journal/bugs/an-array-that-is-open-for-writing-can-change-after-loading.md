@@ -1,4 +1,4 @@
-# A writable memory map can change unseen after loading
+# A writable memory map that is handed on can change unseen after loading
 
 Group: input. Kind: wrong answer. Rank: 3. State: open.
 
@@ -12,13 +12,14 @@ So did [a declared path that a merge opens](a-declared-path-that-a-later-callbac
 **Attempts.** To compare all such arrays refused a sound job whose `each` handed one to a function that only wrote to it.
 Workers now note which chunks Zarr reads from an array that is open for writing, or is reached through a group, and the last step compares them as it does [the files of tasks](files-that-delayed-tasks-read-are-not-watched.md). A chunk that the job itself writes is passed over.
 That cannot be done for a memory map. An assignment to it makes no call that a worker could note, and moves the file's time just as another program's write does. So a job that fills one part of its map and reads another leaves the same trace as one whose input was rewritten.
+[A map that callbacks plainly only read](a-writable-map-that-callbacks-only-read-is-not-watched.md) is now compared. That leaves one that they hand to a function, whole or in part, or keep in a container, since it may be their output.
 The gaps in the fixes for the other two are mended: [in an array that the job fills](an-array-that-another-host-fills-is-not-watched.md), and [beneath a declared path](new-linked-and-open-files-of-a-declared-path-are-not-watched.md).
 What is left there are reads that make no call which a worker sees: by a program without the hooks whose command does not name the file, or through a map that compiled code made in an earlier callback. Nor is a hard link from outside known for the declared file.
-To compare all declared files after any program would refuse a job that never reads the changed one, which `test_but_only_if_it_is_opened_and_the_job_has_not_written_it` forbids.
+To compare all declared files after any program would refuse a job that never reads the changed one, which `test_but_only_if_it_is_opened_and_the_job_has_not_written_it` forbids. No exact fix is left to try, since neither a write to a map nor such a read leaves a trace that tells the job from another program.
 
 **To avoid it.** Open input in the script with `mode="r"`, and write to another array. A declared path may also be opened in `job.read`, but that does not help a writable map.
 
-**Test.** `test_changed_input.py::test_what_its_library_reads_after_loading_may_not_change_either`, which is expected to fail for the map, and `test_nor_may_one_that_a_program_without_the_hooks_reads[not named]`;
+**Test.** `test_changed_input.py::test_nor_may_a_writable_map_that_callbacks_index[a function]` and `test_nor_may_one_that_a_program_without_the_hooks_reads[not named]`, which are expected to fail;
 `test_a_writable_array_may_be_filled_in_parts_and_then_read`
 
 **Review.** A tester showed those two, and that the fix for Zarr [refused an array that one host fills and another reads](an-array-that-another-host-fills-is-refused.md).

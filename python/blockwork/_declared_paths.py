@@ -52,8 +52,9 @@ class DeclaredPaths:
         self._named: dict[str, str | None] = {}  # by this callback's commands, with the stamp that each had then
         self._read_open_log: Callable[[], None] | None = None
 
-    def prepare(self, declared: Iterable[Any], open_for_writing: Iterable[str]) -> None:
-        paths = [_identity.absolute(one) for one in declared
+    def prepare(self, declared: Iterable[Any], open_for_writing: Iterable[str], maps: set[str]) -> None:
+        """`maps` are among those that are open for writing, but are input, and count as if they were declared."""
+        paths = [_identity.absolute(one) for one in [*declared, *maps]
                  if isinstance(one, (str, os.PathLike)) and not _identity.is_url(one)]
         real_paths = {path: os.path.realpath(path) for path in paths}
         self.roots = {*paths, *real_paths.values()}
@@ -64,13 +65,14 @@ class DeclaredPaths:
             for name in names:
                 path = os.path.join(folder, name)
                 real_paths[path] = os.path.realpath(path) if os.path.islink(path) else os.path.join(real_folder, name)
-        own = set(map(_task_files.stamp_of, open_for_writing if paths else ()))
+        own = {_task_files.stamp_of(path) for path in (open_for_writing if paths else ()) if path not in maps}
         self._launched, self._own = {}, set()
         for path, real_path in real_paths.items():
             if (stamp := _task_files.stamp_of(path)) and stamp in own:
                 self._own |= {path, real_path}
             elif stamp:
                 self._launched[path] = self._launched[real_path] = stamp
+        self._held = self._launched.keys() & map(os.path.realpath, maps)
 
     def start_worker(self, read_open_log: Callable[[], None]) -> None:
         if self.roots:

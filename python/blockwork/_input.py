@@ -69,11 +69,11 @@ class Input:
                         digest.assume(cells_of(variable), known)
 
     def rereadable(self, declared: Sequence[Any], others: Sequence[Any], named_by_load: Sequence[Any],
-                   named_later: Sequence[Any], reads_after_loading: bool) -> tuple[Any, list]:
+                   named_later: Sequence[Any], maps: set[str], reads_after_loading: bool) -> tuple[Any, list]:
         """The engine's Rereadable, and the sizes and times of the files that only `others` read.
 
         Those are all the input that the job can reach. They count even if the job is not re-readable. If it is,
-        the two `named` have what its callbacks can reach.
+        the two `named` have what its callbacks can reach, and `maps` has the writable maps that they only read.
         """
         stored = {path: variable for source in declared
                   for path, variable in self._files.stored_under(source).items() if path not in _identity.downloads}
@@ -88,7 +88,7 @@ class Input:
         stamps = _engine.stamps_of(more_paths)
         parts = [raw.rereadable() for raw in [*own, *(stored[path] for path in sorted(stored))]]
         self._unchecked = {*paths, *more_paths}
-        self.declared_paths.prepare(declared, filter(None, map(place_to_write, [*others, *named_later])))
+        self.declared_paths.prepare(declared, filter(None, map(place_to_write, [*others, *named_later])), maps)
         self._choose_chunks_to_watch(others, set(more_paths), named_later)
         unloaded = self.read_only.keys() - _files_with_coordinates(
             _lazy_among(named_by_load, others) if self.read_only else [])

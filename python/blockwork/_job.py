@@ -10,7 +10,7 @@ import numpy as np
 
 from . import (_absent_chunks, _chunk_reads, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node,
                _notebook, _options, _pickling, _remote, _remote_chunks, _seeds, _settings, _sources, _state,
-               _task_files)
+               _task_files, _writable_maps)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -452,8 +452,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         named = self._variables.values()
         reachable = self._variables.reachable()
         digest, values, untimed = self._digest(inputs, named, self._is_rereadable)
-        rereadable, stamps = self.grid._input.rereadable(inputs, digest.arrays, *self._named_by_load_and_later(),
-                                                         self._plan.reads_after_loading())
+        by_load, later = self._named_by_load_and_later()
+        rereadable, stamps = self.grid._input.rereadable(
+            inputs, digest.arrays, by_load, later, _writable_maps.only_read([*by_load, *later], later),
+            self._plan.reads_after_loading())
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         with _seeds.global_state() as state:
             self._generators.find(reachable, self.grid.block_count)  # which draws from them

@@ -46,7 +46,7 @@ def _as_list(objects: np.ndarray) -> list[Any]:
     return objects.ravel().tolist()
 
 
-def _referents(value: Any) -> list[Any]:
+def referents(value: Any) -> list[Any]:
     """Of a library's code only the closures count, since its globals are caches and settings."""
     if inspect.isfunction(value):
         is_own = is_analysts(value.__globals__.get("__name__", ""))
@@ -113,7 +113,7 @@ class Variables:
             del found[places[0]]
         seen = set(map(id, found))
         for value in found:  # which grows
-            for one in _referents(value):
+            for one in referents(value):
                 if type(one) not in (int, float, str, bytes) and id(one) not in seen:
                     seen.add(id(one))
                     if not is_gone(one):

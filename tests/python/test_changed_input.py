@@ -1060,14 +1060,12 @@ OPENERS = {"a group": lambda: xr.open_dataset("a.nc", group="ocean", cache=False
            "a writable map": lambda: np.load("a.npy", mmap_mode="r+")}
 
 
-@pytest.mark.parametrize("opener, is_changed", [
-    *itertools.product(["a group", "Zarr's own", "writable"], [False, True]), pytest.param(
-        "a writable map", True,
-        marks=pytest.mark.known_issue("an-array-that-is-open-for-writing-can-change-after-loading"))])
+@pytest.mark.parametrize("opener, is_changed", list(itertools.product(OPENERS, [False, True])))
 def test_what_its_library_reads_after_loading_may_not_change_either(run, opener, is_changed):
     def rewrite(seen, block):
         if is_changed and block.id == 0:
-            os.system("cp b.nc a.nc && dd if=b.npy of=a.npy conv=notrunc status=none && cp -r b.zarr/sst/c a.zarr/sst")
+            os.system("cp b.nc a.nc && cp -r b.zarr/sst/c a.zarr/sst")
+            os.system(f"{UNSEEN} dd if=b.npy of=a.npy conv=notrunc status=none")
         return 0
 
     for name, value in ("a", 1.), ("b", 7.):
@@ -1083,6 +1081,38 @@ def test_what_its_library_reads_after_loading_may_not_change_either(run, opener,
     rise = job.merge(lambda seen, block: float(block.read(sst).max()) - seen, max)
     with pytest.raises(bw.BadInput, match="changed") if is_changed else contextlib.nullcontext():
         assert run(job).get(rise) == 0
+
+
+@pytest.mark.parametrize("use", ["a method", pytest.param(
+    "a function", marks=pytest.mark.known_issue("an-array-that-is-open-for-writing-can-change-after-loading"))])
+def test_nor_may_a_writable_map_that_callbacks_index(run, use):
+    declared_folder()
+    os.utime("one.bin", (1, 1))
+    cells = np.memmap("one.bin", "f8")
+    read = (lambda state: float(cells[:9].sum())) if use == "a method" else lambda state: float(np.sum(cells[:9]))
+    assert refuses_or_reads_the_same(run, read, f"{UNSEEN} dd if=seven.bin of=one.bin conv=notrunc status=none")
+
+
+@pytest.mark.parametrize("route", ["a function", "a view", "a list", "a default", "another map", "its file"])
+def test_but_the_job_may_fill_one_and_then_read_it(run, route):
+    def store(array):
+        np.asarray(array)[:] = 7
+
+    declared_folder()
+    os.utime("one.bin", (1, 1))
+    cells = np.memmap("one.bin", "f8")
+    view, listed = np.asarray(cells)[:], [cells]
+    fill = {"a function": lambda state: store(cells), "a view": lambda state: store(view),
+            "a list": lambda state: store(listed[0]), "a default": lambda state, *, out=cells: store(out),
+            "another map": lambda state: store(np.memmap("one.bin", "f8")),
+            "its file": lambda state: os.system("dd if=seven.bin of=one.bin conv=notrunc status=none")}[route]
+    job = bw.Job(cells=2000, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.each(fill)
+    job.merge(lambda state: 0, max)
+    least = job.merge(lambda state, block: block.read(cells).min(), min)
+    assert run(job).get(least) == 7
 
 
 def test_a_check_passes_a_job_in_which_one_block_fills_an_array():
