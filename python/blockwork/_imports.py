@@ -5,6 +5,8 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+_waiting: dict[str, list[Callable[[Any], None]]] = {}  # by module, since only one finder gets to load each
+
 
 def when_imported(name: str, act: Callable[[Any], None]) -> None:
     """Calls `act` with a module of a package: at once if that has been imported, and otherwise when it is."""
@@ -17,12 +19,15 @@ def when_imported(name: str, act: Callable[[Any], None]) -> None:
 
                 def execute_and_act(module: Any) -> None:
                     execute(module)
-                    act(module)
+                    for one in _waiting[name]:
+                        one(module)
 
                 spec.loader.exec_module = execute_and_act
             return spec
 
     if name in sys.modules:
         act(sys.modules[name])
-    else:
+        return
+    if name not in _waiting:
         sys.meta_path.insert(0, Finder)
+    _waiting.setdefault(name, []).append(act)
