@@ -1175,13 +1175,13 @@ def test_even_if_a_block_is_loaded_again_afterwards(run, monkeypatch, kind):
 
 
 def test_but_a_writable_array_that_load_reads_is_still_input(run):
-    def load(block):
+    def load():
         cells = np.asarray(rows).sum()
         os.system(rewrite)
         return cells
 
     rewrite, rows = ones_and_sevens(), zarr.open_array("a.zarr/sst", mode="r+")
-    job = bw.Job(cells=2, blocks=2)
+    job = bw.Job(blocks=1)
     job.load(load, rereadable=True)
     job.merge(lambda state: np.asarray(rows).sum(), max)
     with pytest.raises(bw.BadInput, match="changed"):
@@ -1504,6 +1504,7 @@ def test_but_the_job_may_empty_it(run, zarr_format, way):
     job.merge(lambda state, block: block.id or fill(rows) is None, max)
     job.merge(lambda state: 0, max)
     before = job.merge(lambda state: np.asarray(rows).sum(), max)
+    job.merge(lambda state: 0, max)
     job.merge(lambda state, block: block.id or empty(rows) is None, max)
     job.merge(lambda state: 0, max)
     after = job.merge(lambda state: np.asarray(rows).sum(), max)
