@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 661 bugs, 628 are fixed and 33 are open.
+Of 664 bugs, 631 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -181,6 +181,7 @@ Of 661 bugs, 628 are fixed and 33 are open.
 | [After arithmetic, NetCDF's default fill was a velocity if the first plane had no land](census-takes-a-moved-fill-below-the-surface-for-water.md) | wrong answer | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
+| [The census refused fill values that could not change its catalog](harmless-fill-values-are-refused.md) | broken promise | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
 | [Land that xarray had written as a number was water, if the first plane had none](lost-land-of-later-planes-is-not-looked-for.md) | wrong answer | 3 | fixed |
 | [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
@@ -192,11 +193,13 @@ Of 661 bugs, 628 are fixed and 33 are open.
 | [One level of a Dataset had its records taken for levels](one-level-of-a-dataset-takes-records-for-depth.md) | wrong answer | 3 | fixed |
 | [The default fill of packed integers was water once xarray had written it unpacked](packed-default-fill-is-water-after-xarray.md) | wrong answer | 3 | fixed |
 | [A file whose units were padded with a zero and spaces was refused as replaced](padded-units-are-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [Mercator's projection and UTM were refused, unless they were in CF's own words](plain-projections-in-other-words-are-refused.md) | broken promise | 3 | fixed |
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
 | [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
+| [Whether the census refused packed land depended on the blocks](the-refusal-of-packed-land-depends-on-the-blocks.md) | wrong answer | 3 | fixed |
 | [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |

@@ -14,4 +14,7 @@ Both let 1-D axes pass where they agree with those maps, so a regular grid is re
 
 **Test.** `test_census_datasets.py::test_nominal_axes_are_not_taken_for_the_cells_of_a_c_grid_that_has_lost_their_maps`, `test_but_they_are_taken_where_they_are_true`, `test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`
 
+**Review.** A reviewer tried regular grids of MOM6 whose maps were in float32, a turn apart, transposed, or had NaN or a constant in tiles of land. Those kept their catalogs, also when they were cut, reversed, coarsened or interpolated, and so did real files of NEMO and MITgcm.
+True axes are refused beside maps on the cells that hold the corners, or radians without units, or a constant in many lone cells. Nothing says which of the two is meant there, and naming the axes lifts the refusal.
+
 **Cost.** Those refusals, and a sample of the maps is read. Maps that are in no file which the census sees [still give another catalog](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md).

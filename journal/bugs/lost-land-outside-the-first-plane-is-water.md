@@ -6,7 +6,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **How it showed.** A packed file without `_FillValue` had one cell of land, and xarray wrote it again as real numbers. The census took -32.767 m/s for water, with status 0.
 
-**Cause.** The new file no longer says which number was the fill. The census knows it only as the least or greatest value, in patches with a sharp edge. It does not know land that fills fewer than eight squares of four cells in all,
+**Cause.** The new file no longer says which number was the fill. The census knows it only as the least or greatest value, in patches with a sharp edge. It does not know land that fills fewer than eight squares of nine cells in all,
 or whose coast is no steeper than the water beside it. Outside the first plane, nor does it know land whose value lies among those of the water, or that a `--mask` says is sea.
 A job of one's own over `bw.ModelGrid` is given packed land of later planes as the file has it.
 

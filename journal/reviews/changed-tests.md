@@ -667,3 +667,7 @@ It does not check that the job had ended before that launcher started, or that t
 
 b0987b27 excuses one takeover for each pair of nodes, in a partition and only while a shard is truly lost. A second reviewer accepts it: in seed 30550901 there are eight distinct takeovers, and then the job ends, so the checker was wrong.
 By reading, one gap is left: the pairs are of instances, so a node that keeps restarting could keep that seed's run from ending. Names would be better.
+
+## The census's refusals of lost maps, lost land and projections (2027-01-07)
+
+That fix takes the `known_issue` mark off three tests in `test_census_datasets.py`, and changes nothing else in them. It adds two demands to `test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`. A second reader finds all four at least as strict.

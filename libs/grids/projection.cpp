@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <complex>
+#include <regex>
 #include <sstream>
 
 #include "grids/stagger.hpp"
@@ -70,26 +71,52 @@ std::optional<Inverse> conic_of(const VariableInfo& mapping, double origin, bool
                std::cos(first) / cone * std::exp(cone * (stretched(first) - stretched(origin))));
 }
 
+// Some writers capitalize it.
+std::string kind_of(const VariableInfo& mapping) {
+  std::string name = mapping.text("grid_mapping_name");
+  std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
+  return name;
+}
+
+// Whether it has no name of CF's, and its WKT or its words for PROJ match.
+bool is_described_as(const VariableInfo& mapping, const char* pattern) {
+  return kind_of(mapping).empty() &&
+         std::ranges::any_of(mapping.attributes, [words = std::regex(pattern)](const auto& one) {
+           return std::regex_search(one.second.text, words);
+         });
+}
+
 // CF has no name for the projection of web maps, nor for the plate carree.
 bool is_cylindrical(const VariableInfo& mapping) {
-  const std::string name = mapping.text("grid_mapping_name");
+  const std::string name = kind_of(mapping);
   if (name == "mercator" || name == "latitude_longitude" || name == "equirectangular" ||
       name.find("cylindrical") != std::string::npos) {
     return true;
   }
-  return name.empty() && std::ranges::any_of(mapping.attributes, [](const auto& attribute) {
-           return std::ranges::any_of(
-               std::array{"Pseudo-Mercator", "Pseudo Mercator", "Equidistant Cylindrical",
-                          "Equirectangular", "proj=merc", "proj=eqc", "proj=cea"},
-               [&](const char* word) {
-                 return attribute.second.text.find(word) != std::string::npos;
-               });
-         });
+  return is_described_as(mapping, R"(Pseudo[- ]Mercator|(PROJECTION|METHOD)\["Mercator|)"
+                                  "Equidistant[ _]Cylindrical|Equirectangular|proj=(merc|eqc|cea)");
+}
+
+// A zone of UTM, in CF's words. `metres` are those in a unit of the axes.
+VariableInfo with_zone_spelled_out(VariableInfo mapping, double metres) {
+  if (kind_of(mapping) != "universal_transverse_mercator" &&
+      !is_described_as(mapping, "UTM[ _][zZ]one|proj=utm")) {
+    return mapping;
+  }
+  const bool is_south = mapping.number_or("utm_zone_number", 0) < 0 ||
+                        is_described_as(mapping, R"([zZ]one[ _][0-9]+S|\+south)");
+  mapping.attributes["grid_mapping_name"] = {.text = "transverse_mercator"};
+  for (const auto& [key, value] : {std::pair{"latitude_of_projection_origin", 0.0},
+                                   {"false_easting", 5e5 / metres},
+                                   {"false_northing", is_south ? 1e7 / metres : 0}}) {
+    mapping.attributes.try_emplace(key, Attribute{.numbers = {value}});
+  }
+  return mapping;
 }
 
 // PROJ leaves it out where the standard parallel implies it.
 double latitude_of_origin(const VariableInfo& mapping) {
-  const std::string name = mapping.text("grid_mapping_name");
+  const std::string name = kind_of(mapping);
   if (name == "rotated_latitude_longitude")
     return mapping.number_or("grid_north_pole_latitude", NAN);
   const double parallel = mapping.number_or("standard_parallel", NAN);
@@ -100,7 +127,7 @@ double latitude_of_origin(const VariableInfo& mapping) {
 
 // None if the projection is not known, or lacks a parameter.
 std::optional<Inverse> inverse_of(const VariableInfo& mapping) {
-  const std::string name = mapping.text("grid_mapping_name");
+  const std::string name = kind_of(mapping);
   if (name == "sinusoidal") {
     return [](Point at) { return Point(at.real() / std::cos(at.imag()), at.imag()); };
   }
@@ -120,7 +147,7 @@ std::optional<Inverse> inverse_of(const VariableInfo& mapping) {
       return seen_from(origin + at.imag(), 1 / std::cosh(at.real()), std::tanh(at.real()), 0);
     };
   }
-  if (name == "stereographic" || name == "polar_stereographic")
+  if (name.ends_with("stereographic"))
     return azimuthal(origin, [](double r) { return 2 * std::atan(r / 2); });
   if (name == "lambert_azimuthal_equal_area")
     return azimuthal(origin, [](double r) { return 2 * std::asin(r / 2); });
@@ -192,7 +219,7 @@ std::string name_of_mapping(const FileVariable& u, const FileVariable& x) {
     }
   }
   for (const VariableInfo& other : u.file->variables()) {
-    const std::string kind = other.text("grid_mapping_name");
+    const std::string kind = kind_of(other);
     if (name.empty() && !kind.empty() && kind != "latitude_longitude") name = other.name;
   }
   return name;
@@ -204,7 +231,7 @@ bool is_rotated(const FileVariable& x, const VariableInfo* mapping) {
   return meaning == "grid_longitude" ||
          (mapping != nullptr && x.rank() == 1 && meaning != "longitude" &&
           (!x.in_degrees_toward('e') || x.name() == "rlon") &&
-          mapping->text("grid_mapping_name") == "rotated_latitude_longitude");
+          kind_of(*mapping) == "rotated_latitude_longitude");
 }
 
 }  // namespace
@@ -216,7 +243,9 @@ void check_projection(const FileVariable& u, const CoordinatePair& cells, const 
   if (mapping == nullptr && !elsewhere.empty()) mapping = elsewhere[0].info;
   if (cells.x.metres() ? name.empty() : !is_rotated(cells.x, mapping)) return;
   const std::optional<bool> turned =
-      mapping != nullptr ? is_turned(*mapping, cells.points()) : std::nullopt;
+      mapping != nullptr
+          ? is_turned(with_zone_spelled_out(*mapping, cells.x.metres().value_or(1)), cells.points())
+          : std::nullopt;
   if (turned == false) return;
   u.refuse(fmt::format(
       "'{}' is eastward by its standard_name, but {}; add 2-D longitudes and latitudes and give "

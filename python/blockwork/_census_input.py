@@ -157,6 +157,14 @@ def _axes_in_files(dataset: Any, name: str) -> tuple[Any, ...]:
     return of_others.pop() if len(of_others) == 1 else ()
 
 
+def _are_numbers(value: Any) -> bool:
+    """Of the kinds that an attribute of NetCDF can have."""
+    try:
+        return np.ndim(value) < 2 and np.asarray(value).dtype.kind in "fiu" and np.asarray(value).dtype.char not in "eg"
+    except ValueError:  # a ragged list
+        return False
+
+
 def _projections_of(dataset: Any, name: str) -> dict[str, dict[str, Any]]:
     """Only that of an eastward field matters. `dataset[["u", "v"]]` drops it, so it may be only in the file."""
     field = dataset.variables[name]
@@ -169,7 +177,7 @@ def _projections_of(dataset: Any, name: str) -> dict[str, dict[str, Any]]:
     for _, file in _sources(dataset, name) if named - found.keys() else ():
         found |= {other: file.variables[other].attrs for other in named - found.keys() if other in file.variables}
     return {other: {key: value for key, value in attrs.items() if re.fullmatch("[a-zA-Z]\\w*", str(key)) and (
-        isinstance(value, str) or (np.ndim(value) < 2 and np.asarray(value).dtype.kind in "fiu"))}
+        isinstance(value, str) or _are_numbers(value))}
         for other, attrs in found.items()}
 
 

@@ -80,6 +80,8 @@ class StoredForm:
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
                        if key in (*DESCRIBING, *([] if is_changed else IN_STORED_UNITS)) and value is not None}
+        if "grid_mapping" in self._attrs:  # a script may have put an object there
+            self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
         dtype = stored_type if self._packs else variable.dtype
         self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))

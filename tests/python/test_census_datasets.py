@@ -347,6 +347,28 @@ def test_a_dataset_keeps_its_projection(tmp_path, route):
         bw.census(route(tmp_path / "polar.nc"), processes=1)
 
 
+@pytest.mark.parametrize("mapping, aligned, turned", [
+    (dict(grid_mapping_name="Mercator"), (2000, 6600), None),
+    (dict(spatial_ref='PROJCS["World",PROJECTION["Mercator_1SP"]]'), (2000, 6600), None),
+    (dict(crs_wkt='PROJCRS["Coast",METHOD["Hotine Oblique Mercator (variant A)"]]'), None, (0, 0)),
+    (dict(grid_mapping_name="universal_transverse_mercator", utm_zone_number=31), (700, 6600), (1000, 6600)),
+    (dict(spatial_ref='PROJCS["WGS 84 / UTM zone 31N"]'), (700, 6600), (1000, 6600)),
+    (dict(spatial_ref='PROJCS["WGS 84 / UTM zone 31S"]'), (800, 9000), (1000, 3400)),
+    (projection("oblique_stereographic", 52.), (300, 0), (600, 0))])
+def test_so_is_one_in_other_words_than_those_of_cf(tmp_path, mapping, aligned, turned):
+    for place, outcome in (aligned, contextlib.nullcontext()), (turned, pytest.raises(bw.BadInput, match="eastward")):
+        if place:
+            projected_sea(mapping, *place).to_netcdf(path := tmp_path / f"{place[0]}.nc")
+            with outcome:
+                bw.ModelGrid(path)
+
+
+def test_a_projection_may_have_attributes_that_no_file_could():
+    sea = projected_sea(dict(grid_mapping_name="mercator", corners=[1, [2, 3]], scale=np.float16(1)), 0, 0)
+    sea.v.attrs["grid_mapping"] = {"epsg": 3395}
+    assert len(bw.census(sea, processes=1)) > 0
+
+
 def test_a_projection_that_is_unknown_or_missing_is_not_guessed():
     sea = projected_sea(dict(grid_mapping_name="mollweide"), 0, 0)
     for source, reason in (sea, "not one that is known"), (sea.drop_vars("crs"), "missing"):
@@ -441,6 +463,37 @@ def test_but_water_whose_extremes_fill_patches_is_not_taken_for_land(tmp_path, c
     waves = sea.assign(u=sea.u * 0 - np.sin(x) * np.cos(y), v=sea.v * 0 + np.cos(x) * np.sin(y))
     change(waves.where(sea.Z > 10, sea / 100)).to_netcdf(tmp_path / "sea.nc")
     assert len(bw.census(tmp_path / "sea.nc", processes=1)) > 0
+
+
+@pytest.mark.parametrize("size, is_refused", [(2, False), (3, True)])
+def test_whether_an_islet_is_taken_for_packed_land_does_not_depend_on_the_blocks(tmp_path, size, is_refused):
+    sea = open_sea().fillna(0)
+    for name in "uv":  # where four blocks meet
+        sea[name][:, 1:, 9:9 + size, 14:17] = -32.767
+    sea.to_netcdf(tmp_path / "again.nc")
+    for blocks in (1, 1, 1, 1), (1, 1, 2, 1), (2, 3, 2, 2):
+        with pytest.raises(bw.BadInput, match="all over a patch") if is_refused else contextlib.nullcontext():
+            bw.census(tmp_path / "again.nc", blocks=blocks, processes=1)
+
+
+def test_a_record_that_was_never_written_is_not_refused(tmp_path):
+    sea, fill = open_sea(), np.float32(netCDF4.default_fillvals["f4"])
+    filled = sea.where(sea["T"] < 3 * 86400, fill)
+    filled.to_netcdf(tmp_path / "unwritten.nc")
+    assert census(tmp_path / "unwritten.nc").equals(census(sea.where(sea["T"] < 3 * 86400)))
+    filled.v[3, 2, -1, -1] = 1
+    filled.to_netcdf(tmp_path / "begun.nc")
+    with pytest.raises(bw.BadInput, match="level 2 of snapshot 3"):
+        census(tmp_path / "begun.nc")
+
+
+@pytest.mark.parametrize("land", [netCDF4.default_fillvals["f4"], -32.767])
+def test_nor_is_land_that_has_no_position(tmp_path, land):
+    sea = sea_on_maps()
+    sea = sea.assign({name: sea[name].where(sea.x > 8) for name in ("geolon", "geolat")})
+    sea.to_netcdf(tmp_path / "masked.nc")
+    sea.assign({name: sea[name].fillna(np.float32(land)) for name in "uv"}).to_netcdf(tmp_path / "again.nc")
+    assert census(tmp_path / "again.nc", stagger="none").equals(census(tmp_path / "masked.nc", stagger="none"))
 
 
 def test_the_land_of_roms_is_seen_in_the_outer_rows_of_a_large_plane(tmp_path):

@@ -42,6 +42,16 @@ Rect widened(const Rect& rect, std::int64_t by) {
   return {rect.first_row - by, rect.first_column - by, rect.rows + 2 * by, rect.columns + 2 * by};
 }
 
+// Whether `holds` for a cell and its eight neighbors.
+bool all_around(const auto& cells, std::int64_t j, std::int64_t i, const auto& holds) {
+  for (const int dj : {0, -1, 1}) {
+    for (const int di : {0, -1, 1}) {
+      if (!holds(cells(j + dj, i + di))) return false;
+    }
+  }
+  return true;
+}
+
 // One level of one snapshot of a field.
 class Level {
  public:
@@ -53,20 +63,24 @@ class Level {
     rows.select(box_of(rect, snapshot_, level_));
     const std::int64_t step = divide_up(cells_at_once, rect.columns);
     std::vector<float> values(std::min(step, rect.rows) * rect.columns);
+    bool has_water = true;
     for (std::int64_t j = 0; j < rect.rows; j += step) {
       const Rect band{rect.first_row + j, rect.first_column, std::min(step, rect.rows - j),
                       rect.columns};
       rows.unpack(band, values.data());
-      apply_mask(band, values.data());
+      if (model_.mask && !is_staggered()) apply_mask(read_mask(band), values.data());
       const auto [least, greatest] = range_of(values.data(), band.cells());
-      if (least <= -least_fill || greatest >= least_fill) check_no_fill(band);
+      if (has_water && (least <= -least_fill || greatest >= least_fill))
+        has_water = check_no_fill(band);
       if (!own().may_have_lost_land || least > greatest) continue;
       for (const int side : {0, 1}) {
         const float value = side == 0 ? least : greatest;
         Extreme found{.height = side == 0 ? -value : value};
         if (found.height < extremes[side].height) continue;
-        // This reads the neighbors' cells, so it is left out where they cannot matter much.
-        if (value != 0 && count_equal(values.data(), band.cells(), value) >= 4)
+        // Counting reads the neighbors' cells. It would find nothing with fewer equal ones here,
+        // so the sums do not depend on the blocks.
+        const std::int64_t fewest = (band.rows > 1 ? 2 : 1) * (band.columns > 1 ? 2 : 1);
+        if (value != 0 && count_equal(values.data(), band.cells(), value) >= fewest)
           count_shapes(band, value, found);
         extremes[side].add(found);
       }
@@ -106,20 +120,46 @@ class Level {
   }
 
   // A mask removes cells. But on a C-grid, one on the coast still takes in its closed face.
-  void apply_mask(const Rect& rect, float* values) const {
-    if (!model_.mask || is_staggered()) return;
-    const bw::Array<double> mask = read_mask(rect);
+  static void apply_mask(const bw::Array<double>& mask, float* values) {
     for (const double sea : mask.values()) {
       *values = sea >= 0.01 ? *values : undefined;
       ++values;
     }
   }
 
-  void check_no_fill(const Rect& rect) const {
+  // As a record is that was never written. It has no eddies, as if it were NaN. This reads the
+  // whole level, so ask only before refusing it.
+  bool is_all_default_fill() const {
+    const auto is_water = [](float one) { return std::isfinite(one) && one != default_fill; };
+    for (const ModelField& field : model_.fields) {
+      const bw::Coords shape = field.values.shape();
+      const std::int64_t step = divide_up(cells_at_once, shape[x_axis]);
+      for (std::int64_t j = 0; j < shape[y_axis]; j += step) {
+        const bw::Array<float> values =
+            read<float>(field.values, {j, 0, step, shape[x_axis]}, snapshot_, level_);
+        if (std::ranges::any_of(values.values(), is_water)) return false;
+      }
+    }
+    return true;
+  }
+
+  // A cell without a position is land too.
+  bw::Array<double> read_sea(const Rect& rect) const {
+    bw::Array<double> mask = read_mask(rect);
+    if (!model_.axes.curvilinear) return mask;
+    const bw::Array<bw::Position> positions = model_.axes.curvilinear->positions(rect.box());
+    for (std::int64_t at = 0; at < rect.cells(); ++at) {
+      if (std::isnan(positions.values()[at][0])) mask.values()[at] = 0;
+    }
+    return mask;
+  }
+
+  // Returns false if the level has no water, so that the rest of it need not be checked.
+  bool check_no_fill(const Rect& rect) const {
     const bw::Array<float> values = read<float>(own().values, rect, snapshot_, level_);
     const bw::Array<float> other = read<float>(
         model_.fields[model_.fields.size() - 1 - field_].values, rect, snapshot_, level_);
-    const bw::Array<double> mask = read_mask(widened(rect, 1));
+    const bw::Array<double> mask = read_sea(widened(rect, 1));
     const std::int64_t across = model_.stagger == bw::Stagger::after ? 1 : -1;
     const auto is_used = [&](std::int64_t j, std::int64_t i) {
       if (!is_staggered()) return mask(j, i) >= 0.01 && std::isfinite(other(j, i));
@@ -132,6 +172,7 @@ class Level {
         const bool is_fill =
             own().may_have_lost_land ? size >= least_fill && size < INFINITY : size == default_fill;
         if (!is_fill || !is_used(j, i)) continue;
+        if (is_all_default_fill()) return false;
         throw bw::BadInput(fmt::format(
             "{}: '{}' holds {:.3g} in level {} of snapshot {}, as NetCDF's default fill value is "
             "where xarray has not masked it; give the model's own files, or mask the land with "
@@ -140,28 +181,23 @@ class Level {
             snapshot_));
       }
     }
+    return true;
   }
 
   // Water that is clipped, or flows evenly, joins the rest by steps like those beyond.
   void count_shapes(const Rect& rect, float value, Extreme& found) const {
-    bw::Array<float> values = read<float>(own().values, widened(rect, 2), snapshot_, level_);
-    apply_mask(widened(rect, 2), values.values().data());
+    bw::Array<float> values = read<float>(own().values, widened(rect, 3), snapshot_, level_);
+    if (!is_staggered()) apply_mask(read_sea(widened(rect, 3)), values.values().data());
     const bw::Array<double> mask = read_mask(widened(rect, 1));
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
       for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
-        if (values(j, i) != value) continue;
-        const auto in_square = [&](const auto& cells, auto holds) {
-          return holds(cells(j, i)) && holds(cells(j, i + 1)) && holds(cells(j + 1, i)) &&
-                 holds(cells(j + 1, i + 1));
-        };
-        if (in_square(values, [&](float one) { return one == value; })) {
-          ++found.flat;
-          if (has_own_mask() && in_square(mask, [](double sea) { return sea >= 0.01; }))
-            ++found.in_sea;
-        }
+        if (!all_around(values, j, i, [&](float one) { return one == value; })) continue;
+        ++found.flat;
+        if (has_own_mask() && all_around(mask, j, i, [](double sea) { return sea >= 0.01; }))
+          ++found.in_sea;
         for (const auto [dj, di] : {std::array{0, 1}, {0, -1}, {1, 0}, {-1, 0}}) {
-          const float next = values(j + dj, i + di);
-          const float beyond = values(j + 2 * dj, i + 2 * di);
+          const float next = values(j + 2 * dj, i + 2 * di);
+          const float beyond = values(j + 3 * dj, i + 3 * di);
           if (next == value || beyond == value || beyond == next || !std::isfinite(beyond - next))
             continue;
           ++(std::abs(next - value) > 2 * std::abs(beyond - next) ? found.sharp : found.smooth);
@@ -187,12 +223,11 @@ bool can_hold_default_fill(const Encoding& encoding) {
   return std::visit(lacks_it, encoding.missing);
 }
 
-// Fewer cells than these may fit the pattern by chance, as may a few of very many.
+// Fewer cells than these may fit the pattern by chance.
 bool is_land(const Extreme& extreme) {
   constexpr std::int64_t min_telling_cells = 8;
   return extreme.in_sea == 0 && extreme.flat >= min_telling_cells &&
-         extreme.sharp >= min_telling_cells && extreme.sharp > 2 * extreme.smooth &&
-         64 * extreme.flat >= extreme.sharp;
+         extreme.sharp >= min_telling_cells && extreme.sharp > 2 * extreme.smooth;
 }
 
 }  // namespace

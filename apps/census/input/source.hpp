@@ -75,9 +75,9 @@ struct InvalidValues {
 // The least or the greatest value of a field, and the shapes of the cells that hold it.
 struct Extreme {
   double height = -INFINITY;  // the value; of the least, its negative
-  std::int64_t flat = 0;      // squares of four such cells
+  std::int64_t flat = 0;      // squares of nine such cells
   std::int64_t in_sea = 0;    // those of the squares that a mask says are water
-  // Steps from one to another value: those over twice as high as the next step, and the rest.
+  // Steps from a square to another value: those over twice as high as the next step, and the rest.
   std::int64_t sharp = 0;
   std::int64_t smooth = 0;
 
