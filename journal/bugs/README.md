@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 664 bugs, 631 are fixed and 33 are open.
+Of 665 bugs, 632 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -628,6 +628,7 @@ Of 664 bugs, 631 are fixed and 33 are open.
 | [Gathered masked arrays lose their masks](gather-drops-the-mask.md) | wrong answer | 1 | fixed |
 | [A gathered DataFrame loses its index](gather-renumbers-the-rows.md) | wrong answer | 1 | fixed |
 | [Tracks jump over a gap, or rows come twice, if labelling skips or repeats a window](label-is-wrong-if-not-run-once-in-each-window.md) | wrong answer | 1 | fixed |
+| [With too little `depth`, `map_overlap` was wrong at the seam of a periodic dimension that was not divided](map-overlap-is-wrong-at-the-seam-of-a-whole-dimension.md) | wrong answer | 1 | fixed |
 | [A masked array of 64-bit integers is rounded, even if nothing is masked](masked-integers-are-rounded.md) | wrong answer | 1 | fixed |
 | [`bw.reduce` of a netCDF4 variable counts its fill values](netcdf4-variable-loses-its-land.md) | wrong answer | 1 | fixed |
 | [`periodic="lon"` wraps every axis](periodic-lon-wraps-every-axis.md) | wrong answer | 1 | fixed |

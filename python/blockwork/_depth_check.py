@@ -29,6 +29,7 @@ _OF_OFFSET, _OF_RANGE = 2.0 ** -22, 2.0 ** -10
 _MAX_LINE_CELLS = 1 << 21
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
+_MIN_CELLS_OF_A_TURN = 8  # so that some cell is far from the ends
 
 
 def _largest(*arrays: np.ndarray) -> float:
@@ -102,6 +103,27 @@ class DepthCheck:
         self._has_long_reach: dict[int, bool] = {}  # by axis
         self._looks_across_gaps: dict[int, bool] = {}  # by axis
         self._lines_left = _LINES_FOR_EACH_WORKER
+        self._uses_whole: set[int] = set()  # the periodic axes along which the function is no stencil
+
+    def axis_with_a_broken_seam(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+        """A periodic axis that the block spans still has two ends. Half a turn moves them, and must change nothing.
+
+        If it also changes cells that are far from all ends, the function uses the whole axis, as a running total does.
+        """
+        for axis in sorted(set(self._grid._periodic_axes) - self._uses_whole):
+            if (length := self._grid.cells[axis]) > len(box[axis]) or length < _MIN_CELLS_OF_A_TURN:
+                continue
+            turned, both, far = ([*box[:axis], along, *box[axis + 1:]] for along in (
+                range(length // 2, length // 2 + length), range(2 * length), range(length)[3 * length // 4:][:1]))
+            if not self._disagree(read, box, result, turned):
+                continue
+            made_up = self._made_up(both, [array.dtype for array in read([along[:1] for along in box])])
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+                if not self._disagree(read, box, result, turned, far) and not self._disagree(
+                        made_up, box, _fields.unmasked(self._func(*made_up(box))).copy(), turned, far):
+                    return axis
+            self._uses_whole.add(axis)
+        return None
 
     def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:
         """`result` is what the function has made of the block `box`."""
@@ -222,9 +244,9 @@ class DepthCheck:
                        for end in (line[axis][:len(box[axis])], line[axis][-len(box[axis]):]))
         return False
 
-    def _disagree(self, read: Read, box: Box, result: np.ndarray, other_box: Box) -> bool:
-        """Whether the function gives another block other values in the cells that both have."""
-        shared = [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
+    def _disagree(self, read: Read, box: Box, result: np.ndarray, other_box: Box, part: Box | None = None) -> bool:
+        """Whether the function gives another block other values in the cells that both have, or in a part of those."""
+        shared = part or [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
 
         def cut(cells: np.ndarray, whole: Box) -> np.ndarray:
             """A copy, since the function may return the same buffer each time."""

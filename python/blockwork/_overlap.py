@@ -121,6 +121,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
                                f"`blocks` that leave {inputs.dims[axis]} whole")
+            axis = check.axis_with_a_broken_seam(read, result, box)
+            if axis is not None:
+                raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
+                               f"{depths[axis]}, so the result is wrong at the seam: raise `depth`, or leave "
+                               f"{inputs.dims[axis]} out of `periodic` if its ends are meant to be edges")
         return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
 
     file = call.output(output, "result")

@@ -344,3 +344,19 @@ def test_axes_are_known_by_their_standard_names():
     named = u.rename(lon="i", lat="j")
     named["i"].attrs, named["j"].attrs = {"standard_name": "longitude"}, {"standard_name": "latitude"}
     xr.testing.assert_equal(advect(named.transpose()), advect(u))
+
+
+@pytest.mark.parametrize("depth", [0, 2])
+@pytest.mark.parametrize("blocks", [None, {"time": 2}, {"time": 1}])
+def test_too_little_depth_is_refused_at_the_seam_of_a_dimension_that_is_whole(depth, blocks):
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lon")):
+        overlap(lambda cells: ndimage.gaussian_filter1d(cells, 2), {"lon": depth}, periodic="lon", blocks=blocks)
+
+
+@pytest.mark.parametrize("func", [
+    lambda cells: ndimage.gaussian_filter1d(cells, 2, mode="wrap"), lambda cells: cells - cells.mean(-1, keepdims=True),
+    lambda cells: cells.cumsum(-1), lambda cells: cells * np.arange(60), lambda cells: np.sort(cells),
+    lambda cells: np.fft.irfft(np.fft.rfft(cells)[..., :5], 60)])
+def test_a_function_may_still_use_all_of_a_periodic_dimension(func):
+    result = overlap(func, periodic="lon", blocks={"time": 2})
+    np.testing.assert_allclose(result, func(SST.values), atol=1e-5)

@@ -1,0 +1,15 @@
+# With too little `depth`, `map_overlap` was wrong at the seam of a periodic dimension that was not divided
+
+Group: library. Kind: wrong answer. Rank: 1. State: fixed.
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** A Gaussian filter that reaches 8 cells was given `depth={"lon": 2}` and `periodic="lon"`. Twelve columns at the seam were wrong, by up to a third of the input's deviation, and nothing was said. The default blocks left `lon` whole. With `lon` divided the call was refused, and advised to leave it whole.
+
+**Cause.** Only divided dimensions were checked. But a block that spans a periodic dimension has ends there too.
+
+**Fix.** Such a block also calls the function after half a turn. It is refused if that changes cells near the ends, and none far from them, in the real cells and in made-up ones. A function that uses the whole dimension, as a running total does, changes those too, and passes as before. So does a stencil that reaches over a quarter of the dimension.
+
+**Test.** `test_likely_mistakes.py::test_too_little_depth_is_refused_at_the_seam_of_a_dimension_that_is_whole`, `test_a_function_may_still_use_all_of_a_periodic_dimension`
+
+**Cost.** One more call of the function in each block, for each periodic dimension that is whole. A function that is meant to treat the ends as edges must leave the dimension out of `periodic`.
