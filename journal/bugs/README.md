@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 665 bugs, 632 are fixed and 33 are open.
+Of 666 bugs, 633 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -639,6 +639,7 @@ Of 665 bugs, 632 are fixed and 33 are open.
 | [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
 | [A lazy float32 field was refused after `interp` and then `shift`, `pad` or `concat`](a-shifted-interpolation-is-refused.md) | broken promise | 2 | fixed |
+| [A task of Dask that changes its argument was applied to the same cells several times](a-task-that-changes-its-argument-is-applied-again.md) | wrong answer | 2 | fixed |
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |

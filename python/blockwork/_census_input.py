@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from . import _census_copy, _census_in_place, _datasets, _identity, _model_grids, _remote, _versions, _watching
+from ._dask import repeatable
 from ._dependencies import may_be_input
 from ._errors import BadInput
 from ._openings import plane_as_opened, source_of
@@ -37,6 +38,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
+    dataset = _repeatable(dataset, _census_copy.used_names(dataset, named))
     files, used = Files(), [dataset[name] for name in _census_copy.used_names(dataset, named)]
     files.inspect(used)
     description = _census_copy.Description(dataset, options, named, lambda name: _axes_in_files(dataset, name),
@@ -85,6 +87,15 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         if not _read_same_files(dataset, u.name, v.name):  # or else those files lack the values
             description.refuse_padded_snapshots(u.name, v.name)
     return paths
+
+
+def _repeatable(dataset: Any, names: list[str]) -> Any:
+    """The checks compute parts of it, and then the copy computes those again."""
+    safe = {name: one for name in names if (one := repeatable(dataset.variables[name])) is not dataset.variables[name]}
+    dataset = dataset.copy(deep=False) if safe else dataset
+    for name, variable in safe.items():
+        dataset.variables[name].data = variable.data
+    return dataset
 
 
 def _copy(description: _census_copy.Description, files: Files, used: list[Any], folder: str) -> list[str]:

@@ -112,6 +112,69 @@ class _ForGetter:
         return id(self)
 
 
+def _copy_of(array: np.ndarray) -> np.ndarray:
+    return array.copy("K")
+
+
+class _GivingCopies:
+    """Stands in a graph for an array in memory, whose slices would be views."""
+
+    def __init__(self, array: Any) -> None:
+        self.array = array
+        self.shape, self.ndim, self.dtype = array.shape, len(array.shape), array.dtype
+
+    def __getitem__(self, key: Any) -> np.ndarray:
+        return _copy_of(np.asanyarray(self.array[key]))
+
+    def __dask_tokenize__(self) -> int:
+        return id(self)
+
+
+def _is_in_memory(value: Any) -> bool:
+    value = _graphs.unboxed(value)
+    while type(value).__module__.startswith("xarray.core.indexing") and hasattr(value, "array"):
+        value = value.array
+    return isinstance(value, np.ndarray)
+
+
+def _layers_in_danger(graph: Any) -> list[str]:
+    """Those that hold arrays, if any layer runs a function that may change its arguments."""
+    def is_harmless(name: str) -> bool:
+        inputs = graph.dependencies[name]
+        return not inputs or f"original-{name}" in inputs or _kind(name) in _REARRANGEMENTS or bool(
+            _elementwise_function(graph.layers[name]))
+
+    if not hasattr(graph, "layers") or all(is_harmless(name) for name in graph.layers if isinstance(name, str)):
+        return []
+    return [name for name, layer in graph.layers.items() if not graph.dependencies[name]
+            and not hasattr(layer, "indices") and _is_in_memory(next(iter(layer.values()), None))]
+
+
+def _on_copies(graph: Any) -> Any:
+    """Dask runs each task once, so one may change its argument. We run it again for each block and pass that needs its
+    chunk, so it must not be given the arrays that the graph itself holds."""
+    from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+
+    def giving_copies(key: Any, value: Any) -> Any:
+        if str(key).startswith("original-"):
+            return _GivingCopies(_graphs.unboxed(value))
+        return (_copy_of, array) if isinstance(array := _graphs.unboxed(value), np.ndarray) else value
+
+    copying = {name: MaterializedLayer({key: giving_copies(key, value) for key, value in graph.layers[name].items()},
+                                       collection_annotations=graph.layers[name].collection_annotations)
+               for name in _layers_in_danger(graph)}
+    return HighLevelGraph({**graph.layers, **copying}, graph.dependencies) if copying else graph
+
+
+def repeatable(array: Any) -> Any:
+    """An array of Dask or of xarray that gives the same cells however often it is computed. Any other is left alone."""
+    data = getattr(array, "variable", array)._data if type(array).__module__.startswith("xarray.") else array
+    if not type(data).__module__.startswith("dask.array.core") or not _layers_in_danger(data.dask):
+        return array
+    copying = type(data)(_on_copies(data.dask), data.name, data.chunks, meta=data._meta)
+    return copying if data is array else array.copy(deep=False, data=copying)
+
+
 class _ComputedByDask(LazyArray):
     """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
     next box is likely to lie in them too."""
@@ -201,7 +264,7 @@ class Translator:
                 with contextlib.suppress(*NOT_RECOGNISED):
                     layers[name] = {key: _ForGetter(self._view_of(opened), opened.dtype, opened)
                                     for key, opened in layers[name].items()}
-        return HighLevelGraph(layers, dependencies)
+        return _on_copies(HighLevelGraph(layers, dependencies))
 
     def _compute_small_results(self) -> None:
         import dask.threaded

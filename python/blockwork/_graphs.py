@@ -11,12 +11,12 @@ from typing import Any
 _READERS = {"zarr", "netCDF4", "h5py", "h5netcdf"}
 
 
-def _unboxed(task: Any) -> Any:
+def unboxed(task: Any) -> Any:
     return task.value if type(task).__name__ == "DataNode" else task
 
 
 def _inlined_in(task: Any) -> Iterator[Any]:
-    kind, own = type(task), type(value := _unboxed(task))  # a box may hold any data of the script's, in any amount
+    kind, own = type(task), type(value := unboxed(task))  # a box may hold any data of the script's, in any amount
     if own.__name__ == "ImplicitToExplicitIndexingAdapter" or (
             own.__module__.partition(".")[0] in _READERS and hasattr(own, "shape")):
         yield value
@@ -29,7 +29,7 @@ def _inlined_in(task: Any) -> Iterator[Any]:
 
 def _arrays_in(tasks: Iterable[tuple[Any, Any]]) -> Iterable[Any]:
     return {id(array): array for key, task in tasks for array in (
-        [_unboxed(task)] if isinstance(key, str) and key.startswith("original-") else _inlined_in(task))}.values()
+        [unboxed(task)] if isinstance(key, str) and key.startswith("original-") else _inlined_in(task))}.values()
 
 
 def arrays_read_for(lazy: Any) -> Iterable[Any]:

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from . import _absent_chunks, _chunk_reads, _engine, _fields, _identity
+from ._dask import repeatable
 from ._datasets import Dataset, Variable
 from ._declared_paths import DeclaredPaths
 from ._digest import Digest, cells_of, place_to_write
@@ -159,7 +160,7 @@ class Input:
         if (view := self._files.view_of(source)) and all(map(operator.lt, lower, upper)):
             return view.read(lower, upper)
         # An xarray variable is quicker to index without its coordinates.
-        return _fields.unmasked(getattr(source, "variable", source)[tuple(map(slice, lower, upper))])
+        return _fields.unmasked(repeatable(getattr(source, "variable", source)[tuple(map(slice, lower, upper))]))
 
     def prefetch(self, source: Any, lower: Corner, upper: Corner) -> None:
         if isinstance(source, Variable) and source.dims:

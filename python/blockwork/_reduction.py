@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import _engine, _identity, _maps
+from ._dask import repeatable
 from ._datasets import Variable
 from ._dimensions import is_same_coordinate, labels_of
 from ._errors import BadInput
@@ -32,7 +33,8 @@ def _with_lazy_groups(cells: "xarray.Dataset", by: Any) -> tuple["xarray.Dataset
     if not isinstance(labels, xarray.DataArray) or labels.chunks is None:
         return cells, by
     if not _is_left_to_workers(labels, cells.dims) or labels.dtype.kind not in "biuf" or labels.name in cells.dims:
-        return (cells.assign_coords({by: labels.compute()}), by) if isinstance(by, str) else (cells, by.compute())
+        labels = repeatable(labels).compute()
+        return (cells.assign_coords({by: labels}), by) if isinstance(by, str) else (cells, labels)
     name, found = labels.name or "group", _distinct(labels.data)
     return cells.assign_coords({name: labels.variable}), {name: xarray.groupers.UniqueGrouper(labels=found)}
 
@@ -41,7 +43,8 @@ def _distinct(array: Any) -> np.ndarray:
     """The values of an array of Dask, apart from NaN, in order."""
     import dask
 
-    found = np.unique(np.concatenate(dask.compute(*map(dask.delayed(np.unique), array.to_delayed().flat))))
+    chunks = repeatable(array).to_delayed().flat
+    found = np.unique(np.concatenate(dask.compute(*map(dask.delayed(np.unique), chunks))))
     return found[found == found]
 
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from . import _engine, _fields
 from ._block import Block
+from ._dask import repeatable
 from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid
@@ -40,7 +41,7 @@ def _gives_doubles(cells: Any) -> bool:
     if not _is_interpolated(cells):
         return False
     if cells.name not in _computed_types:
-        _computed_types[cells.name] = cells.blocks[(0,) * cells.ndim].compute(scheduler="synchronous").dtype
+        _computed_types[cells.name] = repeatable(cells.blocks[(0,) * cells.ndim]).compute(scheduler="sync").dtype
     return _computed_types[cells.name] == np.float64
 
 

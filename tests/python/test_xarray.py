@@ -174,3 +174,46 @@ def test_the_file_behind_other_kinds_of_array_is_watched(run, tmp_path, monkeypa
     job.load(lambda block: os.utime(name, (0, 0)), rereadable=opening())
     with pytest.raises((bw.BadInput, bw.JobFailed), match="changed"):
         run(job)
+
+
+def doubled(cells):
+    cells *= 2
+    return cells
+
+
+def in_tasks(func, *fields):
+    return xr.apply_ufunc(func, *fields, dask="parallelized", output_dtypes=[float], keep_attrs=True)
+
+
+def less_twice_the_mean(field):
+    return in_tasks(lambda cells, mean: cells - doubled(mean), field, field.mean("time"))
+
+
+def cached(path):
+    field = xr.open_dataarray(path)
+    field.values
+    return field
+
+
+@pytest.mark.parametrize("derive", [
+    lambda path: in_tasks(doubled, xr.load_dataarray(path).chunk(lon=35)),
+    lambda path: in_tasks(doubled, xr.open_dataarray(path, chunks={"lon": 35}).persist(scheduler="synchronous")),
+    lambda path: in_tasks(doubled, cached(path).chunk(lon=35)),
+    lambda path: less_twice_the_mean(xr.open_dataarray(path, chunks={"lon": 35}))])
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_task_that_changes_its_argument_does_so_once(run, ocean, tmp_path, derive, is_bare):
+    xr.concat([ocean] * 4, "time").to_netcdf(path := tmp_path / "heat.nc")
+    field = derive(path).data if is_bare else derive(path)
+    job = bw.Job(field.shape, blocks=(3, 1, 2))
+    job.load(field)
+    total = job.merge(lambda cells: np.nansum(cells), np.add)
+    assert run(job, machines=1, processes=1).get(total) == pytest.approx(np.nansum(derive(path).values))
+
+
+def test_so_does_one_under_the_census(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    y, x = np.mgrid[:30, :40] / 3
+    axes = {name: (name, np.arange(length), {"units": "km"}) for name, length in (("y", 30), ("x", 40))}
+    flow = xr.Dataset({"u": (("y", "x"), np.sin(x) * np.cos(y)), "v": (("y", "x"), -np.cos(x) * np.sin(y))}, axes)
+    expected = bw.census(2 * flow, processes=2)
+    assert len(expected) > 0 and bw.census(in_tasks(doubled, flow.chunk(x=20)), processes=2).equals(expected)
