@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 666 bugs, 633 are fixed and 33 are open.
+Of 668 bugs, 635 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -641,6 +641,7 @@ Of 666 bugs, 633 are fixed and 33 are open.
 | [A lazy float32 field was refused after `interp` and then `shift`, `pad` or `concat`](a-shifted-interpolation-is-refused.md) | broken promise | 2 | fixed |
 | [A task of Dask that changes its argument was applied to the same cells several times](a-task-that-changes-its-argument-is-applied-again.md) | wrong answer | 2 | fixed |
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
+| [On a plane, `advect` ignored the unit of time of a velocity](advect-takes-metres-a-day-for-metres-a-second.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |
 | [Some workers transpose the grid](blocks-learn-different-axes.md) | wrong answer | 2 | fixed |
@@ -682,6 +683,7 @@ Of 666 bugs, 633 are fixed and 33 are open.
 | [In a model's calendar, `advect` ignored the time zone of `start` and `end`](advect-ignores-a-time-zone.md) | wrong answer | 3 | fixed |
 | [`advect` moved particles whose positions were masked](advect-moves-masked-particles.md) | wrong answer | 3 | fixed |
 | [`advect` refused degrees near the equator if their `units` still said radians](advect-refuses-degrees-near-the-equator.md) | broken promise | 3 | fixed |
+| [`advect` swapped the axes of a flow that was stored as `(xC, yC)`](advect-swaps-axes-named-xc-and-yc.md) | wrong answer | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
 | [The library's calls matched variables of netCDF4, and arrays of NumPy, by their leading axes](bare-arrays-are-matched-by-their-leading-axes.md) | wrong answer | 3 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose axis ran the other way](bare-variables-are-matched-upside-down.md) | wrong answer | 3 | fixed |

@@ -21,12 +21,16 @@ if TYPE_CHECKING:
     import xarray
 
 _ANGLES = {"x": r"(nav_|geo|grid_|r)?lon.*", "y": r"(nav_|geo|grid_|r)?lat.*"}
-_NAMES = {axis: rf"{axis}|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}" for axis in "xy"}
+_OTHER_NAMES = {"x": "easting|xi_.*", "y": "northing|eta_.*"}
+_NAMES = {axis: rf"{axis}[cfgv]?|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}|{_OTHER_NAMES[axis]}"
+          for axis in "xy"}
 _DEGREES = {"x": r"deg(rees?)?[_ ]?e(ast)?", "y": r"deg(rees?)?[_ ]?n(orth)?"}
 _LENGTHS = {"mm": r"mm|millimet(er|re)s?", "cm": r"cm|centimet(er|re)s?", "m": r"m|met(er|re)s?",
             "km": r"km|kilomet(er|re)s?", "mi": r"miles?", "nmi": r"nautical[ _]miles?|nmi", "ft": r"ft|feet"}
 _SPEED = r"(c|centi)?m(et(er|re)s?)?\s*(/\s*|per )?[ .*]?s(ec(ond)?)?(\^?-1|\*\*-1)?"
 _SECONDS_IN = {"s": 1, "sec": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400}
+_TIMES = {"second": r"s|secs?|seconds?", "minute": r"mins?|minutes?", "hour": r"h|hrs?|hours?", "day": r"d|days?",
+          "month": r"months?", "year": r"a|yrs?|years?"}
 
 
 def _units(variable: Any) -> str:
@@ -127,6 +131,17 @@ def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
                            "`units`")
     if all(speeds) and speeds[0] != speeds[1] and not all(map(_units, axes)):
         raise BadInput("u and v have different units")
+
+
+def _check_unit_of_time(velocity: Any, clock: "_Clock") -> None:
+    """On a plane. The time of a steady flow says nothing about a step that is a plain number."""
+    own = "s" if clock.has_dates else _units(clock.coordinate).split(" ")[0] if clock.coordinate.size > 1 else ""
+    counted = next((name for name, pattern in _TIMES.items() if re.fullmatch(pattern, own, re.I)), None)
+    for name, pattern in _TIMES.items():
+        per_time = rf"(\s*/\s*|\s+per\s+)({pattern})|[ .*]*({pattern})(\^|\*\*)?-1"
+        if counted not in (None, name) and _length_in(velocity, f"({per_time})"):
+            raise BadInput(f"on a plane nothing is converted, but the velocity is in {_units(velocity)} and time "
+                           f"counts in {counted}s: scale the velocity, and correct its `units`")
 
 
 def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
@@ -232,6 +247,8 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
         raise BadInput("u and v have different units")
     _check_units(u, v, sphere, scale)
     clock = _Clock(u[time_dim], sphere)
+    for velocity in () if sphere else (u, v):
+        _check_unit_of_time(velocity, clock)
     times = [clock.number(time, "time") for time in clock.coordinate.values]
     if times != sorted(times):
         raise BadInput(f"the flow's times must rise: use .sortby({time_dim!r}), and a negative `duration` to go back")

@@ -360,3 +360,34 @@ def test_too_little_depth_is_refused_at_the_seam_of_a_dimension_that_is_whole(de
 def test_a_function_may_still_use_all_of_a_periodic_dimension(func):
     result = overlap(func, periodic="lon", blocks={"time": 2})
     np.testing.assert_allclose(result, func(SST.values), atol=1e-5)
+
+
+def in_time(flow, times):
+    return flow.expand_dims(time=3).assign_coords(time=times)
+
+
+DATES = np.arange("2000-01-01", "2000-01-04", dtype="M8[D]").astype("M8[ns]")
+DAYS = ("time", [0, 1, 2], {"units": "days since 2000-01-01"})
+
+
+@pytest.mark.parametrize("units, times, step", [("m/day", DATES, "1h"), ("m h-1", DATES, "1h"), ("m/s", DAYS, 1),
+                                                ("meters per second", DAYS, 1), ("ms^-1", DAYS, 1)])
+def test_on_a_plane_a_velocity_must_count_time_as_the_flow_does(units, times, step):
+    u = in_time(on_a_plane(1e-5, units=units), times)
+    with pytest.raises(bw.BadInput, match="nothing is converted.*time"):
+        bw.advect(u, u, [6], [5], step=step, processes=2)
+
+
+@pytest.mark.parametrize("units, times, step, speed", [("m d-1", DAYS, 1, 1), ("m s-1", DATES, "1D", 1 / 86400),
+                                                       ("m/day", [0, 1, 2], 1, 1)])
+def test_one_that_does_is_taken_as_it_is(units, times, step, speed):
+    u = in_time(on_a_plane(speed, units=units), times)
+    assert bw.advect(u, u, [6], [5], step=step, processes=2).x.item() == pytest.approx(8)
+
+
+@pytest.mark.parametrize("x, y", [("xC", "yC"), ("easting", "northing"), ("xi_rho", "eta_rho")])
+def test_axes_are_known_by_the_names_that_models_give_them(x, y):
+    u = on_a_plane(1)
+    u = (u * u.y / 10).drop_attrs()
+    ends = bw.advect(*[u.rename(x=x, y=y).transpose(x, y)] * 2, [6], [5], step=1, duration=1, processes=2)
+    xr.testing.assert_equal(ends, bw.advect(u, u, [6], [5], step=1, duration=1, processes=2))
