@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from ._census_copy import is_longitude_or_latitude
-from ._dimensions import is_time
+from ._dimensions import is_reordered, is_time
 from ._errors import BadInput
 from ._retries import repeated
 
@@ -28,6 +28,19 @@ def _maps_of(field: Any) -> dict[Any, Any]:
                 others = {dim: 0 for dim in variable.dims if dim not in axes}
                 found[name, frozenset(axes)] = variable[others] if others else variable
     return found
+
+
+def _lines_of(field: Any) -> dict[Any, Any]:
+    """Its 1-D longitudes and latitudes that are no index, by their names and their axes."""
+    return {(name, one.dims): one.variable for name, one in getattr(field, "coords", {}).items()
+            if one.ndim == 1 and one.dims != (name,) and one.dtype.kind in "fiu"
+            and is_longitude_or_latitude(name, one.variable)}
+
+
+def _are_reordered(a: Any, b: Any) -> bool:
+    """Other values pass, since a section may be staggered."""
+    return a is not b and is_reordered(*(repeated(lambda: one.compute(scheduler="synchronous").values)
+                                         for one in (a, b)))
 
 
 def _sample(variable: Any, dims: tuple) -> np.ndarray:
@@ -62,9 +75,9 @@ def refuse_other_cells(fields: Mapping[str, Any]) -> None:
     """Raises BadInput if two have different maps under one name. The keys are what the message calls the fields."""
     first: dict[Any, tuple[str, Any]] = {}
     for name, field in fields.items():
-        for key, own in _maps_of(field).items():
+        for key, own in (_maps_of(field) | _lines_of(field)).items():
             other, its_map = first.setdefault(key, (name, own))
-            if _are_apart(its_map, own):
+            if (_are_apart if own.ndim > 1 else _are_reordered)(its_map, own):
                 raise BadInput(f"{name} and {other} have different coordinates in {key[0]}: select the same cells in "
                                "the same order, or call .reset_coords(drop=True) on one to match their cells by "
                                "position")

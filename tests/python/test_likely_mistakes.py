@@ -391,3 +391,10 @@ def test_axes_are_known_by_the_names_that_models_give_them(x, y):
     u = (u * u.y / 10).drop_attrs()
     ends = bw.advect(*[u.rename(x=x, y=y).transpose(x, y)] * 2, [6], [5], step=1, duration=1, processes=2)
     xr.testing.assert_equal(ends, bw.advect(u, u, [6], [5], step=1, duration=1, processes=2))
+
+
+def test_fields_whose_latitudes_are_no_index_must_have_them_in_one_order():
+    field = SST.rename(lat="y").drop_vars("y").assign_coords(lat=("y", SST.lat.values))
+    with pytest.raises(bw.BadInput, match="different coordinates in lat"):
+        bw.label(field, above=11, measure={"other": field.sortby("lat", ascending=False)}, processes=2)
+    assert len(bw.label(field, above=11, measure={"staggered": field.assign_coords(lat=field.lat + 0.5)}, processes=2))
