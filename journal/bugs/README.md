@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 669 bugs, 636 are fixed and 33 are open.
+Of 671 bugs, 638 are fixed and 33 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -103,6 +103,7 @@ Of 669 bugs, 636 are fixed and 33 are open.
 | [A forecast that was older than the script, and was renamed into place, got the old dates](a-forecast-that-is-renamed-into-place-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
+| [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
@@ -146,6 +147,7 @@ Of 669 bugs, 636 are fixed and 33 are open.
 | [A page of links that was cut short dropped snapshots](short-listing-drops-snapshots.md) | wrong answer | 2 | fixed |
 | [A short coordinate in a Zarr store cut the field](short-zarr-coordinate-cuts-the-field.md) | wrong answer | 2 | fixed |
 | [A file server that stopped during a listing held the job for ever](stalled-listing-of-a-store-hangs-the-job.md) | hang | 2 | fixed |
+| [The census took months for levels, and depth for x or for time](the-census-takes-axes-for-what-they-say-they-are-not.md) | wrong answer | 2 | fixed |
 | [The check for a replaced remote file hung for ever after a 503](the-check-for-a-replaced-file-hangs-after-a-503.md) | hang | 2 | fixed |
 | [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
 | [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |

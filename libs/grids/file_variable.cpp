@@ -6,6 +6,7 @@
 #include <blockwork/errors.hpp>
 #include <cmath>
 #include <iterator>
+#include <regex>
 #include <sstream>
 
 namespace bw::grids {
@@ -14,6 +15,11 @@ namespace {
 std::string lowered(std::string text) {
   std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
   return text;
+}
+
+bool is_named(const std::string& name, const std::regex& names) {
+  constexpr std::size_t max_length = 100;  // std::regex recurses for each letter
+  return std::regex_match(lowered(name.substr(0, max_length)), names);
 }
 
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
@@ -135,6 +141,15 @@ bool FileVariable::has_time() const {
   return rank() == 4 || (rank() == 3 && file->is_time(info->dimensions[0]));
 }
 
+bool FileVariable::is_vertical(int axis) const {
+  static const std::regex names("z([cflt]|_.*)?|depth.*|lev(el)?");
+  if (is_named(info->dimensions[axis < 0 ? rank() + axis : axis], names)) return true;
+  const std::optional<FileVariable> own = coordinate(axis);
+  const std::string positive = own ? lowered(own->info->text("positive")) : "";
+  return positive == "up" || positive == "down" ||
+         (own && (own->info->text("axis") == "Z" || own->info->text("standard_name") == "depth"));
+}
+
 std::string FileVariable::describe() const {
   std::vector<std::string> axes;
   axes.reserve(rank());
@@ -184,11 +199,13 @@ Coordinates2D CoordinatePair::points() const {
 }
 
 bool CoordinatePair::is_swapped() const {
-  const auto says = [](const FileVariable& axis, const char* letter, const char* word) {
-    const std::string name = lowered(axis.name());
-    return name == letter || name.starts_with(word) || lowered(axis.info->text("axis")) == letter;
+  static const std::regex of_x("x([cfghqtuv]|_.*)?|(grid_|r)?lon.*|easting|projection_x_.*");
+  static const std::regex of_y("y([cfghqtuv]|_.*)?|(grid_|r)?lat.*|northing|projection_y_.*");
+  const auto says = [](const FileVariable& axis, const std::regex& names) {
+    return is_named(axis.name(), names) || is_named(axis.info->text("axis"), names) ||
+           is_named(axis.info->text("standard_name"), names);
   };
-  return says(x, "y", "lat") && says(y, "x", "lon");
+  return says(x, of_y) && says(y, of_x);
 }
 
 void CoordinatePair::refuse_units() const {

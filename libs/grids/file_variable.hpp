@@ -32,6 +32,9 @@ struct FileVariable {
   bool has_time() const;
   bool has_depth() const { return rank() == (has_time() ? 4 : 3); }
 
+  // Whether an axis says so by its name or its coordinate's attributes.
+  bool is_vertical(int axis) const;
+
   // As in 'uo'(time: 12, y: 300, x: 400).
   std::string describe() const;
   // For before anything is kept for each index of an axis. Throws BadInput if one is absurdly long.
@@ -53,7 +56,7 @@ struct CoordinatePair {
 
   bool is_1d() const { return x.rank() == 1; }
   Coordinates2D points() const;
-  bool is_swapped() const;                 // by their own names or `axis`, x is y and y is x
+  bool is_swapped() const;                 // by their names or attributes, x is y and y is x
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "grids/file_axes.hpp"
 #include "grids/lost_in_xarray.hpp"
@@ -118,6 +119,19 @@ void check_axes(const FileVariable& field) {
   }
   if (field.rank() == 4 && !field.file->is_time(axes[0]) && field.file->is_time(axes[1])) {
     field.refuse("time comes second among the axes; order them as (time, depth, y, x) (ncpdq -a)");
+  }
+  if (field.rank() == 4 && !field.file->is_time(axes[0]) && field.is_vertical(0) &&
+      !field.is_vertical(1) && field.info->shape[0] * field.info->shape[1] != 1) {
+    field.refuse("depth comes first among the axes; order them as (time, depth, y, x) (ncpdq -a)");
+  }
+  // As xarray's groupby names them.
+  static const std::set<std::string> parts_of_dates{"year", "season",    "quarter", "month", "week",
+                                                    "date", "dayofyear", "day",     "hour"};
+  if (field.has_depth() && field.info->shape.end()[-3] > 1 &&
+      parts_of_dates.contains(axes.end()[-3])) {
+    field.refuse(fmt::format(
+        "the axis '{}' would be taken for depth; if it counts the snapshots, rename it to time",
+        axes.end()[-3]));
   }
   if (field.has_depth() && field.info->shape.end()[-3] == 0)
     field.refuse(fmt::format("{} has no levels", field.describe()));

@@ -177,6 +177,20 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
       u.name(), about(-2), about(-1)));
 }
 
+// On a plane, depth has the units of x and y. A section is meant only if its velocity is named.
+void check_is_horizontal(const FileVariable& u, const FileVariable& v) {
+  const auto is_upward = [](const FileVariable& one) {
+    return one.name().starts_with('w') || one.name().starts_with('W');
+  };
+  for (const int axis : {-2, -1}) {
+    if (!u.is_vertical(axis) || is_upward(u) || is_upward(v)) continue;
+    u.refuse(fmt::format(
+        "'{}' is vertical, but is one of the last two axes of {}; order them as (time, depth, y, "
+        "x) (ncpdq -a), or if a section is meant, give --x and --y",
+        u.info->dimensions.end()[axis], u.describe()));
+  }
+}
+
 // An eastward u is taken to point along x. On a map projection, the east may lie far from that.
 void check_east_is_along_x(const FileVariable& u, const CoordinatePair& cells,
                            const ModelAxes& axes, const Dataset& dataset) {
@@ -337,6 +351,44 @@ void check_has_sea(const FileVariable& mask, const Variable& values, const Model
       mask.name(), field.name));
 }
 
+bool has_same_sea(const Variable& ours, const Variable& theirs) {
+  const auto is_sea = [](double value) { return value >= 0.01; };
+  const Coords shape = ours.shape();
+  const auto plane = [&](const Variable& mask, std::int64_t t, std::int64_t k) {
+    return mask.sample<double>({{t, k, 0, 0}, {t + 1, k + 1, shape[y_axis], shape[x_axis]}});
+  };
+  for (std::int64_t k = 0; k < shape[depth_axis]; ++k) {
+    const Array<double> own = plane(ours, 0, k);
+    for (std::int64_t t = 0; t < theirs.shape()[time_axis]; ++t) {
+      const Array<double> other = plane(theirs, t, k);
+      if (!std::ranges::equal(own.values(), other.values(), {}, is_sea, is_sea)) return false;
+    }
+  }
+  return true;
+}
+
+// The first file's mask serves for all snapshots, so one of sea ice must not pass for being in
+// daily files. A mask that lacks the time axis of its field says that it is constant.
+void check_mask_is_constant(const FileVariable& mask, const Variable& values,
+                            std::span<const FileVariable> us) {
+  if (mask.file != us[0].file) return;
+  for (const FileVariable& u : us.subspan(1)) {
+    const FileVariable later{u.file, u.file->find(mask.name())};
+    if (later.info == nullptr || later.rank() < 2 || (u.has_time() && !later.has_time())) continue;
+    constexpr int absent = Variable::new_axis;
+    const int rank = later.rank();
+    const Variable theirs = later.values().with_axes(
+        {later.has_time() ? 0 : absent, later.has_depth() ? rank - 3 : absent, rank - 2, rank - 1});
+    const bool is_alike = later.rows() == mask.rows() && later.columns() == mask.columns() &&
+                          theirs.shape()[depth_axis] >= values.shape()[depth_axis];
+    if (!is_alike || has_same_sea(values, theirs)) continue;
+    later.refuse(fmt::format(
+        "the mask '{}' has other land than in {}, and one mask serves for all snapshots; give a "
+        "constant one, or mask the velocities themselves",
+        mask.name(), mask.file->path()));
+  }
+}
+
 // A mask of the right shape may yet say that it lies elsewhere.
 void check_mask(const FileVariable& mask, const FileVariable& u, const CoordinatePair& cells,
                 const Dataset& dataset, const ModelOptions& options) {
@@ -390,6 +442,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     if (!options.x && cells.pair.is_swapped()) {
       u.refuse(fmt::format("{} has x before y; swap them (ncpdq -a)", u.describe()));
     }
+    if (!options.x) check_is_horizontal(u, v);
     if (!model.is_plain && has_nominal_axes(u, cells.pair)) {
       remarks.about_coordinates = ", which are ONLY NOMINAL: give the true ones with --x and --y";
     }
@@ -422,6 +475,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     model.mask = find_mask(mask, std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
     check_mask(mask, u, cells.pair, dataset, options);
+    check_mask_is_constant(mask, *model.mask, us);
     check_not_an_image(mask, *model.mask);
     check_has_sea(mask, *model.mask, model.fields[0]);
     used.push_back(*model.mask);

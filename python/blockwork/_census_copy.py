@@ -311,7 +311,8 @@ def _as_axis(variable: Any) -> Any:
     import xarray
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
-    attrs = {key: value for key, value in variable.attrs.items() if key in (*DESCRIBING, *PACKING, "axis", "calendar")}
+    attrs = {key: value for key, value in variable.attrs.items()
+             if key in (*DESCRIBING, *PACKING, "axis", "calendar", "positive")}
     return xarray.Variable(variable.dims, variable.values, attrs,
                            encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {})
 

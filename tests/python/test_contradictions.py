@@ -164,3 +164,56 @@ def test_a_small_file_does_not_take_all_memory(flaw):
         capture_output=True, text=True, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (2 << 30,) * 2))
     status, peak_kb = map(int, done.stdout.split())
     assert (status, done.stderr.count("\n")) == (2, 1) and peak_kb < 1 << 20, (done.stderr, peak_kb)
+
+
+PLANE = xr.Dataset({"u": (("z", "y", "x"), U), "v": (("z", "y", "x"), V)},
+                   {name: (name, 100.0 * np.arange(length), {"units": "m"}) for name, length in zip("zyx", U.shape)})
+
+
+@pytest.mark.parametrize("order", ["yxz", "yzx"])
+def test_a_vertical_axis_is_not_taken_for_a_horizontal_one(order):
+    with pytest.raises(bw.BadInput, match="'z' is vertical"):
+        census(PLANE.transpose(*order))
+
+
+def test_unless_the_vertical_velocity_is_named():
+    section = PLANE.isel(z=0, drop=True)
+    assert census(section.rename(y="z", v="w"), u="u", v="w").id.tolist() == census(section).id.tolist() != []
+
+
+@pytest.mark.parametrize("x, y", [("xC", "yC"), ("easting", "northing"), ("i", "j")])
+def test_x_before_y_is_refused_under_other_names_too(x, y):
+    renamed = PLANE.rename(x=x, y=y).copy(deep=True)
+    for name, axis in ((x, "x"), (y, "y")) if x == "i" else ():
+        renamed[name].attrs["standard_name"] = f"projection_{axis}_coordinate"
+    assert census(renamed).id.tolist() == census(PLANE).id.tolist() != []
+    with pytest.raises(bw.BadInput, match="has x before y"):
+        census(renamed.transpose("z", x, y))
+
+
+def test_levels_are_not_taken_for_snapshots():
+    with pytest.raises(bw.BadInput, match="depth comes first"):
+        census(PLANE.expand_dims(step=2, axis=1))
+
+
+def test_nor_are_the_months_of_a_climatology_taken_for_levels():
+    monthly = OCEAN.assign_coords(time=xr.date_range("2000", periods=4, freq="MS")).groupby("time.month").mean()
+    monthly.to_netcdf("monthly.nc")
+    for source in monthly, "monthly.nc":
+        with pytest.raises(bw.BadInput, match="'month' would be taken for depth"):
+            census(source)
+    assert census(monthly.rename(month="time")).id.tolist() == census(OCEAN).id.tolist() != []
+
+
+@pytest.mark.parametrize("parts", [([0], [1], [2], [3]), ([0], [1, 2, 3]), (0, 1, 2, 3)])
+def test_a_mask_that_changes_from_file_to_file_is_refused(parts):
+    def write(ice_free):
+        for number, part in enumerate(parts):
+            OCEAN.assign(ice_free=ice_free).isel(time=part).to_netcdf(f"day{number}.nc")
+        return "day*.nc"
+
+    ice_free = (xr.ones_like(OCEAN.u) * (1 + OCEAN.time) * (OCEAN.lat < 33)).drop_attrs(deep=False)
+    assert len(census(write(ice_free), mask="ice_free")) > 0  # its values change, but not its sea
+    ice_free[3, :20] = 0
+    with pytest.raises(bw.BadInput, match=f"day{len(parts) - 1}.nc: the mask 'ice_free' has other land"):
+        census(write(ice_free), mask="ice_free")
