@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** Dask runs each task once. Blockwork runs it again for each block, halo and pass that needs its chunk, and gave it the arrays that the graph holds.
 
-**Fix.** If a graph has a function that is not known to leave its arguments alone, its layers of arrays in memory give copies. That does not cover an array that is bound to the function itself, or a graph whose layers `dask.optimize` has merged.
+**Fix.** If a graph has a function that is not known to leave its arguments alone, its layers of arrays in memory give copies. So do the arrays of up to 64 MB that are arguments of `dask.delayed`, or that `dask.optimize` has put inside tasks. [Some others do not](a-task-that-changes-a-large-or-hidden-array-is-applied-again.md).
 
 **Test.** `test_xarray.py::test_a_task_that_changes_its_argument_does_so_once`, `test_so_does_one_under_the_census`
 

@@ -16,12 +16,13 @@ import itertools
 import math
 import operator
 import types
+import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
-from . import _fields, _graphs
+from . import _fields, _graphs, _versions
 from ._datasets import selection_of
 from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
 from ._retries import repeated
@@ -41,6 +42,8 @@ _MAX_REDUCED_BYTES = 256 << 20
 _MIN_REDUCTION_FACTOR = 4
 
 _MAX_COPIES = 2  # of each layer, on average, in a formula that is sliced again
+
+_copying_layers: dict[int, Any] = {}  # by the ids of the layers for which they stand
 
 
 def _kind(name: str) -> str:
@@ -137,17 +140,43 @@ def _is_in_memory(value: Any) -> bool:
     return isinstance(value, np.ndarray)
 
 
-def _layers_in_danger(graph: Any) -> list[str]:
-    """Those that hold arrays, if any layer runs a function that may change its arguments."""
-    def is_harmless(name: str) -> bool:
-        inputs = graph.dependencies[name]
-        return not inputs or f"original-{name}" in inputs or _kind(name) in _REARRANGEMENTS or bool(
-            _elementwise_function(graph.layers[name]))
+def _with_copies(part: Any) -> Any:
+    """A task, or a part of one, that works on copies of the arrays which it holds. It is the same object if it holds
+    none. Many tasks may each take a little of one large array, so that is not copied."""
+    from dask._task_spec import Task
 
-    if not hasattr(graph, "layers") or all(is_harmless(name) for name in graph.layers if isinstance(name, str)):
-        return []
-    return [name for name, layer in graph.layers.items() if not graph.dependencies[name]
-            and not hasattr(layer, "indices") and _is_in_memory(next(iter(layer.values()), None))]
+    if type(array := _graphs.unboxed(part)) in (np.ndarray, np.ma.MaskedArray):
+        is_copied = array.flags.writeable and array.nbytes <= _MAX_COPIED_BYTES
+        return Task(getattr(part, "key", None), _copy_of, array) if is_copied else part
+    if type(part) is not Task:
+        return part
+    arguments = [_with_copies(one) for one in part.args]
+    if getattr(part.func, "__name__", "") == "_execute_subgraph":  # tasks that were fused
+        fused = {key: _with_copies(one) for key, one in part.args[0].items()}
+        arguments[0] = fused if any(map(operator.is_not, fused.values(), part.args[0].values())) else part.args[0]
+    is_same = all(map(operator.is_, arguments, part.args))
+    return part if is_same else Task(part.key, part.func, *arguments, **part.kwargs)
+
+
+def _copying_layer(layer: Any) -> Any:
+    """None if it holds no array. It is remembered, since each block may slice the same graph."""
+    from dask.highlevelgraph import MaterializedLayer
+
+    def giving_copies(key: Any, value: Any) -> Any:
+        if str(key).startswith("original-"):
+            return _GivingCopies(_graphs.unboxed(value)) if _is_in_memory(value) else value
+        if isinstance(key, tuple) and isinstance(chunk := _graphs.unboxed(value), np.ndarray):
+            return _copy_of, chunk
+        if _versions.untested() or type(task := _with_copies(value)).__name__ != "Task" or task is value:
+            return value
+        return type(task)(key, task.func, *task.args, **task.kwargs)
+
+    if id(layer) not in _copying_layers:
+        tasks = {key: giving_copies(key, value) for key, value in layer.items()}
+        _copying_layers[id(layer)] = None if all(map(operator.is_, tasks.values(), layer.values())) else (
+            MaterializedLayer(tasks, collection_annotations=layer.collection_annotations))
+        weakref.finalize(layer, _copying_layers.pop, id(layer), None)
+    return _copying_layers[id(layer)]
 
 
 def _on_copies(graph: Any) -> Any:
@@ -155,23 +184,26 @@ def _on_copies(graph: Any) -> Any:
     chunk, so it must not be given the arrays that the graph itself holds."""
     from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
-    def giving_copies(key: Any, value: Any) -> Any:
-        if str(key).startswith("original-"):
-            return _GivingCopies(_graphs.unboxed(value))
-        return (_copy_of, array) if isinstance(array := _graphs.unboxed(value), np.ndarray) else value
+    def is_harmless(name: Any) -> bool:
+        layer, inputs = graph.layers[name], graph.dependencies[name]
+        if not inputs and type(layer) is MaterializedLayer:
+            return str(name).startswith("original-") or _is_in_memory(next(iter(layer.values()), None))
+        return f"original-{name}" in inputs or _kind(str(name)) in _REARRANGEMENTS or bool(_elementwise_function(layer))
 
-    copying = {name: MaterializedLayer({key: giving_copies(key, value) for key, value in graph.layers[name].items()},
-                                       collection_annotations=graph.layers[name].collection_annotations)
-               for name in _layers_in_danger(graph)}
+    if not hasattr(graph, "layers") or all(map(is_harmless, graph.layers)):
+        return graph
+    copying = {name: safe for name, layer in graph.layers.items()  # one of `dask.delayed` has a single task
+               if type(layer) is MaterializedLayer and (not graph.dependencies[name] or name in layer)
+               and (safe := _copying_layer(layer)) is not None}
     return HighLevelGraph({**graph.layers, **copying}, graph.dependencies) if copying else graph
 
 
 def repeatable(array: Any) -> Any:
     """An array of Dask or of xarray that gives the same cells however often it is computed. Any other is left alone."""
     data = getattr(array, "variable", array)._data if type(array).__module__.startswith("xarray.") else array
-    if not type(data).__module__.startswith("dask.array.core") or not _layers_in_danger(data.dask):
+    if not type(data).__module__.startswith("dask.array.core") or (graph := _on_copies(data.dask)) is data.dask:
         return array
-    copying = type(data)(_on_copies(data.dask), data.name, data.chunks, meta=data._meta)
+    copying = type(data)(graph, data.name, data.chunks, meta=data._meta)
     return copying if data is array else array.copy(deep=False, data=copying)
 
 

@@ -189,6 +189,12 @@ def less_twice_the_mean(field):
     return in_tasks(lambda cells, mean: cells - doubled(mean), field, field.mean("time"))
 
 
+def delayed_halves(path, delay=lambda half: dask.delayed(doubled)(half)):
+    field = xr.load_dataarray(path)
+    return field.copy(data=dask.array.concatenate([dask.array.from_delayed(delay(half.copy()), half.shape, float)
+                                                   for half in np.split(field.values, 2, axis=2)], axis=2))
+
+
 def cached(path):
     field = xr.open_dataarray(path)
     field.values
@@ -199,6 +205,7 @@ def cached(path):
     lambda path: in_tasks(doubled, xr.load_dataarray(path).chunk(lon=35)),
     lambda path: in_tasks(doubled, xr.open_dataarray(path, chunks={"lon": 35}).persist(scheduler="synchronous")),
     lambda path: in_tasks(doubled, cached(path).chunk(lon=35)),
+    lambda path: dask.optimize(in_tasks(doubled, xr.load_dataarray(path).chunk(lon=35)))[0], delayed_halves,
     lambda path: less_twice_the_mean(xr.open_dataarray(path, chunks={"lon": 35}))])
 @pytest.mark.parametrize("is_bare", [False, True])
 def test_a_task_that_changes_its_argument_does_so_once(run, ocean, tmp_path, derive, is_bare):
@@ -208,6 +215,14 @@ def test_a_task_that_changes_its_argument_does_so_once(run, ocean, tmp_path, der
     job.load(field)
     total = job.merge(lambda cells: np.nansum(cells), np.add)
     assert run(job, machines=1, processes=1).get(total) == pytest.approx(np.nansum(derive(path).values))
+
+
+@pytest.mark.known_issue("a-task-that-changes-a-large-or-hidden-array-is-applied-again")
+def test_so_does_one_that_changes_an_array_which_its_function_holds(run, ocean, tmp_path):
+    def derive(path):
+        return delayed_halves(path, lambda half: dask.delayed(lambda: doubled(half))())
+
+    test_a_task_that_changes_its_argument_does_so_once(run, ocean, tmp_path, derive, is_bare=False)
 
 
 def test_so_does_one_under_the_census(tmp_path, monkeypatch):

@@ -74,6 +74,7 @@ BROKEN_BY = {
     "a-piece-in-flight-is-left-in-a-bucket": [81],
     "a-report-about-own-copies-stops-a-sound-job": [51, 53],
     "a-copy-that-is-staged-late-is-taken-for-a-change": [61, 71],
+    "a-task-that-changes-a-large-or-hidden-array-is-applied-again": [6, 86],
     "a-paused-standby-loses-the-role-to-the-next-in-line": [45],
     "a-restored-jobs-dir-needs-from-start-twice": [62],
     "slow-code-between-jobs-leaves-the-next-to-one-machine": [55],
