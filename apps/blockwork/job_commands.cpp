@@ -170,12 +170,12 @@ int resume(const Words& words) {
   std::erase(job.command, "--json");
   if (json) job.command.insert(std::ranges::find(job.command, "--"), "--json");
   handover.resumed = true;
-  handover.resume_dir = dir.path();
+  // The program holds this directory, but a new start removes the stores of later jobs.
+  handover.resume_dir = job.first_node ? dir.path().parent_path() : dir.path();
   handover.process = getpid();
   handover.node = job.first_node ? job.first_node : job.node;
   if (job.node) {
-    handover.node->dir =
-        job.first_node ? dir.path().parent_path() : dir.path();  // it may have moved
+    handover.node->dir = handover.resume_dir;  // it may have moved
     handover.takes_turns = !job.node->jobs_dir.empty();
   }
   refuse_if_running(

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 672 bugs, 638 are fixed and 34 are open.
+Of 678 bugs, 644 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -266,6 +266,7 @@ Of 672 bugs, 638 are fixed and 34 are open.
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
+| [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
@@ -302,6 +303,7 @@ Of 672 bugs, 638 are fixed and 34 are open.
 | [A resume of a C++ job never compared the steps that follow a loop](the-step-after-a-loop-is-never-compared.md) | wrong answer | 1 | fixed |
 | [A script that had started a cluster of Dask could not be resumed](a-cluster-of-dask-in-the-script-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A finished job's old result was given after a change to a dead machine's file, or to another machine's variable](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) | wrong answer | 2 | fixed |
+| [A `--from-start` that was ended at once let the next resume mix old and new](a-from-start-that-is-killed-hides-a-change.md) | wrong answer | 2 | fixed |
 | [A NetCDF result in a bucket could not be the input of the next call](a-netcdf-result-in-a-bucket-cannot-feed-the-next-call.md) | broken promise | 2 | fixed |
 | [New input in `L2` was missed if the job wrote like names in `L3`](a-numbered-folder-of-input-is-taken-for-output.md) | wrong answer | 2 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
@@ -341,10 +343,12 @@ Of 672 bugs, 638 are fixed and 34 are open.
 | [An unchanged job was refused for joblib's start time, or for the order of a set](what-decides-nothing-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [Wiped stores still passed an old output after a change to a variable, or in a program's last job](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md) | wrong answer | 2 | fixed |
 | [Machines with wiped stores passed an old output although a file had changed](wiped-stores-pass-a-stale-output.md) | wrong answer | 2 | fixed |
+| [A backup that was unpacked over a later start let a resume mix old and new](a-backup-unpacked-over-a-later-start-mixes-old-and-new.md) | wrong answer | 3 | fixed |
 | [A callback failed if it wrote its environment as YAML](a-callback-cannot-dump-its-environment.md) | crash | 3 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A machine that had missed a `--from-start` withdrew another's report of a change](a-machine-that-missed-from-start-withdraws-reports.md) | wrong answer | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |
 | [A namelist that named the script's new working directory refused a resume](a-namelist-in-a-new-working-directory-refuses-a-resume.md) | broken promise | 3 | fixed |
@@ -425,6 +429,8 @@ Of 672 bugs, 638 are fixed and 34 are open.
 | [`--from-start` dropped a census that had just finished](from-start-acts-twice-on-a-finished-census.md) | lost data | 2 | fixed |
 | [`--from-start` on one machine began a second run while the script was between jobs](from-start-begins-under-a-program-between-jobs.md) | broken promise | 2 | fixed |
 | [After a loss of power, every machine ignored `--from-start`](from-start-is-ignored-after-a-loss-of-power.md) | broken promise | 2 | fixed |
+| [After a stop, `--from-start` did not reach a later job in a directory of its own](from-start-misses-a-later-job-in-a-named-directory.md) | wrong answer | 2 | fixed |
+| [`resume --from-start` failed on the directory that a node had printed](from-start-on-a-later-jobs-store-fails.md) | broken promise | 2 | fixed |
 | [`--from-start` removed another program's job from a directory that the code names](from-start-removes-another-programs-job.md) | lost data | 2 | fixed |
 | [A script's later job was refused when it was resumed with other resources](later-job-is-refused-on-other-cores.md) | broken promise | 2 | fixed |
 | [After its directory had been moved, a script's later job began again](moved-directory-loses-the-commit-of-a-later-job.md) | lost data | 2 | fixed |

@@ -10,6 +10,7 @@
 #include "base/require.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/objections.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/stop_signals.hpp"
 #include "runtime/dependency_file.hpp"
 #include "runtime/fingerprint.hpp"
@@ -214,13 +215,33 @@ bool compare(const detail::Plan& plan, const EarlierLaunch& launch,
   refuse(launch, "a resume cannot tell whether this has changed: " + uncompared, "If it has not");
 }
 
-bool may_ignore_from_start(const PreparedJob& job) {
-  return job.from_start && job.was_here_before && job.file.node && job.file.node->jobs_dir.empty();
+// The saved work may be of a later start than the notes, and nothing then says what it has read.
+// Returns whether there is no such work.
+bool check_backup(const EarlierLaunch& launch) {
+  const EarlierWork work = launch.find_work();
+  if (work != EarlierWork::saved) return work == EarlierWork::none;
+  refuse(launch,
+         launch.dependencies.parent_path().string() +
+             " has a backup's files among newer ones, so a resume cannot tell what has changed; "
+             "restore a backup only into an empty directory",
+         "If all is as it was when the job last ran");
+}
+
+bool is_in_sequence(const PreparedJob& job) {
+  return job.file.node && !job.file.node->jobs_dir.empty();
+}
+
+// Until the ledger has dropped the saved work, the notes must stay: the option may be ignored, or
+// the launch may be stopped.
+bool keeps_notes_for_now(const PreparedJob& job) {
+  if (!job.from_start || !job.was_here_before) return false;
+  return !is_in_sequence(job) || DependencyFile(job.dir.dependencies()).is_from_backup() ||
+         SequenceDir(job.file.node->jobs_dir).start() < job.file.start;
 }
 
 void begin_dependencies(const PreparedJob& job) {
   DependencyFile file(job.dir.dependencies());
-  file.remove();
+  file.begin();
   file.append(dependencies_at_start(job.setup.plan));
 }
 
@@ -235,18 +256,20 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
     if (plan.dependencies) {
       std::ranges::move(vouched_for(plan, earlier, present), std::back_inserter(present));
     }
-    file.remove();
+    file.begin();
+  } else if (file.is_from_backup() && check_backup(launch)) {
+    file.begin();
   } else if (compare(plan, launch, earlier, present)) {
     const std::set<Dependency> known(earlier.begin(), earlier.end());
     std::erase_if(present, [&](const Dependency& one) { return known.contains(one); });
   } else {
-    file.remove();
+    file.begin();
   }
   file.append(present);
 }
 
 void check_dependencies(const PreparedJob& job) {
-  if (may_ignore_from_start(job)) return;
+  if (keeps_notes_for_now(job)) return;
   if (job.was_here_before && !job.from_start) {
     EarlierLaunch launch{job.dir.dependencies(), job.resume_command(),
                          job.resume_command(/*drops_commit=*/true),
@@ -261,11 +284,15 @@ void check_dependencies(const PreparedJob& job) {
 }
 
 void check_dependencies_after_from_start(PreparedJob& job, const std::optional<Record>& record) {
-  if (!may_ignore_from_start(job)) return;
+  if (!job.from_start || !job.was_here_before) return;
   // That others are at work proves nothing: they may never have read what this machine has.
   const bool is_saved = record && (record->is_done() || (record->commit && !record->start_over));
-  if (!is_saved || was_started_over_since_it_left(job, *record)) return begin_dependencies(job);
+  if (!is_saved) return begin_dependencies(job);
   job.from_start = false;  // so it heeds the others' reports, and withdraws only its own
+  if (!job.file.node || DependencyFile(job.dir.dependencies()).is_from_backup())
+    return check_dependencies(job);
+  if (is_in_sequence(job) || was_started_over_since_it_left(job, *record))
+    return begin_dependencies(job);
   const std::string from_start = job.resume_command(/*drops_commit=*/true) +
                                  ", once a machine that took part last has been given that";
   check_dependencies(job.setup.plan, {job.dir.dependencies(), job.resume_command(), from_start,

@@ -38,9 +38,9 @@ struct EarlierLaunch {
 void check_dependencies(const PreparedJob& job);
 void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch);
 
-// A machine that was away may ignore --from-start. Unless another has obeyed it, the launch then
-// becomes a plain resume. So the first call leaves such a launch to this one, which follows
-// read_earlier_launches().
+// The first call leaves a launch with --from-start to this one, which follows
+// read_earlier_launches(). If the ledger still has saved work then, the launch becomes a plain
+// resume, whose notes are dropped only if another machine has obeyed the option.
 void check_dependencies_after_from_start(PreparedJob& job, const std::optional<Record>& record);
 
 // For a job that has just become done. A file that appears from now on is not from its callbacks.

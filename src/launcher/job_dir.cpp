@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "core/hash.hpp"
 #include "objects/signed_urls.hpp"
 #include "storage/permissions.hpp"
 
@@ -48,6 +49,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* from_start_mark = "from-start";
+constexpr std::string_view named_job_prefix = "named-job-";
 
 bool is_utf8(const Json& text) {
   using Handler = Json::error_handler_t;
@@ -174,6 +176,12 @@ std::string command_on(std::string_view subcommand, const fs::path& dir) {
     word += "'";
   }
   return fmt::format("blockwork {} {}", subcommand, word);
+}
+
+std::vector<std::string> comparable(std::vector<std::string> command) {
+  std::erase(command, "--json");
+  for (std::string& word : command) word = objects::without_signatures(word);
+  return command;
 }
 
 std::string local_machine_name(std::size_t number) { return fmt::format("m{}", number); }
@@ -361,6 +369,23 @@ std::vector<std::uint64_t> JobDir::marked_instances() const {
     if (name == instance_mark(instance)) instances.push_back(instance);
   }
   return instances;
+}
+
+void JobDir::note_named_job(const fs::path& dir) const {
+  const fs::path note =
+      path_ / fmt::format("{}{:016x}", named_job_prefix, digest_of(to_bytes(dir.native())));
+  if (read_file(note) != dir.native()) storage::try_replace_file(note, dir.native(), Durable::yes);
+}
+
+std::vector<fs::path> JobDir::named_jobs() const {
+  std::vector<fs::path> dirs;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(path_), ignored)) {
+    const fs::path name = entry.path().filename();
+    if (!name.native().starts_with(named_job_prefix) || name.has_extension()) continue;
+    if (const std::optional<std::string> dir = read_file(path_ / name)) dirs.emplace_back(*dir);
+  }
+  return dirs;
 }
 
 void JobDir::mark_from_start() const { replace_file(path_ / from_start_mark, "", Durable::yes); }

@@ -13,6 +13,7 @@
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
+//   noted-dependencies-begun-*   empty; it tells those notes from a backup's (dependency_file.hpp)
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
@@ -21,6 +22,7 @@
 //   logs/         m0.jsonl and so on, and a profile for each launch
 //   m0/, m1/      the machines' stores, each marked with the run that it serves
 //   job-2/        and so on: the program's later jobs, if this is its first (program_dir.hpp)
+//   named-job-*   the path of each later job for which the program's code has named a directory
 //   from-start    the job's commit is to be dropped when the program next comes to it
 //
 // All of it is private. With --share-with, a group can read what status and the report need.
@@ -127,6 +129,9 @@ struct Handover {
 // Such as `blockwork resume --from-start 'Gulf Stream/job'`, ready to be pasted into a shell.
 std::string command_on(std::string_view subcommand, const fs::path& dir);
 
+// As job.json has it, and whether or not a resume has added --json.
+std::vector<std::string> comparable(std::vector<std::string> command);
+
 std::string local_machine_name(std::size_t number);  // m0, m1, ...
 
 // The disk, or the user's quota on it, has no room for a job's directory or its lock.
@@ -185,6 +190,10 @@ class JobDir {
   // JobFile::node_instances once more, as the names of files that have no contents to damage.
   void mark_instance(NodeInstanceId instance) const;  // as far as it can
   std::vector<std::uint64_t> marked_instances() const;
+
+  // So that --from-start finds the later jobs that lie elsewhere.
+  void note_named_job(const fs::path& dir) const;  // as far as it can
+  std::vector<fs::path> named_jobs() const;
 
   // The mark stays until the ledger has dropped the commit, so that a stop cannot lose it.
   void mark_from_start() const;

@@ -218,13 +218,6 @@ bool is_readable(const JobDir& dir) try {
   return false;
 }
 
-// As job.json has it, and whether or not a resume has added --json.
-std::vector<std::string> comparable(std::vector<std::string> command) {
-  std::erase(command, "--json");
-  for (std::string& word : command) word = objects::without_signatures(word);
-  return command;
-}
-
 // Whether `folder` is a folder, and no link to one, that holds only such paths, at any depth.
 bool holds_only(const fs::path& folder, const std::string& names) {
   std::error_code error;

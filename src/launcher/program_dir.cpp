@@ -35,6 +35,19 @@ fs::path dir_by_options(const RunOptions& options) {
   return (options.dir.empty() ? JobDir::make_new() : JobDir(options.dir)).path();
 }
 
+// A directory that the code names may be another's by now. The program's own may have been moved.
+bool is_job_of(const JobDir& program, const JobDir& dir) try {
+  const JobFile first = program.read();
+  const JobFile file = dir.read_trusted();
+  if (file.position.program_dir.empty() || file.cwd != first.cwd ||
+      comparable(file.command) != comparable(first.command))
+    return false;
+  const fs::path owner = program_dir_of(dir, file);
+  return (owner == program.path() || owner == dir.path()) && !dir.in_use();
+} catch (const BadInput&) {
+  return false;
+}
+
 class ProgramDir {
  public:
   // It is never destroyed, since it is needed while the program exits.
@@ -67,6 +80,7 @@ class ProgramDir {
     if (dir_ && place.dir != dir_->path()) {
       place.position.program_dir =
           fs::path(place.dir).parent_path() == dir_->path() ? ".." : dir_->path();
+      if (!place.position.named_dir.empty()) dir_->note_named_job(place.dir);
     }
     ++running_;
     return place;
@@ -184,6 +198,12 @@ class ProgramDir {
     if (!handover_.from_start || std::exchange(has_started_again_, true)) return;
     for (const EarlierJobs::Job* job : earlier_.still_to_come()) {
       place.others_from_start.push_back(job->dir);
+    }
+    if (getpid() != process_) return;  // other children may have started theirs again by now
+    const JobDir program(dir_ ? dir_->path() : fs::path(place.dir));
+    for (const fs::path& dir : program.named_jobs()) {
+      if (!taken_.contains(dir) && is_job_of(program, JobDir(dir)))
+        place.others_from_start.push_back(dir);
     }
   }
 

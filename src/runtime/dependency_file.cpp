@@ -1,16 +1,21 @@
 #include "runtime/dependency_file.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <mutex>
 #include <set>
+
+#include "transport/secret.hpp"
 
 namespace bw {
 namespace {
 
 // Begins each entry, so that a reader finds the next one after a damaged one.
 constexpr std::string_view mark = "\nblockwork dependency\n";
+
+constexpr std::string_view mark_of_beginning = "blockwork beginning\n";
 
 struct Entry {
   Hash hash;
@@ -25,6 +30,11 @@ std::optional<detail::Dependency> dependency_at(const Bytes& rest) try {
   return from_bytes<detail::Dependency>(entry.dependency);
 } catch (const Malformed&) {
   return std::nullopt;
+}
+
+std::string entry_for(const detail::Dependency& dependency) {
+  const Bytes bytes = to_bytes(dependency);
+  return std::string(to_bytes(Entry{hash_of(bytes), bytes}).text());
 }
 
 std::mutex mutex_of_worker;
@@ -54,8 +64,7 @@ void DependencyFile::append(std::span<const detail::Dependency> dependencies) {
   constexpr std::size_t max_unwritten_bytes = 16 << 20;
   for (const detail::Dependency& dependency : dependencies) {
     if (unwritten_.size() > max_unwritten_bytes) break;
-    const Bytes bytes = to_bytes(dependency);
-    unwritten_.append(mark).append(to_bytes(Entry{hash_of(bytes), bytes}).text());
+    unwritten_.append(mark).append(entry_for(dependency));
   }
   if (unwritten_.empty()) return;
   const Fd file(open(through_held(path_).c_str(),
@@ -76,9 +85,38 @@ void DependencyFile::sync() {
   }
 }
 
-void DependencyFile::remove() const {
+std::vector<std::string> DependencyFile::names_of_beginnings() const {
+  const std::string prefix = path_.filename().native() + "-begun-";
+  std::vector<std::string> names;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(path_.parent_path()), ignored)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(prefix)) names.push_back(name);
+  }
+  return names;
+}
+
+void DependencyFile::begin() {
   std::error_code ignored;
   fs::remove(through_held(path_), ignored);
+  for (const std::string& name : names_of_beginnings())
+    fs::remove(through_held(path_.parent_path() / name), ignored);
+  const std::string name =
+      fmt::format("{}-begun-{:016x}", path_.filename().native(), random_number());
+  unwritten_ = std::string(mark_of_beginning).append(entry_for({name, ""}));
+  append({});
+  const Fd beside(open(through_held(path_.parent_path() / name).c_str(),
+                       O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+}
+
+// A file that is absent or damaged says nothing.
+bool DependencyFile::is_from_backup() const {
+  const Bytes all = Bytes::copy_of(read_file(path_).value_or(""));
+  if (!all.text().starts_with(mark_of_beginning)) return false;
+  const std::size_t at = mark_of_beginning.size();
+  const std::optional<detail::Dependency> own = dependency_at(all.slice(at, all.size() - at));
+  return own && std::ranges::any_of(names_of_beginnings(),
+                                    [&](const std::string& name) { return name != own->name; });
 }
 
 void note_dependencies_in(const fs::path& path) { file_of_worker.emplace(path); }

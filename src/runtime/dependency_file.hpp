@@ -20,9 +20,16 @@ class DependencyFile {
   // A full disk must not stop the job, so what cannot be written is kept for the next call.
   void append(std::span<const detail::Dependency> dependencies);
   void sync();  // if it has grown
-  void remove() const;
+
+  // Empties it. Each beginning has a random name, which stands in the file and on an empty one
+  // beside it. A backup that is unpacked over the directory replaces the first, and leaves the
+  // second.
+  void begin();
+  bool is_from_backup() const;  // whether it is older than its last beginning
 
  private:
+  std::vector<std::string> names_of_beginnings() const;
+
   fs::path path_;
   std::string unwritten_;
   std::uint64_t synced_bytes_ = 0;

@@ -380,6 +380,14 @@ def test_from_start_drops_the_commit_of_nodes_that_were_stopped(jobs):
     assert printed(jobs, *(["resume", "--from-start", name] for name in "ab")) == "began anew\n"
 
 
+def test_from_start_can_be_added_to_the_command_that_a_node_prints_in_a_later_job(jobs):
+    write(jobs, CHAIN)
+    nodes = start_nodes(jobs)
+    wait_until(lambda: all((node.dir / "job-2/last-record").exists() for node in nodes), lambda: nodes[0].stderr)
+    stop_nodes(jobs, nodes)
+    assert printed(jobs, *([*advice_of(node), "--from-start"] for node in nodes)) == "began anew\n"
+
+
 def resume_nodes(jobs, *options):
     return [jobs.spawn([BLOCKWORK, "resume", *options, name], jobs.folder / name) for name in "ab"]
 
@@ -1385,6 +1393,120 @@ def test_a_machine_that_is_late_for_a_start_from_the_start_drops_its_notes(jobs)
     wait_until(lambda: "--from-start is ignored" in late.stderr, lambda: late.stderr)
     (jobs.folder / "hold").unlink()
     assert [late.wait(), alone.wait()] == [0, 0] and "2\n" in (alone.stdout, late.stdout), late.stderr + alone.stderr
+
+
+# weighed() goes round while there is a file named "hold", and prints each weight that it has read.
+WEIGHED = """
+def weighed():
+    job = bw.Job(blocks=2)
+    job.load(set, rereadable=True)
+
+    def note(seen, block):
+        time.sleep(0.02)
+        if block.id == 0:
+            seen.add(weight := pathlib.Path("weight").read_text())
+            pathlib.Path(f"{weight}-reached").touch()
+        return os.path.exists("hold")
+
+    with job.repeat_while(lambda now: now.get(is_held)):
+        is_held = job.merge(note, max)
+    job.write_table(bw.Table("seen.csv", {"weight": "i8"}),
+                    lambda seen: {"weight": np.array(sorted(map(int, seen)), "i8")})
+    seen = job.merge(lambda seen: seen, set.union)
+    print(*sorted(job.run().get(seen)))
+"""
+
+
+def write_weighed(jobs, body="weighed()"):
+    write(jobs, WEIGHED + body)
+    (jobs.folder / "weight").write_text("1")
+
+
+def kill_after_a_commit(jobs, launchers, weight):
+    """One that is later than the first read of that weight."""
+    wait_until_reached(jobs, launchers[0], weight)
+    before = launchers[0].wait_for(bool)["commits"]
+    launchers[0].wait_for(lambda status: status["commits"] > before + 1)
+    for launcher in launchers:
+        launcher.kill()
+
+
+def start_again_with_another_weight(jobs, dirs):
+    (jobs.folder / "weight").write_text("2")
+    launchers = [jobs.spawn([BLOCKWORK, "resume", "--from-start", dir], jobs.folder / dir) for dir in dirs]
+    kill_after_a_commit(jobs, launchers, "2")
+
+
+def check_resume_is_refused(jobs, dir, reason):
+    launcher = jobs.spawn([BLOCKWORK, "resume", dir], jobs.folder / dir)
+    assert launcher.wait() == 2 and reason in launcher.stderr, launcher.stdout + launcher.stderr
+
+
+def test_a_from_start_that_is_killed_before_it_acts_does_not_hide_a_change(jobs):
+    """It watches the ledger for a failure timeout before it changes it."""
+    write_weighed(jobs)
+    kill_after_a_commit(jobs, [start(jobs, "--dir job --failure-timeout 600")], "1")
+    (jobs.folder / "weight").write_text("2")
+    (jobs.folder / "hold").unlink()
+    (shown := jobs.folder / "job/shown-record").touch()
+    again = jobs.spawn([BLOCKWORK, "resume", "--from-start", "job"], jobs.folder / "job")
+    wait_until(lambda: not shown.exists(), lambda: again.stderr)  # it goes just before that wait
+    again.kill()
+    check_resume_is_refused(jobs, "job", "weight has changed")
+
+
+def test_a_machine_that_has_missed_a_from_start_heeds_the_report_of_a_later_change(jobs):
+    write_weighed(jobs)
+    nodes = start_nodes(jobs)
+    nodes.append(jobs.spawn(["c" if word == "a" else word for word in nodes[0].process.args], jobs.folder / "c"))
+    wait_until((jobs.folder / "c/last-record").exists, lambda: nodes[2].stderr)
+    kill_after_a_commit(jobs, nodes, "1")
+    start_again_with_another_weight(jobs, "ab")
+    (jobs.folder / "weight").write_text("3")
+    path = str(jobs.folder / "weight").encode()
+    reader = "a" if path in (jobs.folder / "a/noted-dependencies").read_bytes() else "b"
+    for name in reader, "c":
+        check_resume_is_refused(jobs, name, "weight has changed")
+
+
+@pytest.mark.parametrize("dirs", [["job"], ["a", "b"]], ids=["local", "nodes"])
+def test_a_backup_that_is_unpacked_over_a_later_start_is_refused(jobs, dirs):
+    write_weighed(jobs)
+    kill_after_a_commit(jobs, start_nodes(jobs) if len(dirs) > 1 else [start(jobs, "--dir job")], "1")
+    subprocess.run(["tar", "cf", "backup.tar", "weight", *dirs], cwd=jobs.folder, check=True)
+    start_again_with_another_weight(jobs, dirs)
+    subprocess.run(["tar", "xf", "backup.tar"], cwd=jobs.folder, check=True)
+    (jobs.folder / "hold").unlink()
+    for dir in dirs:
+        check_resume_is_refused(jobs, dir, "has a backup's files among newer ones")
+    assert printed(jobs, ["resume", "--from-start", dirs[0]]) == "1\n"
+
+
+def test_from_start_reaches_a_later_job_in_a_named_directory_through_another_stop(jobs):
+    write(jobs, 'held("first")\nones("ones.nc", dir="own")')
+    assert start(jobs).wait() == 0
+    dir, = jobs.folder.glob("blockwork-*")
+    os.link(jobs.folder / "ones.nc", jobs.folder / "old.nc")
+    (jobs.folder / "first").touch()
+    printed(jobs, stop(jobs, jobs.spawn([BLOCKWORK, "resume", "--from-start", dir], dir), "first"))
+    assert not (jobs.folder / "ones.nc").samefile(jobs.folder / "old.nc")
+
+
+def test_a_writer_whose_draft_is_removed_at_every_try_gives_up(jobs):
+    """Its `finish` does what a copy of the job's directory does if both are resumed at once."""
+    write(jobs, """
+import shutil
+tries = []
+def finish(result):
+    tries.append(1)
+    if len(tries) > 100:
+        os._exit(9)
+    for attempt in pathlib.Path().glob(".blockwork-*/attempt-*"):
+        shutil.rmtree(attempt)
+    raise bw.JobFailed("the draft is gone")
+ones("ones.nc", finish=finish)""")
+    launcher = start(jobs, "--dir job")
+    assert launcher.wait() == 1 and "another run keeps removing" in launcher.stderr, launcher.stderr
 
 
 def test_another_program_does_not_take_the_end_of_an_earlier_one_for_its_own(jobs):

@@ -205,6 +205,14 @@ Publisher::Status Publisher::fail() {
     if (finding_ == Finding::none) std::rethrow_exception(failure_);
     return go_to(Stage::reporting);
   }
+  // A stalled launcher fences once. But a run with another ledger does so at each of its own tries.
+  // Each try doubles the time for which the other holder then waits.
+  constexpr int max_times_fenced = 4;
+  if (lease_.is_held() && ++times_fenced_ > max_times_fenced) {
+    throw JobFailed(
+        "another run keeps removing this one's draft of the output: a copy of the job's directory, "
+        "or machines with the same secret and another ledger. Stop that one, and resume this");
+  }
   return give_way();
 }
 

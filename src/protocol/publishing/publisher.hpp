@@ -160,6 +160,7 @@ class Publisher {
   std::exception_ptr failure_;
   Finding finding_ = Finding::none;  // of `failure_`
   std::optional<Time> loss_reported_at_;
+  int times_fenced_ = 0;  // while it had the role
 };
 
 }  // namespace bw
