@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** Only divided dimensions were checked. But a block that spans a periodic dimension has ends there too.
 
-**Fix.** Such a block also calls the function after half a turn. It is refused if that changes cells near the ends, and none far from them, in the real cells and in made-up ones. A function that uses the whole dimension, as a running total does, changes those too, and passes as before. So does a stencil that reaches over a quarter of the dimension.
+**Fix.** Such a block also calls the function after half a turn. It is refused if that changes cells near the ends, and none far from them, in the real cells and in made-up ones. A function that uses the whole dimension, as a running total does, changes those too, and passes as before. A stencil may reach that far on a short dimension, so it is also tried on a made-up one that is up to 16 times as long, as far as two million cells allow. [A longer reach can still pass](map-overlap-misses-a-long-reach-in-few-places.md).
 
 **Test.** `test_likely_mistakes.py::test_too_little_depth_is_refused_at_the_seam_of_a_dimension_that_is_whole`, `test_a_function_may_still_use_all_of_a_periodic_dimension`
 

@@ -30,6 +30,7 @@ _MAX_LINE_CELLS = 1 << 21
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
 _MIN_CELLS_OF_A_TURN = 8  # so that some cell is far from the ends
+_MAX_TURNS = 16
 
 
 def _largest(*arrays: np.ndarray) -> float:
@@ -95,6 +96,16 @@ def _narrowed(box: Box, axes: Sequence[int]) -> Box:
             for axis, along in enumerate(box)]
 
 
+def _turned(box: Box, axis: int) -> Box:
+    length = len(box[axis])
+    return [*box[:axis], range(length // 2, length // 2 + length), *box[axis + 1:]]
+
+
+def _far_from_ends(box: Box, axis: int) -> Box:
+    """From those of the block, and of the one that is `_turned`."""
+    return [*box[:axis], box[axis][3 * len(box[axis]) // 4:][:1], *box[axis + 1:]]
+
+
 class DepthCheck:
     """The checks of one worker."""
 
@@ -111,18 +122,29 @@ class DepthCheck:
         If it also changes cells that are far from all ends, the function uses the whole axis, as a running total does.
         """
         for axis in sorted(set(self._grid._periodic_axes) - self._uses_whole):
-            if (length := self._grid.cells[axis]) > len(box[axis]) or length < _MIN_CELLS_OF_A_TURN:
+            length = self._grid.cells[axis]
+            if length > len(box[axis]) or not self._disagree(read, box, result, _turned(box, axis)):
                 continue
-            turned, both, far = ([*box[:axis], along, *box[axis + 1:]] for along in (
-                range(length // 2, length // 2 + length), range(2 * length), range(length)[3 * length // 4:][:1]))
-            if not self._disagree(read, box, result, turned):
-                continue
-            made_up = self._made_up(both, [array.dtype for array in read([along[:1] for along in box])])
-            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-                if not self._disagree(read, box, result, turned, far) and not self._disagree(
-                        made_up, box, _fields.unmasked(self._func(*made_up(box))).copy(), turned, far):
+            if length >= _MIN_CELLS_OF_A_TURN and not self._disagree(
+                    read, box, result, _turned(box, axis), _far_from_ends(box, axis)):
+                if self._changes_in_made_up_turn(read, box, axis, length) in ("none", "ends"):
                     return axis
+            # A stencil may reach around much of a short axis, such as the months of a climatology.
+            longer = min(_MAX_TURNS * length, _MAX_LINE_CELLS * length // result.size) // (2 * length) * 2 * length
+            if longer > length and self._changes_in_made_up_turn(read, box, axis, longer) == "ends":
+                return axis
             self._uses_whole.add(axis)
+        return None
+
+    def _changes_in_made_up_turn(self, read: Read, box: Box, axis: int, length: int) -> str | None:
+        """Which cells half a turn changes in a block of that length. None if the function fails on it."""
+        block, both = ([*box[:axis], range(end), *box[axis + 1:]] for end in (length, 2 * length))
+        made_up = self._made_up(both, [array.dtype for array in read([along[:1] for along in box])])
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            trial = made_up, block, _fields.unmasked(self._func(*made_up(block))).copy(), _turned(block, axis)
+            if self._disagree(*trial, _far_from_ends(block, axis)):
+                return "all"
+            return "ends" if self._disagree(*trial) else "none"
         return None
 
     def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:

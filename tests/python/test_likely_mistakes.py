@@ -353,6 +353,13 @@ def test_too_little_depth_is_refused_at_the_seam_of_a_dimension_that_is_whole(de
         overlap(lambda cells: ndimage.gaussian_filter1d(cells, 2), {"lon": depth}, periodic="lon", blocks=blocks)
 
 
+@pytest.mark.parametrize("months", [4, 12])
+def test_also_if_the_function_reaches_around_much_of_it(months):
+    with pytest.raises(bw.BadInput, match="wrong at the seam"):
+        bw.map_overlap(lambda cells: ndimage.uniform_filter1d(cells, 11), SST[..., :months], depth={"lon": 1},
+                       periodic="lon", output="out.nc", blocks={"time": 2}, processes=2)
+
+
 @pytest.mark.parametrize("func", [
     lambda cells: ndimage.gaussian_filter1d(cells, 2, mode="wrap"), lambda cells: cells - cells.mean(-1, keepdims=True),
     lambda cells: cells.cumsum(-1), lambda cells: cells * np.arange(60), lambda cells: np.sort(cells),
