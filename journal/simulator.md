@@ -135,3 +135,7 @@ sequence the story passes unchanged, and 61 seeds give the same trace from both 
 - The model miscounted the rounds of a merge of arrays with more than 64 blocks.
 
 A reviewer found that most of these exemptions were wider than they had to be, and narrowed them: see [changed-tests](reviews/changed-tests.md).
+
+**Seed 61081138 outlasts the checker of liveness.** One disk of three is full, and the other two machines cannot reach each other. Each is rolled back three times before it is given up as a target for replicas,
+and a slow callback makes most tries cost 25 s more. With the checker left out, the job ends at 249 s, against a limit of 201 s. On real nodes a job with those faults ended after six recoveries. Neither the product nor the checker was changed.
+Seed 5061411052 outlasts it too: a replica on a slow disk is still fetching pieces, one every few seconds, and the checker counts only rounds and commits. Without it, that job ends at 295 s.

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 678 bugs, 644 are fixed and 34 are open.
+Of 679 bugs, 645 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -584,6 +584,7 @@ Of 678 bugs, 644 are fixed and 34 are open.
 | [A member gets replies, but never the record](a-member-gets-replies-but-never-the-record.md) | hang | 3 | fixed |
 | [A member that only answers probes is awaited for ever](a-member-that-only-answers-probes-is-awaited-for-ever.md) | hang | 3 | fixed |
 | [A new epoch made a coordinator look as if it had stopped](a-new-epoch-makes-the-coordinator-look-stopped.md) | broken promise | 3 | fixed |
+| [A partition that returned before the next commit paused the job for ever](a-partition-that-returns-pauses-the-job-for-ever.md) | hang | 3 | fixed |
 | [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
 | [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | fixed |

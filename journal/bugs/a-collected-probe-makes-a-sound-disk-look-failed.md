@@ -15,3 +15,5 @@ can come between the two and delete the probe. The disk then counts as unwritabl
 **Test.** `Story.ACollectionOfGarbageDoesNotFailTheProbeOfADisk`, and `Story.ADiskThatHasLostAPieceStillTakesTheResult` with both seeds.
 
 **Cost.** None.
+
+**Review.** By reading, the real store keeps that order too: a read closes the batch of writes before it. See also [the runs with wiped stores](a-second-holder-asks-only-the-maker-for-a-lost-piece.md).

@@ -15,3 +15,5 @@ A reply to a newer record counts as hearing the coordinator, since the record is
 **Test.** `Progress.AMemberThatGetsRepliesButNoRecordCatchesUp`.
 
 **Cost.** One read of the ledger every 9 s for each node that lags. A reviewer saw no false eviction on 40 to 72 local machines, with the coordinator killed or paused.
+
+**Review.** See [the other hang](a-member-that-only-answers-probes-is-awaited-for-ever.md), whose runs covered both.

@@ -16,3 +16,5 @@ So the member was neither updated nor evicted, and no epoch begins while a membe
 **Test.** `Progress.ANewCoordinatorUpdatesAMemberThatOnlyAnswersProbes`.
 
 **Cost.** At most one more probe for each member after a takeover.
+
+**Review.** On 40 separate machines, the coordinator was killed, paused and restarted in turn; once with datagrams blocked and three members cut off from the ledger. Before the fix and after it, each run had the right answer, no healthy machine was evicted, and the role was claimed as often. The bug itself did not show on real nodes.

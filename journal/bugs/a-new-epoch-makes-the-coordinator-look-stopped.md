@@ -14,3 +14,5 @@ Far down the line, two reads are further apart than the time for which a status 
 **Test.** `Progress.ACoordinatorIsNotReplacedForBeginningAnEpoch`.
 
 **Cost.** None.
+
+**Review.** On 40 separate machines, a coordinator that was killed or paused was evicted in 1.6 to 3.9 s, and in 2.2 to 2.6 s before the fix, in four tries each on a busy host. The bug itself did not show on real nodes.

@@ -17,3 +17,6 @@ Not counting those evictions against m2 was tried first, and taken out: the job 
 **Test.** `Story.ASecondHolderGetsThePiecesThatTheirMakerHasLost`, which runs that seed.
 
 **Cost.** The coordinator's replies to the replicas have a new field, which is empty unless a maker has reported a loss.
+
+**Review.** In 11 jobs with output on 3 to 5 separate machines, one died and the store of another was wiped. All gave the right output, as before the fix, and so did 19 jobs under 169 random faults. The bug itself did not show on real nodes.
+A node of the earlier build and one of this build refuse each other's ledger and store with status 2, and the job goes on with its own build.

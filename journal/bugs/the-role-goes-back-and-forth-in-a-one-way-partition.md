@@ -2,7 +2,7 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** The simulator, with seeds 50261493 and 50886348 (promises 39 and 53). It has not been tried on real nodes.
+**Found by.** The simulator, with seeds 50261493 and 50886348 (promises 39 and 53).
 
 **How it showed.** The smaller side had every replica, and its messages reached the larger side. The larger side paused, the smaller took the role, and the larger took it back and paused again. The job ran for less than a second in each 16 s.
 
@@ -13,3 +13,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 **Test.** `Progress.TheSideWithTheReplicasKeepsTheRoleInAOneWayPartition`, with both seeds.
 
 **Cost.** `HeartbeatReply` has one more field.
+
+**Review.** On five separate machines, three could not dial the two that had every replica. Before the fix the role moved seven times, and the job stayed paused. After it the job ended with the right answer, as it did with the cut reversed, and with all packets lost one way.
+Repeating the partition showed [an older hang](a-partition-that-returns-pauses-the-job-for-ever.md).

@@ -671,3 +671,7 @@ By reading, one gap is left: the pairs are of instances, so a node that keeps re
 ## The census's refusals of lost maps, lost land and projections (2027-01-07)
 
 That fix takes the `known_issue` mark off three tests in `test_census_datasets.py`, and changes nothing else in them. It adds two demands to `test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`. A second reader finds all four at least as strict.
+
+## The stories of the hangs after a takeover, and of lost pieces (2027-01-07)
+
+Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_test.cpp` lost their `known_issue` marks. A second reader found their seeds and checks unchanged, so they are as strict.

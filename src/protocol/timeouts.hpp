@@ -84,6 +84,9 @@ struct Timeouts {
   }
   // By then the other side of a partition has taken the coordinator's role, if it is the larger.
   Duration wait_for_other_side() const { return first_contact() + turn_of(machines) + healing(); }
+  // A node that has already taken the role to end a pause leaves the next one unbroken for this
+  // long, if the coordinator and the commit are the same.
+  constexpr Duration second_search() const { return scaled(30s); }
   // A node that the relay tree has not given a new record in this time gets it directly.
   static constexpr Duration resend_record = 500ms;
   // The view of a large job is large, so the coordinator waits this long for each of its members

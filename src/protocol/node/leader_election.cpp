@@ -266,7 +266,8 @@ void LeaderElection::end_pause() {
 }
 
 // What this node reaches must last, since a partition does not heal for all at one moment. It may
-// still lack some replica, so it tries once for each coordinator and commit.
+// still lack some replica, so it waits ever longer before it tries again for the same coordinator
+// and commit. It cannot give up, since the partition may be a new one.
 void LeaderElection::take_over_for_replicas(bool has_them) {
   const Record& record = ledger_.record();
   if (!has_them || !record.commit || record.health.of(context_.self.name).is_flapping())
@@ -274,9 +275,15 @@ void LeaderElection::take_over_for_replicas(bool has_them) {
   if (!holders_at_ || context_.now - *holders_at_ > context_.heartbeat_timeout())
     holders_since_ = context_.now;
   holders_at_ = context_.now;
-  if (context_.now - holders_since_ >= context_.timeouts().healing() && ledger_.can_propose() &&
-      took_over_from_.emplace(record.view->coordinator.instance, record.commit->generation).second)
-    take_over(Event::takeover_with_votes, "it cannot reach replicas that this machine can");
+  std::uint32_t& tries =
+      took_over_from_[{record.view->coordinator.instance, record.commit->generation}];
+  const Duration wait = tries == 0 ? context_.timeouts().healing()
+                                   : back_off(context_.timeouts().second_search(),
+                                              std::min(tries - 1, max_doublings));
+  if (context_.now - holders_since_ < wait || !ledger_.can_propose()) return;
+  ++tries;
+  holders_at_.reset();
+  take_over(Event::takeover_with_votes, "it cannot reach replicas that this machine can");
 }
 
 // The view has the address at which a machine was last admitted, which a restart may have changed.

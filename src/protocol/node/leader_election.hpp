@@ -7,7 +7,7 @@
 // The first few members in line are the coordinator's successors. They probe it, and normally they
 // alone read the ledger. Any other node does so once its replies have ceased for a good while.
 
-#include <set>
+#include <map>
 
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/prober.hpp"
@@ -84,8 +84,8 @@ class LeaderElection {
   // The first and the latest time in a row that this node reached holders which would end a pause.
   Time holders_since_{};
   std::optional<Time> holders_at_;
-  // The coordinators that this node has replaced to end a pause, each with the commit of that time.
-  std::set<std::pair<NodeInstanceId, Generation>> took_over_from_;
+  // How often this node has tried to end a pause, by the coordinator and the commit of that time.
+  std::map<std::pair<NodeInstanceId, Generation>, std::uint32_t> took_over_from_;
 };
 
 }  // namespace bw

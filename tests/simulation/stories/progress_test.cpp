@@ -178,6 +178,36 @@ TEST(Progress, AMachineThatReachesTheOutputsHoldersEndsThePause) {
       });
 }
 
+// The rounds are so long that nothing is committed between the two partitions.
+TEST(Progress, TheSideWithTheReplicasEndsThePauseAgainWhenAPartitionReturns) {
+  Scenario scenario = plain_job(5);
+  scenario.seed = 1;
+  scenario.job.grid.blocks = 1;
+  scenario.job_time = 10h;
+  scenario.settings.commit_every = 1;
+  scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  std::set<std::string> holders;
+  std::set<std::string> others;
+  Action cut_twice = [&] {
+    const Record& record = *world.ledger.record();
+    if (!record.commit) return world.timeline.after(1s, cut_twice);
+    for (const Member& member : record.view->members) others.insert(member.node.name);
+    for (const MachineId holder : record.commit->shards.front().holders)
+      holders.insert(others.extract(record.view->member(holder).node.name));
+    world.timeline.after(20s, cut(world, holders, others));
+    world.timeline.after(25s, [&] { cut(world, holders, others); });
+    world.timeline.after(80s, [&] { world.fail({"story", "time is up"}); });
+  };
+  world.timeline.after(10s, cut_twice);
+  RunResult result = run.finish();
+  ASSERT_TRUE(result.violation);
+  EXPECT_EQ(result.violation->checker, "story") << result.violation->text;
+  EXPECT_GE(result.events["pause"], 2);
+  EXPECT_TRUE(holders.contains(world.ledger.record()->view->coordinator.name));
+}
+
 // Eight rounds, and then one in which every block fails.
 DeclaredJob job_that_fails_everywhere(const JobShape& shape, Mischief& mischief) {
   Job<Tile> job(RunOptions{}, shape.grid);
