@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 679 bugs, 645 are fixed and 34 are open.
+Of 681 bugs, 647 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -354,6 +354,7 @@ Of 679 bugs, 645 are fixed and 34 are open.
 | [A namelist that named the script's new working directory refused a resume](a-namelist-in-a-new-working-directory-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
+| [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
@@ -495,6 +496,7 @@ Of 679 bugs, 645 are fixed and 34 are open.
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | fixed |
 | [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |
 | [Status says "done" for a script that was stopped between two jobs](status-says-done-for-a-script-stopped-between-jobs.md) | broken promise | 3 | fixed |
+| [The hooks of `getenv` and `execve` could crash a program, or change what it read](the-hooks-of-getenv-and-execve-change-a-program.md) | wrong answer | 3 | fixed |
 | [The third stop between the same two jobs failed the program](third-resume-between-jobs-fails-the-program.md) | broken promise | 3 | fixed |
 | [A time limit between two jobs named no resume](time-limit-between-two-jobs-names-no-resume.md) | broken promise | 3 | fixed |
 | [`timeout -s INT` stopped a job without saving](timeout-stops-a-job-without-saving.md) | lost data | 3 | fixed |

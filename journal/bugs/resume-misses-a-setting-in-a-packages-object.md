@@ -13,5 +13,8 @@ What it keeps counts only if code that the callbacks may reach names it, so the 
 
 **Test.** In `test_resuming.py`: `test_a_setting_that_a_package_keeps_in_an_object_counts` and the two tests after it.
 
+**Review.** A reviewer ran the search on every setter of some thirty packages, among them NumPy, SciPy, pandas, xarray, Dask, Zarr and Matplotlib. It raised nothing.
+Scripts that gave their process's number or their `TMPDIR` to the options of those packages were resumed from another login.
+
 **Cost.** If the script has such a call, the names in that package's loaded code are searched at each job's start. That took 0.2 s for NumPy and 1 s for pandas.
 The search goes by names alone, so an attribute counts too if reachable code names another of that name. `leave_out_of_fingerprint` takes it.

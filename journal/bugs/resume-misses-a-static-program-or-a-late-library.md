@@ -13,4 +13,6 @@ What a static program reads is [still not seen](resume-mixes-what-a-callback-loo
 
 **Test.** In `test_resuming.py`: `test_a_static_program_counts` and `test_so_does_another_version_of_it_on_the_search_path`.
 
+**Review.** A reviewer started programs from a thread with a small stack, and under GCC's sanitizers. Only [a signal handler's stack was too small](the-hooks-of-getenv-and-execve-change-a-program.md). The search for a library was read, and not attacked.
+
 **Cost.** The worker searches `PATH` once more for each program that it starts.

@@ -14,4 +14,8 @@ from the text of the command, but for those in single quotes and those that it a
 
 **Test.** In `test_resuming.py`: `test_an_inherited_variable_that_a_program_or_a_command_reads_counts` and `test_but_not_one_that_the_callback_sets_or_that_describes_the_launch`. No test runs a Fortran program.
 
+**Review.** A reviewer ran Python, Perl, awk, gzip, Git, Make, GCC, Java, Node and Go from callbacks, most of them as copies outside the system's folders, and resumed with another terminal, locale, `PATH` and `TMPDIR`. The jobs went on.
+Programs with threads, `fork`, an early `getenv` or GCC's sanitizers gave the same output under the hooks. [Some others did not](the-hooks-of-getenv-and-execve-change-a-program.md).
+Two machines whose programs read values of their own accepted each other, also after a kill. No Fortran compiler was at hand.
+
 **Cost.** As for a variable that Python reads, a resume is refused even if the program only logs it. `leave_out_of_fingerprint` takes its name.

@@ -16,4 +16,6 @@ machines that have values of their own would otherwise refuse each other's in tu
 **Test.** In `test_resuming.py`: `test_nor_the_return_of_a_file_that_was_removed` and the five tests after it. In `test_resuming_scripts.py`: `test_the_users_word_does_not_cover_a_second_change_to_what_another_machine_had_read`
 and `test_nor_to_a_variable_although_each_machine_may_vouch_for_its_own_value`.
 
+**Review.** A reviewer removed a cache that a callback then made again, which [refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md). The notes in the ledger were read, and tried only by their tests.
+
 **Cost.** The ledger has new registers, `noted-*-renewed-*`, and each host notes when a Python job was done. A finished job whose temporary file differs in each launch needs `--unchanged` each time, as it does for any other file.

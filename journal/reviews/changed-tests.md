@@ -675,3 +675,11 @@ That fix takes the `known_issue` mark off three tests in `test_census_datasets.p
 ## The stories of the hangs after a takeover, and of lost pieces (2027-01-07)
 
 Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_test.cpp` lost their `known_issue` marks. A second reader found their seeds and checks unchanged, so they are as strict.
+
+## The tests of what a resume compares (2027-01-07)
+
+| test | verdict |
+| --- | --- |
+| `test_nor_the_return_of_a_file_that_was_removed` | Stricter. It was an expected failure. It still demands the refusal, now with the file's name, and also that a resume goes on while the file is away or is back as it was. |
+| `test_but_not_one_that_the_callback_sets_or_that_describes_the_launch` | As strict. A variable that nothing read became a scratch folder that the command names, and one of the Fortran runtime's names became another. `TZ` still stands for one that only a system's program reads. |
+| `test_so_does_another_version_of_it_on_the_search_path` | Stricter. Only `LD_LIBRARY_PATH` changes now, and no longer `PATH` and `PYTHONPATH` with it. |

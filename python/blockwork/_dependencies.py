@@ -411,6 +411,7 @@ class Dependencies:
         self._made_by_tempfile: set[str] = set()
         self._named_by_analyst: set[str] = set()  # of the files in hidden folders
         self._hard_linked: set[str] = set()
+        self._removed: set[str] = set()  # with the user's word; the workers are forked after the comparison
         self._libraries_asked_for: set[str] = set()  # by their bare names
         self._spare_hashed_bytes = _MAX_HASHED_BYTES_OF_COPIES if _node.shared_name() else 0
         self._seen: set[tuple[str, str]] = set()
@@ -476,7 +477,8 @@ class Dependencies:
             elif kind == "cached result of" and type(value) is list:
                 is_same = _is_like_folder(value, self._if_present[kind].get(key, value), written_in)
             elif kind == "removed file":
-                is_same = not _has_returned_changed(key, *value, done_ns)
+                self._removed.add(key)
+                is_same = key in written or not _has_returned_changed(key, *value, done_ns)
             elif kind == "environment":
                 exported, present = value
                 names = (set(exported) - self._environment.keys()) | (self._exports.keys() - set(present))
@@ -815,7 +817,7 @@ class Dependencies:
             path = os.path.join(os.path.dirname(place), _ANY_TEMPORARY_NAME)
         self._note_once("written series", _listings.series_of(path))
         for written in path, os.path.dirname(path):
-            if ("written", written) not in self._seen and _is_there(written):
+            if ("written", written) not in self._seen and (written in self._removed or _is_there(written)):
                 self._note_once("written", written)
 
     def _on_pattern(self, path: str) -> None:

@@ -9,16 +9,19 @@
 #include <link.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <initializer_list>
+#include <string_view>
 
 namespace bw::open_log {
 namespace {
@@ -41,9 +44,12 @@ Code programs_code;
 Code fortran_runtime;  // which reads them for a program
 
 decltype(execve)* real_execve;  // a child of vfork must not look it up
+decltype(getenv)* real_getenv;  // nor must an allocator as it starts
+
+iovec part(const char* text, std::size_t bytes) { return {const_cast<char*>(text), bytes}; }
 
 // The name is checked since mpirun takes the environment to hosts where the path is another file.
-void append(const char* entry, std::size_t bytes) {
+void append(std::initializer_list<iovec> entry) {
   char name[sizeof log_name] = {};
   if (readlink(log_path, name, sizeof name - 1) < 0 || std::strcmp(name, log_name) != 0) return;
   const long log = syscall(SYS_openat, AT_FDCWD, log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
@@ -51,7 +57,8 @@ void append(const char* entry, std::size_t bytes) {
   rlimit limit{};  // a write beyond it would kill the program
   getrlimit(RLIMIT_FSIZE, &limit);
   const auto size = static_cast<rlim_t>(syscall(SYS_lseek, log, 0, SEEK_END));
-  if (size <= limit.rlim_cur / 2 && limit.rlim_cur > 0) syscall(SYS_write, log, entry, bytes);
+  if (size <= limit.rlim_cur / 2 && limit.rlim_cur > 0)
+    syscall(SYS_writev, log, entry.begin(), entry.size());
   syscall(SYS_close, log);
 }
 
@@ -90,26 +97,48 @@ void note(Use use, int folder, const char* path, int file = -1) {
       used >= 0 && 1 + used + bytes < sizeof entry) {
     std::memcpy(entry + 1 + used, path, bytes);
     const std::size_t size = 1 + used + bytes;
-    append(entry, use != Use::write && file >= 0 ? add_real_path(entry, size, file) : size);
+    append({part(entry, use != Use::write && file >= 0 ? add_real_path(entry, size, file) : size)});
   }
   errno = error;
 }
 
-// A program may ask in its inner loop, so the last few entries are not repeated.
-void note_variable(const char* name, const char* value) {
-  static std::uint64_t recent[64];
+// A program may ask in its inner loop. A new value has a new address.
+bool is_first_reading(std::string_view name, const char* value) {
+  static std::uint64_t seen[1024];
+  auto hash = static_cast<std::uint64_t>(reinterpret_cast<std::uintptr_t>(value)) + 1;
+  for (const char letter : name) hash = hash * 1'000'003 + letter;
+  for (std::size_t step = 0; step < std::size(seen); ++step) {
+    std::uint64_t& slot = seen[(hash + step) % std::size(seen)];
+    const std::uint64_t found = __atomic_load_n(&slot, __ATOMIC_RELAXED);
+    if (found == hash) return false;
+    if (found != 0) continue;
+    __atomic_store_n(&slot, hash, __ATOMIC_RELAXED);
+    break;
+  }
+  return true;
+}
+
+// It copies nothing, since the caller may be on a small stack.
+void note_variable(std::string_view name, const char* value) {
+  constexpr std::size_t max_bytes = 128 << 10;  // Linux gives a program no larger one
+  if (!is_first_reading(name, value)) return;
   const int error = errno;
-  char entry[PATH_MAX];
-  const int bytes =
-      std::snprintf(entry, sizeof entry, "%c%s%s%s", static_cast<char>(Use::variable), name,
-                    value != nullptr ? "\1=" : "", value != nullptr ? value : "");
-  if (bytes > 0 && bytes < PATH_MAX) {
-    std::uint64_t hash = 0;
-    for (const char letter : std::span(entry, bytes)) hash = hash * 1'000'003 + letter;
-    if (__atomic_exchange_n(&recent[hash % std::size(recent)], hash, __ATOMIC_RELAXED) != hash)
-      append(entry, bytes + 1);
+  const char use = static_cast<char>(Use::variable);
+  const std::string_view text = value != nullptr ? value : "";
+  if (name.size() + text.size() < max_bytes) {
+    append({part(&use, 1), part(name.data(), name.size()), part("\1=", value != nullptr ? 2 : 0),
+            part(text.data(), text.size() + 1)});
   }
   errno = error;
+}
+
+char* find_variable(const char* name) {
+  const std::size_t length = std::strlen(name);
+  for (char** entry = environ; entry != nullptr && *entry != nullptr && length > 0; ++entry) {
+    if (std::strncmp(*entry, name, length) == 0 && (*entry)[length] == '=')
+      return *entry + length + 1;
+  }
+  return nullptr;
 }
 
 bool is_in(const Code& code, const void* address) {
@@ -131,6 +160,14 @@ bool is_of_system(const char* program) {
     if (std::strncmp(program, folder, std::strlen(folder)) == 0) return true;
   }
   return describes_machine(program);
+}
+
+// Not inlined, since it needs more room than a signal handler's own stack may have.
+[[gnu::noinline]] void note_program(const char* path) {
+  if (char program[PATH_MAX];
+      access(path, X_OK) == 0 && realpath(path, program) != nullptr && !is_of_system(program)) {
+    note(Use::read, AT_FDCWD, program);
+  }
 }
 
 template <class Function>
@@ -173,6 +210,7 @@ __attribute__((constructor)) void start() {
   use_log(std::getenv("BLOCKWORK_OPEN_LOG"));
   for (Hook& hook : hooks()) hook.real = dlsym(RTLD_NEXT, hook.name);
   real_execve = reinterpret_cast<decltype(execve)*>(dlsym(RTLD_NEXT, "execve"));
+  real_getenv = reinterpret_cast<decltype(getenv)*>(dlsym(RTLD_NEXT, "getenv"));
   char program[PATH_MAX] = {};
   if (programs_symbol("blockwork_redirect_opens") != nullptr &&  // it was preloaded
       readlink("/proc/self/exe", program, sizeof program - 1) > 0) {
@@ -234,15 +272,8 @@ std::FILE* fopen64(const char* path, const char* mode) {
   return open_stream("fopen64", path, mode);
 }
 
-// It does not ask the loader for the real one, since an allocator calls it as that starts.
 char* getenv(const char* name) noexcept {
-  const std::size_t length = std::strlen(name);
-  char* value = nullptr;
-  for (char** entry = environ; entry != nullptr && *entry != nullptr && length > 0; ++entry) {
-    if (std::strncmp(*entry, name, length) != 0 || (*entry)[length] != '=') continue;
-    value = *entry + length + 1;
-    break;
-  }
+  char* value = real_getenv != nullptr ? real_getenv(name) : find_variable(name);
   const void* caller = __builtin_return_address(0);
   if (log_path[0] != 0 && (is_in(programs_code, caller) || is_in(fortran_runtime, caller)))
     note_variable(name, value);
@@ -251,10 +282,8 @@ char* getenv(const char* name) noexcept {
 
 // A shell starts programs by this. A static one cannot report itself.
 int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
-  if (char program[PATH_MAX];
-      access(path, X_OK) == 0 && realpath(path, program) != nullptr && !is_of_system(program)) {
-    note(Use::read, AT_FDCWD, program);
-  }
+  if (stack_t stack{}; sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_ONSTACK) == 0)
+    note_program(path);
   if (real_execve != nullptr) return real_execve(path, arguments, environment);
   return static_cast<int>(syscall(SYS_execve, path, arguments, environment));
 }

@@ -304,6 +304,19 @@ def value():
     assert job.answer() == job.answer() == 11
 
 
+def test_what_a_callback_has_made_again_is_output_from_then_on(tmp_path):
+    job = Stopped(tmp_path, """
+def value():
+    if not os.path.exists("cache"):
+        open("cache", "a").close()
+    return 1 + 0 * len(open("cache").read())
+""", {"cache": "old"})
+    (tmp_path / "cache").unlink()
+    assert job.answer("--unchanged") == 11
+    job.write({"cache": "from a later job"})
+    assert job.answer() == 11
+
+
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_nor_a_second_change_in_a_new_working_directory(tmp_path, is_moved):
     (tmp_path / "job").mkdir(mode=0o700)
@@ -973,6 +986,62 @@ def test_but_not_one_that_the_callback_sets_or_that_describes_the_launch(tmp_pat
     job = Stopped(tmp_path, f"value = lambda: float(os.popen({command!r}).read())", **launch(5))
     job.environment = launch(6)
     assert job.answer() == 11
+
+
+def test_a_long_variable_that_a_program_reads_counts(tmp_path):
+    compile_model(tmp_path, 'putchar(*getenv("GAIN"))')
+    job = Stopped(tmp_path, "value = lambda: float(os.popen('./model').read())", GAIN="1" * 5000)
+    job.environment = {"GAIN": "2" * 5000}
+    assert "the environment variable GAIN has changed" in job.refusal()
+
+
+def output_of_callback(folder, command):
+    job = bw.Job(blocks=1)
+    job.load(lambda: subprocess.getoutput(f"cd {folder}; {command}"), rereadable=True)
+    output = job.merge(str, max)
+    return job.run(dir=folder / "job", machines=1, processes=1).get(output)
+
+
+def test_a_program_keeps_its_own_librarys_getenv(tmp_path):
+    subprocess.run("cc -shared -fPIC -o libown.so -xc -".split(), input='char* getenv(const char* _) { return "7"; }',
+                   text=True, cwd=tmp_path, check=True)
+    compile_model(tmp_path, 'puts(getenv("GAIN") ? getenv("GAIN") : "1")', "-Wl,--no-as-needed", "./libown.so")
+    assert output_of_callback(tmp_path, "./model") == "7"
+
+
+ON_A_SMALL_STACK = """
+#include <alloca.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+enum { half = 1 << 16, spare = 3000 };
+char* bottom;
+void handle(int number) {
+  volatile char* used = alloca((char*)&number - bottom - spare);
+  *used = 0;
+  char* words[] = {"echo", getenv("WORD"), 0};
+  execve("/bin/echo", words, words + 2);
+}
+int main() {
+  bottom = (char*)mmap(0, 2 * half, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + half;
+  mprotect(bottom, half, PROT_READ | PROT_WRITE);
+  sigaltstack(&(stack_t){.ss_sp = bottom, .ss_size = half}, 0);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle, .sa_flags = SA_ONSTACK | SA_NODEFER}, 0);
+  raise(SIGUSR1);
+}
+"""
+
+
+def test_a_signal_handler_with_a_small_stack_may_read_a_variable_and_start_a_program(tmp_path):
+    subprocess.run("cc -o model -xc -".split(), input=ON_A_SMALL_STACK, text=True, cwd=tmp_path, check=True)
+    assert output_of_callback(tmp_path, "WORD=handled LD_BIND_NOW=1 ./model") == "handled"
+
+
+def test_variables_that_a_program_reads_in_a_loop_are_logged_once(tmp_path):
+    compile_model(tmp_path, 'char name[16]; for (int i = 0; i < 9000; ++i) sprintf(name, "FLAG_%d", i % 90), '
+                            'printf("%d", !getenv(name))')
+    assert output_of_callback(tmp_path, "./model > /dev/null; grep -zc FLAG_ ${BLOCKWORK_OPEN_LOG%% *}") == "90"
 
 
 @pytest.mark.parametrize("options", ["", ", shell=True"], ids=["directly", "by a shell"])
