@@ -11,11 +11,14 @@
 //   DRAFT_DIE_IF_VACANT=1     the process is killed as soon as it has moved an output away
 //   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
 //   DRAFT_FULL_FOLDER=FOLDER  a write fails for any file beneath it, while it has one named "full"
+//   DRAFT_FAILED_READ=N       the Nth read of a store's root metadata fails, in each process
+//   DRAFT_FAILED_WRITE=N      the Nth write to a draft fails, in each process
 
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
@@ -101,7 +104,21 @@ int rmdir(const char* path) {
   return static_cast<int>(syscall(SYS_unlinkat, AT_FDCWD, path, AT_REMOVEDIR));
 }
 
+ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
+  if (const char* nth = std::getenv("DRAFT_FAILED_READ"); nth != nullptr) {
+    static std::atomic<int> reads = 0;
+    std::error_code ignored;
+    const std::filesystem::path file = std::filesystem::read_symlink(link_to(fd), ignored);
+    if (file.native().ends_with("output.part/zarr.json") && ++reads == std::stoi(nth))
+      return fail_with(EIO);
+  }
+  return syscall(SYS_pread64, fd, bytes, count, offset);
+}
+
 ssize_t pwrite(int fd, const void* bytes, size_t count, off_t offset) {
+  static std::atomic<int> writes = 0;
+  const char* nth = std::getenv("DRAFT_FAILED_WRITE");
+  if (nth != nullptr && is_draft(fd) && ++writes == std::stoi(nth)) return fail_with(EIO);
   const char* limit = std::getenv("DRAFT_MAX_BYTES");
   if (limit != nullptr && offset + count > std::stoul(limit) && is_draft(fd)) {
     return fail_with(ENOSPC);

@@ -94,6 +94,28 @@ def test_a_full_disk_does_not_crash_the_writer_of_netcdf(tmp_path, poor_disk, co
     assert done.returncode == 1 and "cannot write" in done.stderr.splitlines()[-1]
 
 
+@pytest.mark.known_issue("a-failed-write-while-netcdf-closes-crashes-the-writer")
+def test_nor_does_one_failed_write(tmp_path, poor_disk):
+    for nth in range(1, 100):
+        poor_disk.setenv("DRAFT_FAILED_WRITE", str(nth))
+        status = blockwork("synth 2,1,32,32 -o out.nc", cwd=tmp_path).returncode
+        if status != 1:
+            break
+    assert status == 0
+
+
+@pytest.mark.parametrize("nth", [1, 2, 3])
+def test_a_failed_read_while_a_store_is_sealed_does_not_spoil_it(tmp_path, poor_disk, nth):
+    poor_disk.setenv("DRAFT_FAILED_READ", str(nth))
+    done = blockwork(CENSUS, "-o out.zarr --dir job", cwd=tmp_path)
+    poor_disk.delenv("DRAFT_FAILED_READ")
+    if done.returncode != 0:
+        assert not (tmp_path / "out.zarr").exists()
+        blockwork("resume job", cwd=tmp_path).check_returncode()
+    assert xr.load_dataset(tmp_path / "out.zarr", engine="zarr").sizes
+    blockwork(CENSUS, "--seed 2 -o out.zarr", cwd=tmp_path).check_returncode()  # only if its seal is right
+
+
 @pytest.mark.parametrize("name", ["out.csv", "out.nc"])
 def test_an_output_is_known_without_extended_attributes(tmp_path, poor_disk, name):
     for seed in 1, 2, 2:

@@ -81,10 +81,10 @@ std::string OutputListing::version() const {
   return in_hex(hash_of(Bytes::copy_of(all)));
 }
 
-std::string OutputListing::text_of_root() const {
+std::optional<std::string> OutputListing::text_of_root() const {
   if (!files_.contains(root_metadata)) return "";
   const auto text = read_plainly(path_of(root_metadata), 0, files_.at(root_metadata).st_size);
-  return text ? std::string(text->text()) : "";
+  return text ? std::optional<std::string>(text->text()) : std::nullopt;
 }
 
 std::optional<Hash> OutputListing::seal_of_contents() const {
@@ -114,9 +114,10 @@ std::optional<Hash> OutputListing::seal_of_contents() const {
     hashes[*range.name] = hash_of(to_bytes(hashes[*range.name], *range.hash));
   }
   if (is_store()) {
-    std::string root = text_of_root();
-    take_seal(root);
-    hashes[root_metadata] = hash_of(Bytes::copy_of(root));
+    std::optional<std::string> root = text_of_root();
+    if (!root) return std::nullopt;
+    take_seal(*root);
+    hashes[root_metadata] = hash_of(Bytes::copy_of(*root));
   }
   return is_complete_ ? std::optional(seal_of(destination_, hashes)) : std::nullopt;
 }
@@ -129,7 +130,7 @@ std::string OutputListing::tail_of_label() const {
 bool OutputListing::is_intact(Scrutiny scrutiny) const {
   const bool goes_by_times = may_go_by_times(scrutiny, bytes_, files_.size());
   if (is_store()) {
-    std::string root = text_of_root();
+    std::string root = text_of_root().value_or("");
     const std::optional<Hash> seal = take_seal(root);
     if (!seal || !is_complete_) return false;
     const bool is_root_newest = nanoseconds(files_.at(root_metadata).st_mtim) == newest_ns_;
@@ -146,7 +147,7 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
 
 std::string OutputListing::recorded_seal() const {
   if (is_store()) {
-    std::string root = text_of_root();
+    std::string root = text_of_root().value_or("");
     const std::optional<Hash> seal = take_seal(root);
     return seal && is_complete_ ? in_hex(*seal) : "";
   }
@@ -156,12 +157,13 @@ std::string OutputListing::recorded_seal() const {
 
 void OutputListing::seal() const {
   const std::optional<Hash> seal = seal_of_contents();
-  if (!seal) destination_.fail("it cannot be read back; to write it again: blockwork resume");
+  std::optional<std::string> text = text_of_root();
+  if (!seal || !text)
+    destination_.fail("it cannot be read back; to write it again: blockwork resume");
   if (is_store()) {
     const OpenFile root(destination_, path_of(root_metadata), O_WRONLY | O_NOFOLLOW);
-    std::string text = text_of_root();
-    take_seal(text);
-    root.write(text.size(), line_for(*seal));
+    take_seal(*text);
+    root.write(text->size(), line_for(*seal));
     return root.sync();
   }
   const std::string label = in_hex(*seal) + tail_of_label();

@@ -33,8 +33,8 @@ class OutputListing {
   fs::path path_of(const std::string& name) const {
     return name.empty() ? output_ : output_ / name;
   }
-  std::string text_of_root() const;
-  std::optional<Hash> seal_of_contents() const;  // nothing if a file cannot be read
+  std::optional<std::string> text_of_root() const;  // nothing if it cannot be read
+  std::optional<Hash> seal_of_contents() const;     // nothing if a file cannot be read
   std::string tail_of_label() const;
 
   const Destination& destination_;

@@ -1,0 +1,16 @@
+# A failed write while NetCDF closes a file crashes the writer
+
+Group: output. Kind: crash. Rank: 3. State: open.
+
+**Found by.** A reviewer, in [the seventh check of the promises](../reviews/promises-seventh-check.md), by making a launcher's calls to the file system fail, one at a time.
+
+**How it showed.** One write to the draft of a NetCDF output failed with EIO, and the census or `synth` died of SIGSEGV, against promise 51. The earlier output stayed whole, and the census, run again or resumed, wrote the right one.
+
+**Cause.** If `H5Fclose` fails within `nc_close`, the NetCDF library lists the objects that are still open, and crashes on the file that is half closed. It takes a write that fails within that very call.
+[A full disk](full-disk-crashes-the-netcdf-writer.md) is noticed sooner.
+
+**Attempts.** None was built. A fix would lay the file out in memory or in a child process.
+
+**To avoid it.** Resume the job, or write Zarr.
+
+**Test.** `test_publishing.py::test_nor_does_one_failed_write`, which is expected to fail.
