@@ -141,6 +141,21 @@ TEST(PackSet, FailsASyncOnceAPackHasBeenOverwrittenEvenIfItsTimeIsKept) {
   }
 }
 
+TEST(PackSet, FindsAPackThatAnErrorHadHiddenAtItsStart) {
+  const Scratch scratch;
+  const Blob blob = make_blobs(1, 1).front();
+  auto packs = open_packs(scratch / "store");
+  ASSERT_TRUE(packs->put({blob}) && packs->sync());
+  packs.reset();
+  const fs::path path = pack_paths(scratch / "store").front();
+  fs::rename(path, scratch / "aside");
+  fs::create_symlink(path, path);  // so that stat fails, and not for the lack of a file
+  packs = open_packs(scratch / "store");
+  EXPECT_EQ(packs->lacking({blob.hash}).size(), 1);
+  fs::rename(scratch / "aside", path);
+  EXPECT_TRUE(packs->lacking({blob.hash}).empty());
+}
+
 // Where a word's low half equals XXH3's public secret, its high half is merely added up.
 TEST(PackSet, KeepsCraftedBlobsApart) {
   const Scratch scratch;

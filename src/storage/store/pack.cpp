@@ -74,8 +74,14 @@ bool write_through(const File& pack, std::uint64_t& offset, std::string_view dat
 }  // namespace
 
 std::vector<std::uint64_t> packs_in(const Path& dir) {
+  return try_to_list_packs(dir).value_or(std::vector<std::uint64_t>());
+}
+
+std::optional<std::vector<std::uint64_t>> try_to_list_packs(const Path& dir) {
+  const std::optional<std::vector<std::string>> names = names_in(dir);
+  if (!names) return std::nullopt;
   std::vector<std::uint64_t> numbers;
-  for (const auto& name : names_in(dir).value_or(std::vector<std::string>{})) {
+  for (const auto& name : *names) {
     if (const auto number = number_in(name, pack_prefix)) numbers.push_back(*number);
   }
   std::ranges::sort(numbers);

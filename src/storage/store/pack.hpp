@@ -27,6 +27,7 @@ struct Extent {
 
 // The numbers of the packs in `dir`, oldest first.
 std::vector<std::uint64_t> packs_in(const Path& dir);
+std::optional<std::vector<std::uint64_t>> try_to_list_packs(const Path& dir);  // nothing on error
 
 // Every extent that has a sound header and ends inside the file, from offset `start` on. Contents
 // are not checked. What cannot be read is passed over, and then `is_whole` is set to false.

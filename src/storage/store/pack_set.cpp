@@ -25,9 +25,13 @@ PackSet::PackSet(Path dir, std::uint64_t full_pack_bytes)
 }
 
 void PackSet::load() {
-  for (const PackNumber number : packs_in(dir_)) {
-    next_pack_ = number + 1;
+  const std::optional<std::vector<PackNumber>> numbers = try_to_list_packs(dir_);
+  is_listed_ = numbers.has_value();
+  for (const PackNumber number : numbers.value_or(std::vector<PackNumber>())) {
+    next_pack_ = std::max(next_pack_, number + 1);
+    if (packs_.contains(number)) continue;
     const auto status = status_of(path_of(number));
+    if (!status && errno != ENOENT) is_listed_ = false;
     if (!status || !status->regular) continue;
     packs_[number] = Pack{.identity = *status, .bytes = status->bytes, .inherited = true};
     scan(number);
@@ -70,6 +74,7 @@ std::optional<Bytes> PackSet::get(Hash hash) {
 std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
   notice_losses();
   if (!std::ranges::all_of(hashes, [&](Hash hash) { return index_.contains(hash); })) {
+    if (!is_listed_) load();
     for (const auto& [number, pack] : packs_) {
       if (!pack.is_indexed) scan(number);
     }

@@ -78,6 +78,7 @@ class PackSet {
   std::map<PackNumber, Pack> packs_;
   Index index_;
   PackNumber next_pack_ = 1;
+  bool is_listed_ = true;              // false if an error may have hidden a pack from load()
   std::optional<PackNumber> growing_;  // the pack that takes new blobs
   std::pair<PackNumber, File> last_read_;
   std::uint64_t syncs_ = 0;
