@@ -250,8 +250,16 @@ void begin_dependencies(const PreparedJob& job) {
 void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
   DependencyFile file(launch.dependencies);
   std::vector<Dependency> present = dependencies_at_start(plan);
-  const std::vector<Dependency> earlier = file.read();
-  if (std::getenv(unchanged_variable) != nullptr) {
+  const std::optional<std::vector<Dependency>> noted = file.try_to_read();
+  const std::vector<Dependency> earlier = noted.value_or(std::vector<Dependency>());
+  const bool is_vouched_for = std::getenv(unchanged_variable) != nullptr;
+  if (!noted && !is_vouched_for && launch.find_work() != EarlierWork::none) {
+    refuse(
+        launch,
+        launch.dependencies.string() + " cannot be read, so a resume cannot tell what has changed",
+        "Try again; or if nothing has");
+  }
+  if (is_vouched_for) {
     // Samples are dropped untried, so that there is a way past callbacks that upset the trial.
     if (plan.dependencies) {
       std::ranges::move(vouched_for(plan, earlier, present), std::back_inserter(present));

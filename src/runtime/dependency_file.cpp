@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "storage/file.hpp"
 #include "transport/secret.hpp"
 
 namespace bw {
@@ -43,7 +44,13 @@ std::optional<DependencyFile> file_of_worker;
 }  // namespace
 
 std::vector<detail::Dependency> DependencyFile::read() const {
-  const Bytes all = Bytes::copy_of(read_file(path_).value_or(""));
+  return try_to_read().value_or(std::vector<detail::Dependency>());
+}
+
+std::optional<std::vector<detail::Dependency>> DependencyFile::try_to_read() const {
+  const std::optional<std::string> text = read_file(path_);
+  if (!text && (storage::status_of(path_) || errno != ENOENT)) return std::nullopt;
+  const Bytes all = Bytes::copy_of(text.value_or(""));
   std::vector<detail::Dependency> found;
   std::set<detail::Dependency> known;
   for (std::size_t at = 0; (at = all.text().find(mark, at)) != std::string_view::npos;) {
@@ -69,9 +76,11 @@ void DependencyFile::append(std::span<const detail::Dependency> dependencies) {
   if (unwritten_.empty()) return;
   const Fd file(open(through_held(path_).c_str(),
                      O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (file && write(file.get(), unwritten_.data(), unwritten_.size()) == std::ssize(unwritten_)) {
-    unwritten_.clear();
-  }
+  const ssize_t written = file ? write(file.get(), unwritten_.data(), unwritten_.size()) : -1;
+  if (written == std::ssize(unwritten_)) unwritten_.clear();
+  // Any other error, as of a directory that was deleted, would not pass when the disk works again.
+  is_refused_by_disk_ = !unwritten_.empty() && (written >= 0 || errno == ENOSPC ||
+                                                errno == EDQUOT || errno == EFBIG || errno == EIO);
 }
 
 void DependencyFile::sync() {
@@ -120,6 +129,13 @@ bool DependencyFile::is_from_backup() const {
 }
 
 void note_dependencies_in(const fs::path& path) { file_of_worker.emplace(path); }
+
+bool write_kept_dependencies() {
+  const std::scoped_lock lock(mutex_of_worker);
+  if (!file_of_worker) return true;
+  file_of_worker->append({});
+  return !file_of_worker->is_refused_by_disk();
+}
 
 std::uint64_t bytes_of_noted_dependencies() { return file_of_worker ? file_of_worker->bytes() : 0; }
 

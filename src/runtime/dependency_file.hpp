@@ -15,11 +15,14 @@ class DependencyFile {
 
   // In the order of their first appearance. It passes over an entry that was cut short.
   std::vector<detail::Dependency> read() const;
+  // The same, but nothing if the file is there and cannot be read.
+  std::optional<std::vector<detail::Dependency>> try_to_read() const;
   std::uint64_t bytes() const;
 
   // A full disk must not stop the job, so what cannot be written is kept for the next call.
   void append(std::span<const detail::Dependency> dependencies);
-  void sync();  // if it has grown
+  void sync();                                                     // if it has grown
+  bool is_refused_by_disk() const { return is_refused_by_disk_; }  // the last append
 
   // Empties it. Each beginning has a random name, which stands in the file and on an empty one
   // beside it. A backup that is unpacked over the directory replaces the first, and leaves the
@@ -32,11 +35,14 @@ class DependencyFile {
 
   fs::path path_;
   std::string unwritten_;
+  bool is_refused_by_disk_ = false;
   std::uint64_t synced_bytes_ = 0;
 };
 
 // Says where detail::note_dependency writes in this process.
 void note_dependencies_in(const fs::path& path);
+// Tries again to write what this process has noted. False if the disk refuses that.
+bool write_kept_dependencies();
 std::uint64_t bytes_of_noted_dependencies();  // by all of the host's processes
 
 }  // namespace bw

@@ -190,7 +190,7 @@ static std::optional<std::string> read_up_to(std::uint64_t max_bytes, const fs::
   std::string text;
   std::array<char, 1 << 14> part;  // the files of /proc do not tell their size
   for (ssize_t count = 0; (count = read(file.fd(), part.data(), part.size())) != 0;) {
-    if (count < 0 && errno != EINTR) break;
+    if (count < 0 && errno != EINTR) return std::nullopt;
     if (count > 0) text.append(part.data(), count);
     if (std::max<std::uint64_t>(status->bytes, text.size()) > max_bytes) {
       throw BadInput(path.string() + " is too large to be a job's; move it away");

@@ -1263,3 +1263,55 @@ def test_a_census_of_an_object_that_was_replaced_is_another_job(tmp_path, s3, mo
 
     monkeypatch.setattr(bw._node, "run_command_as_job", lambda identity, *_: identity())
     assert identity_for(2) == bw.census("s3://bucket/ocean.nc") != identity_for(3)
+
+
+# Its worker has no room for the note of "gain.txt", as on a full disk. With "freed", it has room afterwards.
+READ_WITHOUT_ROOM = """
+import resource, blockwork as bw
+is_freed = "freed" in bw.arguments()
+
+def add_gain(state):
+    room, most = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, most))
+    with open("gain.txt") as file:
+        gain = float(file.read())
+    resource.setrlimit(resource.RLIMIT_FSIZE, (room if is_freed else 0, most))
+    return state + gain
+
+job = bw.Job(blocks=1)
+job.load(lambda: 0.0, rereadable=True)
+job.each(add_gain)
+with job.repeat(4):
+    total = job.merge(float, max)
+result = job.run(dir="job", machines=1, processes=1, commit="every")
+print(result.get(total), result.commits)
+"""
+
+
+def read_without_room(folder, *words):
+    (folder / "gain.txt").write_text("1")
+    (folder / "job.py").write_text(READ_WITHOUT_ROOM)
+    time.sleep(1.1)  # a file of the last second is taken for one that the script has made
+    return subprocess.run([sys.executable, "job.py", *words], cwd=folder, capture_output=True, text=True,
+                          timeout=TIMEOUT_SECONDS)
+
+
+def test_a_file_counts_though_the_disk_was_full_when_it_was_read(tmp_path):
+    read_without_room(tmp_path, "freed").check_returncode()
+    (tmp_path / "gain.txt").write_text("10")
+    done = blockwork("resume", tmp_path / "job")
+    assert done.returncode == 2 and "gain.txt has changed" in done.stderr, done.stdout + done.stderr
+
+
+def test_nothing_is_committed_while_the_notes_cannot_be_written(tmp_path):
+    done = read_without_room(tmp_path)
+    assert done.stdout.split() == ["1.0", "0"], done.stderr
+
+
+def test_notes_that_cannot_be_read_do_not_pass_for_none(tmp_path):
+    job = Stopped(tmp_path, "value = lambda: float(np.loadtxt('gain.txt'))", {"gain.txt": "1"}, is_old=True)
+    job.write({"gain.txt": "2"})
+    (tmp_path / "job/noted-dependencies").unlink()
+    (tmp_path / "job/noted-dependencies").symlink_to("/proc/self/mem")  # a plain file whose reads give EIO
+    assert "noted-dependencies cannot be read" in job.refusal()
+    assert job.answer("--unchanged") == 21

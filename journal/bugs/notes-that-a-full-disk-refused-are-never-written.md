@@ -1,0 +1,17 @@
+# Notes that a full disk had refused were never written
+
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** A reviewer, in [the seventh check of the promises](../reviews/promises-seventh-check.md).
+
+**How it showed.** The job's disk was full for three seconds, in which callbacks first read some files. The job went on, made commits and was stopped. One of the files was edited.
+The resume mixed old and new, with status 0.
+
+**Cause.** A worker kept the notes that it could not write for its next note. If callbacks read nothing new, none came.
+
+**Fix.** A worker writes what it has kept before it says that its blocks are saved, or finished. If the disk still refuses, `AllSaved` says so, and the node takes that for a failed write of its store.
+So no state is committed without its notes, and the job goes on as on any full disk.
+
+**Test.** `test_resuming.py::test_a_file_counts_though_the_disk_was_full_when_it_was_read` and `test_nothing_is_committed_while_the_notes_cannot_be_written`
+
+**Cost.** One more field in a message from a worker to its own node. A disk with room for states but none for notes counts as full.
