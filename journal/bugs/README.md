@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 681 bugs, 647 are fixed and 34 are open.
+Of 686 bugs, 651 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -43,6 +43,7 @@ Of 681 bugs, 647 are fixed and 34 are open.
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [A failed listing at a node's start hid its store for good](a-failed-listing-hides-a-store-for-good.md) | hang | 3 | fixed |
 | [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A loop without messages sent every state through the disk in each of its first 16 rounds](a-loop-without-messages-spills-in-every-round.md) | broken promise | 3 | fixed |
 | [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
@@ -210,6 +211,7 @@ Of 681 bugs, 647 are fixed and 34 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A failed write while NetCDF closes a file crashes the writer](a-failed-write-while-netcdf-closes-crashes-the-writer.md) | crash | 3 | open |
 | [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | open |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
@@ -224,6 +226,7 @@ Of 681 bugs, 647 are fixed and 34 are open.
 | [What a slow `finish` had added to an output was lost](slow-finish-has-its-output-published-again.md) | lost data | 1 | fixed |
 | [`synth` and `report` replaced any file](synth-and-report-destroy-any-file.md) | lost data | 1 | fixed |
 | [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
+| [A failed read put the seal over a store's metadata](a-failed-read-puts-the-seal-over-a-stores-metadata.md) | wrong answer | 2 | fixed |
 | [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
 | [Half of an upload could land on top of its repeat](broken-upload-overwrites-its-repeat.md) | broken promise | 2 | fixed |
 | [What a user adds to an output while `finish` runs is replaced by a later job](edit-during-finish-is-replaced-later.md) | lost data | 2 | fixed |
@@ -319,6 +322,7 @@ Of 681 bugs, 647 are fixed and 34 are open.
 | [A resume was refused because its scratch folder had another name](another-scratch-folder-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A job that reads the labels of a census of a Dataset in memory cannot be resumed](census-of-a-copy-strands-the-next-job.md) | broken promise | 2 | fixed |
 | [Input behind a temporary link was missed, or had an unchanged job refused](input-behind-a-temporary-link-is-missed.md) | wrong answer | 2 | fixed |
+| [Notes that a full disk had refused were never written](notes-that-a-full-disk-refused-are-never-written.md) | wrong answer | 2 | fixed |
 | [A callback's database lost rows because the worker had noted it](noting-a-database-drops-its-locks.md) | lost data | 2 | fixed |
 | [A machine that could not see its files stopped a sound job on all](one-machines-view-stops-a-sound-job.md) | broken promise | 2 | fixed |
 | [A script that skipped a finished call could not be resumed](resume-fails-if-a-finished-call-is-skipped.md) | broken promise | 2 | fixed |
@@ -376,6 +380,7 @@ Of 681 bugs, 647 are fixed and 34 are open.
 | [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
 | [`--unchanged` did not last after a refusal for a file in the script's new directory](unchanged-does-not-last-in-a-new-working-directory.md) | broken promise | 3 | fixed |
 | [`--unchanged` took a time that grew with the square of a job's files](unchanged-takes-the-square-of-the-files.md) | hang | 3 | fixed |
+| [Notes that could not be read passed for none](unreadable-notes-pass-for-none.md) | wrong answer | 3 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
