@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 686 bugs, 651 are fixed and 35 are open.
+Of 687 bugs, 652 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -47,6 +47,7 @@ Of 686 bugs, 651 are fixed and 35 are open.
 | [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A loop without messages sent every state through the disk in each of its first 16 rounds](a-loop-without-messages-spills-in-every-round.md) | broken promise | 3 | fixed |
 | [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
+| [A machine that stood by for room missed a job that ended at once](a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) | broken promise | 3 | fixed |
 | [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
 | [A launch after an upgrade left stores that no version could resume](an-upgrade-from-the-previous-layout-strands-the-commit.md) | lost data | 3 | fixed |
 | [A ledger in a bucket whose path has `//` or `..` went back, or hung the job](bucket-ledger-with-an-untidy-path-goes-back.md) | broken promise | 3 | fixed |

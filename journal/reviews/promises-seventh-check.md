@@ -33,6 +33,8 @@ The random plans nest loops and conditions, also ones that throw dice, around ev
 | D | [One failed write crashes the writer of NetCDF](../bugs/a-failed-write-while-netcdf-closes-crashes-the-writer.md) | 51 | open |
 | E | [A failed listing hid a store for good](../bugs/a-failed-listing-hides-a-store-for-good.md) | 53, 57 | fixed |
 
+A test of the suite then showed a sixth, which is fixed: [a machine that stood by missed a job that ended at once](../bugs/a-machine-that-stands-by-misses-a-job-that-ends-at-once.md).
+
 These were read in the code, and not tried. The launcher syncs the notes up to half a second after a commit, so a loss of power may keep the commit without them. A damaged note is passed over.
 A launcher whose disk is full as it starts does not write its own notes later. A note of the input that cannot be read counts as absent.
 

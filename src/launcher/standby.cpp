@@ -43,10 +43,11 @@ void lock_or_stand_by(JobDir& dir, const JobFile& file, const JobPlace& place,
   const std::optional<NoRoom> refusal = try_lock(dir, node);
   if (!refusal) return;
 
-  const StopSignals signals;  // Python's own handler would not run until the wait was over
-  say(std::string(refusal->what()) + "; this machine joins the job when that disk has room");
+  const StopSignals signals;         // Python's own handler would not run until the wait was over
   LedgerClient ledger(node.ledger);  // gone, with its threads, before the node is forked
-  bool saw_it_run = false;
+  // The job may end during the first wait, and must not then pass for an earlier run.
+  bool saw_it_run = ledger.refresh() && !ledger.latest().ended();
+  say(std::string(refusal->what()) + "; this machine joins the job when that disk has room");
   do {
     std::this_thread::sleep_for(Timeouts::ledger_retry + draw_ledger_backoff(node));
     if (StopSignals::count() > 0) {

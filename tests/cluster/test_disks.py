@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 
 import disks
 import pytest
@@ -174,6 +175,19 @@ def test_a_machine_whose_disk_is_full_as_it_starts_ends_well(cluster, drill, mis
         cluster.wait_for(lambda status: full.has_ended() or full.name in alive(status))
     assert not full.has_ended(), (full.node.wait(), full.node.stderr)
     cluster.finish()
+    assert full.node.outcome()["delivered_by"] != full.name
+
+
+def test_it_ends_well_though_the_job_ends_as_soon_as_it_stands_by(cluster, drill):
+    _, _, full = cluster.build(drill)
+    full.dir.mkdir()
+    (full.dir / "logs").symlink_to(full.home / "logs")
+    full.host.use_up_inodes()
+    cluster.start()
+    wait_until(lambda: "when that disk has room" in full.node.stderr, "it to stand by")
+    full.signal(signal.SIGSTOP)
+    cluster.finish(without=[full])
+    full.signal(signal.SIGCONT)
     assert full.node.outcome()["delivered_by"] != full.name
 
 
