@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 687 bugs, 652 are fixed and 35 are open.
+Of 689 bugs, 654 are fixed and 35 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -168,6 +168,7 @@ Of 687 bugs, 652 are fixed and 35 are open.
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
+| [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
 | [A remote store that only a callback opened could change or lose chunks](a-remote-store-that-only-a-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
 | [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
@@ -203,6 +204,7 @@ Of 687 bugs, 652 are fixed and 35 are open.
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
+| [The metadata of a remote store that only a callback opened could change unseen](the-metadata-of-a-callbacks-remote-store-is-not-compared.md) | wrong answer | 3 | fixed |
 | [Whether the census refused packed land depended on the blocks](the-refusal-of-packed-land-depends-on-the-blocks.md) | wrong answer | 3 | fixed |
 | [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |

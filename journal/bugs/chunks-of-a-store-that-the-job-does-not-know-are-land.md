@@ -12,7 +12,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 A worker now also asks again about such chunks after each callback, at the cost of a `stat` each, and fails the job if one has appeared that is older than the job. That mends the case that was found, the `unknown` one of `test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`.
 It misses a chunk that stays away until the worker's last callback has ended. If it was away before the job too, no fix is possible, since the store is then byte for byte a valid sparse one.
 The same holds if it went away before a callback first opened the store, since the job learns only then that there is one.
-[A remote store](a-remote-store-that-only-a-callback-opens-is-not-watched.md) is now asked about in the same way, and has the same limit. Nor is its metadata compared, and it is not watched at all if a package opens it for callbacks that name neither Zarr nor a function that opens a Dataset.
+[A remote store](a-remote-store-that-only-a-callback-opens-is-not-watched.md) is now asked about in the same way, and has the same limit. It is not watched at all if a package opens it for callbacks that name neither Zarr nor a function that opens a Dataset.
 
 **To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script. Neither helps for a chunk that is away as the job starts.
 

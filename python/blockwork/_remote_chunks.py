@@ -1,23 +1,30 @@
 """Watches remote Zarr stores that a callback opens for itself. The job has made no listing of those.
 
-So a worker asks for the version of each chunk before Zarr fetches it, and again once all has been read. The versions
-are compared as the stamps of the files of tasks are.
+So a worker notes a digest of each chunk that Zarr fetches, and of its array's metadata. Once all has been read, it
+fetches again whatever has another version by then. The digests are compared as the stamps of the files of tasks are.
 """
 
+import functools
 import inspect
+import json
 import os
+import pathlib
 import re
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from . import _code, _stamps
+from . import _chunk_contents, _code, _stamps
 from ._absent_chunks import DOCUMENTS
+from ._chunk_contents import Part
 from ._imports import when_imported
+from ._retries import repeated_async
 from ._task_files import TaskFiles
 
 _OPENER = re.compile(r"(open_|from_)?zarr\b|(open|load)_(mf)?data(set|array|tree)$|open_groups$")
+_SLASH = r"\u002f"  # in JSON
 
-_stores: dict[str, Any] = {}  # those that this worker has read from, by `_root_of`
+_stores: dict[str, tuple[Any, Callable]] = {}  # those that this worker has read from, each with its plain `get`
+_versions: dict[str, str] = {}  # what the server said of each object just before this worker last read that part
 
 
 def may_be_opened(reachable: Iterable[Any]) -> bool:
@@ -56,51 +63,71 @@ def _root_of(store: Any) -> str | None:
     return url and os.path.normpath(f"/{_stamps.without_secrets(url)}")
 
 
-def _text_of(key: str, version: _stamps.Version | None) -> str:
-    """Metadata must only stay there, since a store may grow."""
-    if version is None:
-        return "absent"
-    return "present" if os.path.basename(key) in DOCUMENTS else version.etag or version.stamp
+def _path_of(root: str, key: str, part: Part) -> str:
+    return f"{root}/{key}/<{json.dumps(part, sort_keys=True).replace('/', _SLASH)}>"
 
 
-async def _ask(store: Any, key: str) -> _stamps.Version | None:
+async def _version_of(store: Any, key: str) -> str:
+    """Empty if it is absent, or the server will not say. The object is then read again."""
     try:
-        return await _stamps.version_if_present(store, key)
-    except Exception as error:  # a bucket that cannot be listed forbids asking for what it lacks
-        if type(error).__name__.startswith("Permission"):
-            return None
-        raise
+        version = await _stamps.version_if_present(store, key)
+    except Exception:  # each library has errors of its own
+        return ""
+    return version.etag or version.stamp if version else ""
 
 
 def ask_again(files: TaskFiles) -> None:
     """Call it once all has been read. It covers what a lost worker had read, if this one has opened that store too."""
-    keys: dict[str, list[str]] = {}
+    async def compare(store: Any, key: str) -> None:
+        version = await _version_of(store, key) if any(_versions.get(path) for path in parts[key]) else ""
+        values = {}
+        for path, part in parts[key].items():
+            if not version or version != _versions.get(path):
+                if (name := repr(byte_range := _chunk_contents.range_of(part))) not in values:
+                    values[name] = await repeated_async(functools.partial(get, key, byte_range=byte_range))
+                files.note_remote(path, await _chunk_contents.digest_of(key, part, values[name]))
+
+    by_store: dict[str, dict[str, dict[str, Part]]] = {}
     for path in files.remote_paths():
-        root = path
+        root, (name, text) = path, os.path.split(path)
         while root not in _stores and root != "/":
             root = os.path.dirname(root)
         if root in _stores:
-            keys.setdefault(root, []).append(path[len(root) + 1:])
-    for root, asked in keys.items():
-        versions = _stamps.versions_of(_stores[root], asked, _ask)
-        for key in asked:
-            files.note_remote(f"{root}/{key}", _text_of(key, versions.get(key)))
+            by_store.setdefault(root, {}).setdefault(name[len(root) + 1:], {})[path] = json.loads(text[1:-1])
+    for root, parts in by_store.items():
+        store, get = _stores[root]
+        _stamps.versions_of(store, parts, compare)
 
 
 def start_worker(files: TaskFiles) -> None:
+    documents: dict[str, dict[tuple[str, str, str], dict[str, Any]]] = {}  # of each array, what each one last said
+    unnoted: set[str] = set()  # arrays from which nothing has been read since they were opened
+
+    def nodes_of(path: str) -> tuple[str, list[dict[str, Any]]]:
+        """Gives the name of a chunk within its array, and that array's metadata, which counts from now on."""
+        array = next((one for one in map(str, pathlib.PurePath(path).parents) if one in documents), "")
+        if array in unnoted:
+            unnoted.remove(array)
+            for (root, key, name), node in documents[array].items():
+                files.note_remote(_path_of(root, key, ["node", name]), _chunk_contents.digest_of_node(node))
+        return path[len(array):], list(documents.get(array, {}).values())
+
     def noting_reads(plain: Callable) -> Callable:
-        async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
+        async def get(store: Any, key: str, prototype: Any, byte_range: Any = None) -> Any:
             if (root := _root_of(store)) is None:
-                return await plain(store, key, *arguments, **keywords)
-            _stores[root], path = store, f"{root}/{key}"
-            if os.path.basename(key) in DOCUMENTS:  # for most of which Zarr looks in vain
-                if (value := await plain(store, key, *arguments, **keywords)) is not None:
-                    files.note_remote(path, "present")
+                return await plain(store, key, prototype, byte_range)
+            _stores[root] = store, functools.partial(plain, store, prototype=prototype)
+            if os.path.basename(key) in DOCUMENTS:
+                value = await plain(store, key, prototype, byte_range)
+                for name, node in _chunk_contents.nodes_in(key, value).items():
+                    unnoted.add(array := os.path.normpath(os.path.join(root, os.path.dirname(key), name)))
+                    documents.setdefault(array, {})[root, key, name] = node
                 return value
-            files.note_remote(path, _text_of(key, version := await _ask(store, key)))
-            value = await plain(store, key, *arguments, **keywords)
-            if (value is None) != (version is None):
-                files.note_remote(path, _text_of(key, None if value is None else await _ask(store, key)))
+            part = _chunk_contents.part_of_chunk(*nodes_of(f"{root}/{key}"), byte_range)
+            path, version = _path_of(root, key, part), await _version_of(store, key)
+            value = await plain(store, key, prototype, byte_range)
+            files.note_remote(path, await _chunk_contents.digest_of(key, part, value))
+            _versions[path] = "" if value is None else version
             return value
 
         return get

@@ -22,6 +22,8 @@ from ._retries import repeated, repeated_async
 
 Header = tuple[tuple[int, ...], str]
 
+ATTRIBUTES_OF_CELLS = (
+    "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS")
 _VERSION_KEYS = {"e_tag", "etag", "generation", "last-modified", "last_modified", "lastmodified", "mtime", "updated"}
 _MAX_UNLISTED_CHUNKS = 2_000_000  # each costs a request, and memory
 _REQUESTS_AT_ONCE = 32
@@ -37,8 +39,7 @@ def header_of(array: Any) -> Header | None:
         attrs = {name: array.getncattr(name) for name in array.ncattrs()} if hasattr(array, "ncattrs") else array.attrs
     else:
         return None
-    names = "scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned", "units", "_ARRAY_DIMENSIONS"
-    return tuple(array.shape), repr((sorted(layout.items()), [attrs.get(name) for name in names]))
+    return tuple(array.shape), repr((sorted(layout.items()), [attrs.get(name) for name in ATTRIBUTES_OF_CELLS]))
 
 
 def header_now(array: Any) -> Header | None:

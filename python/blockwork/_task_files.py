@@ -28,7 +28,7 @@ TAKERS_OF_PATHS = {"netCDF4._netCDF4": "_tostr", "h5py._hl.files": "filename_enc
 _WRITTEN, _CHANGED = "written", "changed"  # in place of a stamp
 _PLACED = "placed"  # likewise: a task has put a link or a folder there, so the name may lead to one file after another
 _INHERITED = "inherited "  # before the size and time in a stamp that came with a saved state
-_REMOTE = "remote "  # before the version of an object in a store, which is the same for all hosts
+_REMOTE = "remote "  # before the digest of a part of an object in a store, which is the same for all hosts
 _BY_PROGRAMS = "/<as named in commands>"  # after a path, a name under which only such uses of the file are noted
 _STARTS_OF_PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
@@ -232,14 +232,15 @@ class TaskFiles:
         """One of Zarr that is absent is read too, as the fill value."""
         self._add(path, stamp_of(path) or "absent")
 
-    def note_remote(self, path: str, version: str) -> None:
-        """`path` is a URL with a slash before it."""
-        self._add(path, _REMOTE + version)
+    def note_remote(self, path: str, digest: str) -> None:
+        """`path` is a URL with a slash before it, and a last name in angle brackets for the part that was read."""
+        self._add(path, _REMOTE + digest)
 
     def remote_paths(self) -> set[str]:
         """Those that this worker has read or inherited, and has not written."""
         entries = self._entries.copy()
-        return {path for path, stamp in entries if stamp.startswith(_REMOTE) and (path, _PLACED) not in entries}
+        return {path for path, stamp in entries
+                if stamp.startswith(_REMOTE) and (os.path.dirname(path), _PLACED) not in entries}
 
     def note_second_version(self, path: str) -> None:
         """Of a file that differs from that of the launch."""
@@ -368,5 +369,5 @@ def _is_written_by(stamps: dict[str, set[str]]) -> Callable[[str], bool]:
 
 def refuse_if_changed(path: str) -> None:
     if path:
-        name = re.sub(r"^/(\w+):/", r"\1://", path.removesuffix(_BY_PROGRAMS))
+        name = re.sub(r"^/(\w+):/", r"\1://", re.sub(r"/<[^/]*>$", "", path))
         raise BadInput(f"{name}, which a task or a callback reads, changed while it was in use: start a new job")

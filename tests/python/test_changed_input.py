@@ -283,6 +283,45 @@ def test_a_remote_store_that_only_a_callback_opens_may_be_sparse_but_may_not_cha
         assert done.returncode == 2 and f"{url}/a.zarr/sst/c/" in done.stderr.splitlines()[-1], done.stdout
 
 
+def read_in_two_rounds(tmp_path, script, opening, change, **habits):
+    job = script(READ_IN_TWO_ROUNDS.format(**opening, change=change, undoing=None))
+    with serving(tmp_path, **habits) as url:
+        return subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("zarr_format, is_consolidated, change", [
+    *itertools.product([2, 3], [True], ["appended", "corrected", "rescaled"]), (2, False, "rescaled")])
+def test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning(tmp_path, script, zarr_format, is_consolidated,
+                                                                     change):
+    def write(name, days, last_cell=1., scale=1., **attributes):
+        cells = np.ones((days, 4))
+        cells[2, -1] = last_cell
+        xr.Dataset({"sst": (("time", "x"), cells, {"scale_factor": scale, **attributes})},
+                   {"time": pd.date_range("2024-01-01", periods=days)}).to_zarr(
+            name, zarr_format=zarr_format, consolidated=is_consolidated,
+            encoding={"sst": {"chunks": (4, 4)}, "time": {"chunks": (10,)}})
+
+    write("a.zarr", 3)
+    write("b.zarr", **{"appended": dict(days=5, history="more"), "corrected": dict(days=5, last_cell=7.),
+                       "rescaled": dict(days=3, scale=2.)}[change])
+    done = read_in_two_rounds(tmp_path, script, REMOTE_OPENINGS["xarray"], "os.system('cp -rT b.zarr a.zarr')")
+    if change == "appended":
+        assert done.stdout == "8.0 4.0\n", done.stderr
+    else:
+        assert done.returncode == 2 and "changed while it was in use" in done.stderr, done.stdout
+
+
+@pytest.mark.parametrize("habit", ["no HEAD", "a new ETag each time"])
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_nor_need_its_server_give_steady_versions(tmp_path, script, monkeypatch, habit, is_sharded):
+    if habit != "no HEAD":
+        monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=lambda _, n=itertools.count(): next(n)))
+    shards = {"shape": (2, 20, 30), "index_location": "start"}  # this server does not give the last bytes of a file
+    create(shards if is_sharded else None)[1:] = 1
+    done = read_in_two_rounds(tmp_path, script, REMOTE_OPENINGS["obstore"], None, answers_head=habit != "no HEAD")
+    assert done.stdout == "600.0 600.0\n", done.stderr
+
+
 def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
     monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))  # as where it is a size and a time
     for day in 1, 2:
