@@ -12,10 +12,11 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 A worker now also asks again about such chunks after each callback, at the cost of a `stat` each, and fails the job if one has appeared that is older than the job. That mends the case that was found, the `unknown` one of `test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`.
 It misses a chunk that stays away until the worker's last callback has ended. If it was away before the job too, no fix is possible, since the store is then byte for byte a valid sparse one.
 The same holds if it went away before a callback first opened the store, since the job learns only then that there is one.
-[A remote store](a-remote-store-that-only-a-callback-opens-is-not-watched.md) is now asked about in the same way, and has the same limit. It is not watched at all if a package opens it for callbacks that name neither Zarr nor a function that opens a Dataset.
+[A remote store](a-remote-store-that-only-a-callback-opens-is-not-watched.md) is now asked about in the same way, and has the same limit. It is watched only if the callbacks, or [a package that they name](a-remote-store-that-a-package-opens-is-not-watched.md), name Zarr or a function that opens a Dataset.
+So one can change unseen that a package has another open, or that is opened by a package's function which is itself the callback or is kept in a container. To follow all imports would take in nearly every job. Left to try: give every Python job the step that compares, which changes the rounds of all of them.
 
-**To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script. Neither helps for a chunk that is away as the job starts.
+**To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script. Neither helps for a chunk that is away as the job starts. For a remote store, `import zarr` in the callback is enough to have it watched.
 
-**Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job`
+**Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job` and `test_nor_may_one_change_that_a_package_opens[portal]`, which are expected to fail.
 
 **Review.** A tester had three workers fill a sparse store, while each also read the whole of it. That was not refused.

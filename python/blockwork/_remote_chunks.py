@@ -4,12 +4,15 @@ So a worker notes a digest of each chunk that Zarr fetches, and of its array's m
 fetches again whatever has another version by then. The digests are compared as the stamps of the files of tasks are.
 """
 
+import contextlib
 import functools
+import importlib.util
 import inspect
 import json
 import os
 import pathlib
 import re
+import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -21,21 +24,50 @@ from ._retries import repeated_async
 from ._task_files import TaskFiles
 
 _OPENER = re.compile(r"(open_|from_)?zarr\b|(open|load)_(mf)?data(set|array|tree)$|open_groups$")
+_OPENER_IN_SOURCE = re.compile(rb"(import|from) zarr\b|_zarr\(|(open|load)_(mf)?data(set|array|tree)\(")
+# These open no store unless the analyst names a function that does.
+_PLAIN_PACKAGES = {__package__, "dask", "numpy", "pandas", "scipy", "xarray", *_code.PACKAGES_OF_MEANS}
 _SLASH = r"\u002f"  # in JSON
 
 _stores: dict[str, tuple[Any, Callable]] = {}  # those that this worker has read from, each with its plain `get`
 _versions: dict[str, str] = {}  # what the server said of each object just before this worker last read that part
 
 
-def may_be_opened(reachable: Iterable[Any]) -> bool:
-    """Whether callbacks name Zarr, or a function of xarray or Dask that opens a store. Its URL may be made anywhere."""
-    def names_of(value: Any) -> Iterable[str]:
-        if not inspect.isfunction(value):
-            return [value.__name__] if inspect.ismodule(value) else []
-        module = value.__globals__.get("__name__", "")
-        return _code.names_in_code(value.__code__) if _code.is_analysts(module) else [module, value.__name__]
+@functools.cache
+def _may_open_stores(package: str) -> bool:
+    """Whether it is installed, and its source names Zarr or such a function. It need not have been imported."""
+    if package in _PLAIN_PACKAGES or package in sys.stdlib_module_names or not package.isidentifier():
+        return False
+    with contextlib.suppress(AttributeError, ImportError, OSError, ValueError):
+        spec = importlib.util.find_spec(package)
+        for place in map(pathlib.Path, spec and (spec.submodule_search_locations or [spec.origin or ""]) or ()):
+            if _code.installed_package(str(place)) and any(
+                    _OPENER_IN_SOURCE.search(one.read_bytes())
+                    for one in (place.rglob("*.py") if place.is_dir() else [place]) if one.suffix == ".py"):
+                return True
+    return False
 
-    return any(_OPENER.match(name) for value in reachable for name in names_of(value))
+
+def _packages_named_by(function: Any) -> Iterable[str]:
+    """Not all that it can reach, since that includes caches, and each launch must come to the same plan."""
+    yield from _code.imports_of(function)
+    for _, _, value in _code.variables_of(function):
+        is_code = inspect.isfunction(value) or issubclass(type(value), type)
+        yield value.__name__ if inspect.ismodule(value) else str((value if is_code else type(value)).__module__)
+
+
+def may_be_opened(reachable: Iterable[Any]) -> bool:
+    """Whether callbacks name Zarr, a function of xarray or Dask that opens a store, or a package that names those. A
+    store's URL may be made anywhere."""
+    def may_open(value: Any) -> bool:
+        if not inspect.isfunction(value):
+            return inspect.ismodule(value) and bool(_OPENER.match(value.__name__))
+        if not _code.is_analysts(module := value.__globals__.get("__name__", "")):
+            return any(map(_OPENER.match, [module, value.__name__]))
+        return any(map(_OPENER.match, _code.names_in_code(value.__code__))) or any(
+            _may_open_stores(name.partition(".")[0]) for name in _packages_named_by(value))
+
+    return any(map(may_open, reachable))
 
 
 def _url_of(store: Any) -> str | None:

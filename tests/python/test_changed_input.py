@@ -322,6 +322,22 @@ def test_nor_need_its_server_give_steady_versions(tmp_path, script, monkeypatch,
     assert done.stdout == "600.0 600.0\n", done.stderr
 
 
+@pytest.mark.parametrize("package", ["catalog", pytest.param(
+    "portal", marks=pytest.mark.known_issue("chunks-of-a-store-that-the-job-does-not-know-are-land"))])
+def test_nor_may_one_change_that_a_package_opens(tmp_path, script, monkeypatch, package):
+    (folder := tmp_path / "site-packages/catalog").mkdir(parents=True)
+    (folder / "__init__.py").write_text("from .stores import sst")
+    (folder / "stores.py").write_text("import zarr\ndef sst(url): return zarr.open_array(url, path='sst', mode='r')")
+    (folder.parent / "portal.py").write_text("from catalog import sst")
+    monkeypatch.setenv("PYTHONPATH", str(folder.parent), prepend=":")
+    create()[1:] = 7
+    os.rename("a.zarr", "b.zarr")
+    create()[1:] = 1
+    done = read_in_two_rounds(tmp_path, script, dict(imports=f"import {package}", opening=f"{package}.sst(url)"),
+                              REMOTE_CHANGES["rewritten"][0])
+    assert done.returncode == 2 and "changed while it was in use" in done.stderr, done.stdout
+
+
 def test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file(tmp_path, script, monkeypatch):
     monkeypatch.setattr("web_server.zlib", types.SimpleNamespace(crc32=len))  # as where it is a size and a time
     for day in 1, 2:
