@@ -15,5 +15,7 @@ A file that a callback leaves open is compared after each later one, for as long
 
 **Test.** `test_changed_input.py::test_nor_may_a_declared_file_that_is_new_or_is_reached_by_a_link` and the five that follow it
 
+**Review.** A reviewer had callbacks look for a cache there, make it and read it, by nine routes. NetCDF, Zarr, Python's own files, `cp -r`, `tar`, `gunzip` and `mv` of a file were accepted. [A moved folder and a link](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) were refused, which is mended.
+
 **Cost.** For a job that declares a local path: a `realpath` for each file that a callback opens, and a list of the worker's descriptors after a callback that has opened or holds a declared file.
 A file that a worker holds open may not be changed in place, even if it is not read again. A static program writes unseen, so a job is refused in which one makes a declared file that a callback had looked for.

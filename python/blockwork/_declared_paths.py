@@ -50,6 +50,8 @@ class DeclaredPaths:
         self._opened: set[str] = set()
         self._held: set[str] = set()  # what earlier callbacks have left open
         self._named: dict[str, str | None] = {}  # by this callback's commands, with the stamp that each had then
+        self._folders: set[str] = set()  # the real paths of those of the launch
+        self._named_in_vain: set[str] = set()  # by this callback's commands, before there was anything by that name
         self._read_open_log: Callable[[], None] | None = None
 
     def prepare(self, declared: Iterable[Any], open_for_writing: Iterable[str], maps: set[str]) -> None:
@@ -59,7 +61,7 @@ class DeclaredPaths:
         real_paths = {path: os.path.realpath(path) for path in paths}
         self.roots = {*paths, *real_paths.values()}
         for folder, _, names in (found for path in paths for found in walk(path)):
-            real_folder = os.path.realpath(folder)
+            self._folders.add(real_folder := os.path.realpath(folder))
             if os.path.islink(folder):
                 self.roots.add(real_folder)
             for name in names:
@@ -87,6 +89,8 @@ class DeclaredPaths:
         launched = {name for name in names if name in self._launched}
         if names & self._own or not (launched or any(map(self._is_beneath, names))):
             return
+        if is_written and os.path.isdir(path) and self._folders.isdisjoint(names):  # a program has moved it here
+            return self.note_placed(path)
         for name in launched or names:
             if is_written:
                 self._files.note(name, is_written=True)
@@ -108,6 +112,8 @@ class DeclaredPaths:
                 for word in {text := os.fsdecode(argument), *_WORD.findall(text)}:
                     if (path := os.path.abspath(os.path.join(os.fsdecode(folder or ""), word))) in self._launched:
                         self._named.setdefault(path, _task_files.stamp_of(path))
+                    elif self._is_beneath(path) and not os.path.lexists(path):
+                        self._named_in_vain.add(path)
 
     def _compare(self) -> None:
         opened = _taken_from(self._opened)
@@ -118,6 +124,8 @@ class DeclaredPaths:
                 self._files.note_second_version(path)
         if opened or self._held:
             self._held = (opened | self._held) & _open_files()
+        for path in filter(os.path.islink, _taken_from(self._named_in_vain)):  # the hooks do not show new links
+            self.note_placed(path)
         while self._named:
             path, before = self._named.popitem()
             if (now := _task_files.stamp_of(path)) not in (self._launched[path], None):

@@ -1431,6 +1431,20 @@ def test_but_the_job_may_write_one_by_any_of_its_names(run, written, read):
     assert run(job).get(largest) == 7
 
 
+@pytest.mark.parametrize("command, path", [("mv made data/new", "data/new/a.bin"), ("mv made data", "data/made/a.bin"),
+                                           ("ln -s ../made/a.bin data/new.bin", "data/new.bin")])
+def test_and_its_programs_may_put_a_folder_or_a_link_where_it_had_looked(run, command, path):
+    declared_folder()
+    os.renames("seven.bin", "made/a.bin")
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: read_or_land(path), rereadable="data")
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: block.id or os.system(command), max)
+    job.merge(lambda state: 0, max)
+    largest = job.merge(lambda state: read_or_land(path), max)
+    assert run(job).get(largest) == 7
+
+
 @pytest.mark.parametrize("handle", ["a file", "a map"])
 @pytest.mark.parametrize("change", ["cp", "mv"])
 def test_nor_may_one_that_is_read_through_a_handle_from_an_earlier_callback(run, handle, change):
