@@ -9,7 +9,7 @@ import json
 import os
 import pathlib
 from collections.abc import Callable, Container, Iterable
-from typing import Any
+from typing import IO, Any
 
 from . import _engine
 from ._errors import BadInput
@@ -56,12 +56,35 @@ def walk(top: str) -> Iterable[tuple[str, list[str], list[str]]]:
             yield folder, inner, files
 
 
-def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], chunks: dict[str, set[str]]) -> None:
+class Deletions:
+    """What the workers of a host have had Zarr delete, as it does a chunk that is set to the fill value.
+
+    They share `log`, which has real paths between zeros.
+    """
+
+    def __init__(self, log: IO[bytes]) -> None:
+        self._log, self._bytes_read = log, 0
+        self._paths: set[bytes] = set()
+
+    def add(self, path: pathlib.Path) -> None:
+        """Even if it is gone already, since a lost host may have run the same callback."""
+        self._log.write(b"\0" + os.fsencode(os.path.realpath(path)) + b"\0")
+
+    def __contains__(self, path: pathlib.Path) -> bool:
+        while more := b"".join(os.pread(self._log.fileno(), 1 << 20, self._bytes_read).rpartition(b"\0")[:2]):
+            self._bytes_read += len(more)
+            self._paths.update(more.split(b"\0"))
+        return not self._paths.isdisjoint(map(os.fsencode, [real := path.resolve(), *real.parents]))
+
+
+def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], chunks: dict[str, set[str]],
+                         deleted: Deletions) -> None:
     folder = next(filter(_is_array, (root / above for above in pathlib.Path(key).parents)), None)
     if folder is None:
         raise BadInput(f"{root / key}: cannot be read, and nor can the metadata of its array; restore the store")
     directory, name = normalised(folder), str((root / key).relative_to(folder))
-    if name in chunks.get(os.path.realpath(folder), ()) or (directory in listed and _engine.is_listed(directory, name)):
+    if (name in chunks.get(os.path.realpath(folder), ()) and root / key not in deleted) or (
+            directory in listed and _engine.is_listed(directory, name)):
         raise BadInput(f"{root / key}: changed while it was being read; start a new job")
     if directory not in listed and os.path.realpath(folder) not in chunks:
         _newly_absent.append(os.path.abspath(root / key))
@@ -92,7 +115,7 @@ def checked(call: Callable) -> Callable:
     return call_and_check
 
 
-def start_worker(listed: Container[str], chunks: dict[str, set[str]], began_ns: int) -> None:
+def start_worker(listed: Container[str], chunks: dict[str, set[str]], deleted: Deletions, began_ns: int) -> None:
     """`listed` has the arrays that the engine has listed for this job, and `chunks` has the files of the others."""
     global _began_ns
     _began_ns = began_ns
@@ -106,13 +129,23 @@ def start_worker(listed: Container[str], chunks: dict[str, set[str]], began_ns: 
             value = await plain_get(store, key, *arguments, **keywords)
             if value is not None or os.path.basename(key) in DOCUMENTS:
                 return value
-            _check_never_written(store.root, key, listed, chunks)
+            _check_never_written(store.root, key, listed, chunks, deleted)
             return await plain_get(store, key, *arguments, **keywords)  # the store may have come back just now
 
         async def put(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
             _written.add(os.path.abspath(store.root / key))
             return await plain_set(store, key, *arguments, **keywords)
 
+        def noting_deletions(plain: Callable) -> Callable:
+            async def delete(store: Any, *arguments: Any, **keywords: Any) -> Any:
+                if chunks and not store.read_only:  # the first argument is a key or a folder, and `clear` has none
+                    deleted.add(store.root / [*arguments, *keywords.values(), ""][0])
+                return await plain(store, *arguments, **keywords)
+
+            return delete
+
         storage.LocalStore.get, storage.LocalStore.set = get, put
+        for name in "delete", "delete_dir", "clear":
+            setattr(storage.LocalStore, name, noting_deletions(getattr(storage.LocalStore, name)))
 
     when_imported("zarr.storage", guard)  # a callback may be the first to import it, as by `xr.open_zarr`

@@ -609,7 +609,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         def start_worker(threads: int) -> None:
             _forking.start_worker(threads, live)
             remote.start_worker()
-            _absent_chunks.start_worker(self.grid._input.listed, self.grid._input.chunks, dependencies.launched_ns)
+            _absent_chunks.start_worker(self.grid._input.listed, self.grid._input.chunks,
+                                        _absent_chunks.Deletions(deletions), dependencies.launched_ns)
             _state.save_with_states(self.grid._dimensions.axis_of)
             _state.check_before_saving(dependencies.before_saving)
             dependencies.start_worker()
@@ -622,6 +623,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         _forking.flush_streams()
         meanwhile = None if run_options.check else self._meanwhile  # a check forks several times
         with (_task_files.new_log() if self._checks_task_files else contextlib.nullcontext() as log,
+              _task_files.new_log() if self.grid._input.chunks else contextlib.nullcontext() as deletions,
               _notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background):
             raw = self._plan.run(run_options, identity, rereadable, dependencies, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),

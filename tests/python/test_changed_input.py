@@ -1581,6 +1581,28 @@ def test_but_the_job_may_empty_it(run, zarr_format, way):
     assert (result.get(before), result.get(after)) == (4, 0)
 
 
+@pytest.mark.parametrize("way", ["set to the fill value", "made anew", "removed by another"])
+@pytest.mark.parametrize("rereadable", [None, True, "data"])
+def test_or_delete_a_chunk_that_was_there_at_the_launch(run, way, rereadable):
+    def make():
+        return zarr.create_array("data/rows.zarr", shape=4, chunks=(2,), dtype="f8", overwrite=True)
+
+    def delete(array):
+        if way == "removed by another":
+            return os.system(f"{UNSEEN} rm data/rows.zarr/c/0")
+        (make() if way == "made anew" else array)[:] = [0, 0, 1, 1]
+
+    (rows := make())[:] = 1
+    job = bw.Job(cells=4, blocks=4)
+    job.load(lambda: 0, rereadable=rereadable)
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: bool(block.id or delete(rows)), max)
+    job.merge(lambda state: 0, max)
+    total = job.merge(lambda state: np.asarray(rows).sum(), operator.add)
+    with pytest.raises(bw.BadInput, match="changed") if way == "removed by another" else contextlib.nullcontext():
+        assert run(job).get(total) == 8
+
+
 def test_a_writable_array_may_be_filled_in_parts_and_then_read(run):
     def store(array, row, value):
         array[row, :5] = value

@@ -2387,6 +2387,35 @@ def test_one_machine_may_fill_an_array_that_another_only_reads(jobs):
     assert {node.stdout for node in nodes} - {""} == {"40\n"}
 
 
+EMPTIED_BY_EACH_BLOCK = """
+import zarr
+
+def empty(array, block):
+    if array[block.id]:
+        array[block.id] = 0
+    return 0
+
+rows = zarr.open_array("rows.zarr")
+job = bw.Job(cells=2, blocks=2)
+job.load(lambda: 0)
+job.merge(lambda state: 0, max)
+job.merge(lambda state, block: empty(rows, block), max)
+job.merge(lambda state: 0, max)
+total = job.merge(lambda state: int(np.asarray(rows).sum()), max)
+print(job.run().get(total))
+"""
+
+
+@pytest.mark.known_issue("a-chunk-that-another-host-deletes-is-taken-for-a-change")
+def test_or_set_a_chunk_of_it_to_the_fill_value(jobs):
+    write(jobs, EMPTIED_BY_EACH_BLOCK)
+    xr.Dataset({"rows": ("x", np.ones(3, int))}).chunk(x=1).to_zarr(jobs.folder / "a.zarr", consolidated=False)
+    os.rename(jobs.folder / "a.zarr/rows", jobs.folder / "rows.zarr")
+    nodes = start_nodes(jobs, "--ledger ledger")
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert {node.stdout for node in nodes} - {""} == {"1\n"}
+
+
 CHANGED_BESIDE_THE_FILLED_CHUNK = """
 import os, zarr
 

@@ -1,0 +1,15 @@
+# A chunk that the job had deleted was taken for changed input
+
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
+
+**Found by.** The author of [the fix for arrays that a job fills](an-array-that-another-host-fills-is-not-watched.md). It is older than that fix.
+
+**How it showed.** A callback set a chunk of a local Zarr array to the fill value, and a later one read the array. The job ended in "c/0: changed while it was being read".
+
+**Cause.** Zarr deletes such a chunk. A worker refuses any chunk that was there at the launch and is now absent, since [it may be out of sight](chunks-that-only-zarr-reads-are-land-while-away.md).
+
+**Fix.** The workers of a host share a log of what they have had Zarr delete, and pass over that. [Separate machines do not](a-chunk-that-another-host-deletes-is-taken-for-a-change.md).
+
+**Test.** `test_changed_input.py::test_or_delete_a_chunk_that_was_there_at_the_launch`
+
+**Cost.** A host keeps the path of each chunk that is set to the fill value, until the job ends.
