@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_even_if_a_block_is_loaded_again_afterwards`; `test_but_a_writable_array_that_load_reads_is_still_input`
 
+**Review.** A reviewer killed a worker of a job that had read its array and then overwritten it. That was refused before this fix, and [gave a wrong sum](a-recovery-reads-what-the-job-has-overwritten.md) with it, which is mended.
+
 **Cost.** None. As before, a job with windows or a `job.read` has such an array compared as a whole, with or without a failure, and needs `job.leave_out_of_fingerprint`. So does a resume.

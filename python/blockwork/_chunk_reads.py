@@ -9,7 +9,8 @@ import sys
 from collections.abc import Container, Iterable, Mapping
 from typing import Any
 
-from ._absent_chunks import DOCUMENTS, chunks_under
+from . import _engine
+from ._absent_chunks import DOCUMENTS, chunks_under, walk
 from ._errors import BadInput
 from ._identity import absolute, normalised
 from ._imports import when_imported
@@ -45,7 +46,36 @@ def _array_with(path: str, folders: Container[str]) -> str | None:
     return next((folder for folder in map(str, pathlib.PurePath(path).parents) if folder in folders), None)
 
 
-def start_worker(read_only: Mapping[str, Mapping[str, int | None]], writable: Container[str], files: TaskFiles) -> None:
+class FilledArrays:
+    """Those that the engine does not compare as blocks are loaded, since the job may only be filling them.
+
+    But if it is loading again after a failure, it must not take what it wrote before for the input of an earlier step.
+    """
+
+    def __init__(self, folders: Iterable[str] = ()) -> None:
+        self._folders = list(folders)
+        self._launched = self._stamps()
+        self._left_over: dict[str, int | None] = {}  # what differed from that when this worker last began to load
+        self._checks: int | None = None
+
+    def _stamps(self) -> dict[str, int | None]:
+        return {(path := f"{folder}/{name}"): _stamp(path)
+                for top in self._folders for folder, _, names in walk(top) for name in names if name not in DOCUMENTS}
+
+    def before_loading(self) -> None:
+        """It is called for each block, and looks only for the first of those that are loaded together."""
+        if self._folders and self._checks != (checks := _engine.Rereadable.checks_left_to_python()):
+            self._checks, now = checks, self._stamps()
+            self._left_over = {path: now.get(path) for path in now.keys() | self._launched.keys()
+                               if now.get(path) != self._launched.get(path)}
+
+    def check_read(self, path: str) -> None:
+        if path in self._left_over and self._left_over[path] == _stamp(path):
+            raise BadInput(f"{path}: an input file has changed since the job began; start a new job")
+
+
+def start_worker(read_only: Mapping[str, Mapping[str, int | None]], writable: Container[str], filled: FilledArrays,
+                 files: TaskFiles) -> None:
     """A chunk that is read from a `read_only` array must be that of the launch. The job may fill one that is
     `writable` and read it later, so its chunks are compared as the files of tasks are."""
     def guard(storage: Any) -> None:
@@ -54,6 +84,7 @@ def start_worker(read_only: Mapping[str, Mapping[str, int | None]], writable: Co
         async def get(store: Any, key: str, *arguments: Any, **keywords: Any) -> Any:
             is_chunk = os.path.basename(path := normalised(store.root / key)) not in DOCUMENTS
             if is_chunk and _array_with(path, writable):
+                filled.check_read(path)
                 files.note_chunk(path)
             value = await plain_get(store, key, *arguments, **keywords)
             if (folder := _array_with(path, read_only)) and (

@@ -56,6 +56,7 @@ class Input:
         self._unchecked: set[str] = set()  # the files and stores of that run that their own libraries read
         self.read_only: _chunk_reads.Stamps = {}  # of those, the Zarr arrays that are watched chunk by chunk
         self.writable: set[str] = set()
+        self.filled = _chunk_reads.FilledArrays()
 
     def prepare(self, declared: Sequence[Any], named: Iterable[Any], digest: Digest) -> None:
         """Before a run: `declared` is its re-readable input, and `named` all that its callbacks name.
@@ -93,8 +94,9 @@ class Input:
         self._choose_chunks_to_watch(others, set(more_paths), named_later)
         unloaded = self.read_only.keys() - _files_with_coordinates(
             _lazy_among(named_by_load, others) if self.read_only else [])
-        if not reads_after_loading:  # so the engine would compare them only as blocks are loaded, also after a failure
-            unloaded |= self._only_filled_later(set(more_paths), named_by_load, named_later)
+        # Without such reads, the engine would compare them only as blocks are loaded, also after a failure.
+        filled = set() if reads_after_loading else self._only_filled_later(set(more_paths), named_by_load, named_later)
+        self.filled, unloaded = _chunk_reads.FilledArrays(filled), unloaded | filled
         rereadable = _engine.Rereadable([path for path in paths + more_paths if path not in unloaded],
                                         [*parts, *more, _engine.Rereadable.checked_by_python(sorted(unloaded))])
         self.listed = {path for part in parts + more for path in part.paths()}

@@ -206,8 +206,13 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         _input.files_to_watch(self._inputs)  # refuses what is neither a path nor an array
         for variable in self._inputs if callable(source) else [source, *self._inputs]:
             self.grid._dimensions.declare(variable)
-        # A state that is a view of the script's own array would change the input of a replay.
-        self._plan.load(lambda lent: _pickling.as_if_restored(make(lent)), is_rereadable)
+
+        def loaded(lent: Any) -> Any:
+            """A state that is a view of the script's own array would change the input of a replay."""
+            self.grid._input.filled.before_loading()
+            return _pickling.as_if_restored(make(lent))
+
+        self._plan.load(loaded, is_rereadable)
         self._is_rereadable, self._make = is_rereadable, source
         return source
 
@@ -618,7 +623,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
                 files.start_worker(log, dependencies.read_open_log, dependencies.launched_ns, self._has_tasks)
                 _remote_chunks.start_worker(files)
             self.grid._input.declared_paths.start_worker(dependencies.read_open_log)
-            _chunk_reads.start_worker(self.grid._input.read_only, self.grid._input.writable, files)
+            _chunk_reads.start_worker(self.grid._input.read_only, self.grid._input.writable, self.grid._input.filled,
+                                      files)
 
         _forking.flush_streams()
         meanwhile = None if run_options.check else self._meanwhile  # a check forks several times

@@ -6,6 +6,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include <atomic>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
@@ -23,6 +24,9 @@ using Numbers = std::vector<std::int64_t>;
 using Names = std::vector<std::string>;
 using Counts = std::map<std::string, std::int64_t>;
 using Target = nb::ndarray<nb::c_contig, nb::device::cpu>;
+
+// A worker checks its input whenever it has loaded all its blocks, and does so on other threads.
+std::atomic<std::uint64_t> checks_left_to_python = 0;
 
 Numbers numbers_of(const bw::Coords& coords) { return {coords.begin(), coords.end()}; }
 
@@ -166,10 +170,11 @@ void bind_dataset(nb::module_& module) {
                     const std::vector<bw::FileStamp> stamps = bw::FileStamp::of(paths);
                     for (std::size_t i = 0; i < paths.size(); ++i) {
                       input.inspected.emplace_back(paths[i], stamps[i]);
-                      input.checks.emplace(paths[i], [] {});
+                      input.checks.emplace(paths[i], [] { ++checks_left_to_python; });
                     }
                     return input;
                   })
+      .def_static("checks_left_to_python", [] { return checks_left_to_python.load(); })
       .def("paths",
            [](const bw::Rereadable& input) {
              Names paths = input.files;

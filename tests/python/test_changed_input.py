@@ -1229,6 +1229,35 @@ def test_even_if_a_block_is_loaded_again_afterwards(run, monkeypatch, kind):
         raise AssertionError(refusal) from None
 
 
+@pytest.mark.parametrize("recovery", ["replay", "rollback"])
+@pytest.mark.parametrize("old, new", [(1, 7), (0, 7), (1, 0)], ids=["overwritten", "written", "deleted"])
+def test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step(run, recovery, old, new):
+    def store(array, row):
+        array[row] = new
+        return 0
+
+    def die_once(state, block):
+        if block.id == 1 and not os.path.exists("died"):
+            os.mkdir("died")
+            os.kill(os.getpid(), signal.SIGKILL)
+        return 0
+
+    (rows := zarr.create_array("rows.zarr", shape=2, chunks=(1,), dtype="f8"))[:] = old
+    job = bw.Job(cells=2, blocks=2)
+    job.load(lambda: 0, rereadable=True)
+    job.merge(lambda state: 0, max)
+    job.each(lambda state, block: np.asarray(rows)[block.id])
+    job.merge(lambda state: 0, max)
+    job.merge(lambda state, block: store(rows, block.id), max)
+    job.merge(lambda state: 0, max)
+    job.merge(die_once, max)
+    total = job.merge(float, operator.add)
+    try:
+        assert run(job, recovery=recovery).get(total) == 2 * old
+    except bw.BadInput as refusal:
+        assert "has changed since the job began" in str(refusal)
+
+
 def test_but_a_writable_array_that_load_reads_is_still_input(run):
     def load():
         cells = np.asarray(rows).sum()
