@@ -8,7 +8,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Cause.** Zarr deletes such a chunk. A worker refuses any chunk that was there at the launch and is now absent, since [it may be out of sight](chunks-that-only-zarr-reads-are-land-while-away.md).
 
-**Fix.** The workers of a host share a log of what they have had Zarr delete, and pass over that. [Separate machines do not](a-chunk-that-another-host-deletes-is-taken-for-a-change.md).
+**Fix.** The workers of a host share a log of what they have had Zarr delete, and later steps pass over that. The same step or an earlier one does not, since it may be running again after a failure. [Separate machines do not](a-chunk-that-another-host-deletes-is-taken-for-a-change.md).
 
 **Test.** `test_changed_input.py::test_or_delete_a_chunk_that_was_there_at_the_launch`
 

@@ -5,7 +5,9 @@ A callback may read a local store through Zarr itself, as `.values` does. So a w
 
 import collections
 import contextlib
+import itertools
 import json
+import math
 import os
 import pathlib
 from collections.abc import Callable, Container, Iterable
@@ -25,6 +27,8 @@ _newly_absent: list[str] = []
 _absent: collections.deque[str] = collections.deque(maxlen=_MAX_REMEMBERED)
 _written: set[str] = set()  # by this worker, whose clock may be ahead of the file server's
 _began_ns = 0
+_declared = itertools.count()  # numbers callbacks in the order of the plan
+_running = 0  # the number of this worker's latest one
 
 
 def _is_array(folder: pathlib.Path) -> bool:
@@ -59,22 +63,25 @@ def walk(top: str) -> Iterable[tuple[str, list[str], list[str]]]:
 class Deletions:
     """What the workers of a host have had Zarr delete, as it does a chunk that is set to the fill value.
 
-    They share `log`, which has real paths between zeros.
+    They share `log`, which has a callback's number and a real path between zeros. Only later callbacks may find that
+    absent. An earlier one is being run again after a failure, and needs the cells that are gone.
     """
 
     def __init__(self, log: IO[bytes]) -> None:
         self._log, self._bytes_read = log, 0
-        self._paths: set[bytes] = set()
+        self._deleted_by: dict[bytes, int] = {}
 
     def add(self, path: pathlib.Path) -> None:
         """Even if it is gone already, since a lost host may have run the same callback."""
-        self._log.write(b"\0" + os.fsencode(os.path.realpath(path)) + b"\0")
+        self._log.write(os.fsencode(f"\0{_running} {os.path.realpath(path)}\0"))
 
     def __contains__(self, path: pathlib.Path) -> bool:
         while more := b"".join(os.pread(self._log.fileno(), 1 << 20, self._bytes_read).rpartition(b"\0")[:2]):
             self._bytes_read += len(more)
-            self._paths.update(more.split(b"\0"))
-        return not self._paths.isdisjoint(map(os.fsencode, [real := path.resolve(), *real.parents]))
+            for number, _, name in (entry.partition(b" ") for entry in more.split(b"\0") if entry):
+                self._deleted_by.setdefault(name, int(number))
+        real = path.resolve()
+        return any(self._deleted_by.get(os.fsencode(one), math.inf) < _running for one in [real, *real.parents])
 
 
 def _check_never_written(root: pathlib.Path, key: str, listed: Container[str], chunks: dict[str, set[str]],
@@ -106,7 +113,11 @@ def _check_still_absent() -> None:
 
 def checked(call: Callable) -> Callable:
     """Asks again about absent chunks after a callback, before its result is used."""
+    number = next(_declared)
+
     def call_and_check(*arguments: Any) -> Any:
+        global _running
+        _running = number
         returned = call(*arguments)
         if _newly_absent or _absent:
             _check_still_absent()

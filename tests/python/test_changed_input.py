@@ -1230,8 +1230,9 @@ def test_even_if_a_block_is_loaded_again_afterwards(run, monkeypatch, kind):
 
 
 @pytest.mark.parametrize("recovery", ["replay", "rollback"])
-@pytest.mark.parametrize("old, new", [(1, 7), (0, 7), (1, 0)], ids=["overwritten", "written", "deleted"])
-def test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step(run, recovery, old, new):
+@pytest.mark.parametrize("old, new, rereadable", [(1, 7, True), (0, 7, True), (1, 0, True), (1, 0, False)],
+                         ids=["overwritten", "written", "deleted", "deleted, and not loaded again"])
+def test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step(run, recovery, old, new, rereadable):
     def store(array, row):
         array[row] = new
         return 0
@@ -1244,7 +1245,7 @@ def test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step(run
 
     (rows := zarr.create_array("rows.zarr", shape=2, chunks=(1,), dtype="f8"))[:] = old
     job = bw.Job(cells=2, blocks=2)
-    job.load(lambda: 0, rereadable=True)
+    job.load(lambda: 0, rereadable=rereadable)
     job.merge(lambda state: 0, max)
     job.each(lambda state, block: np.asarray(rows)[block.id])
     job.merge(lambda state: 0, max)
@@ -1253,9 +1254,9 @@ def test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step(run
     job.merge(die_once, max)
     total = job.merge(float, operator.add)
     try:
-        assert run(job, recovery=recovery).get(total) == 2 * old
+        assert run(job, recovery=recovery, commit=1000).get(total) == 2 * old
     except bw.BadInput as refusal:
-        assert "has changed since the job began" in str(refusal)
+        assert "rows.zarr/c/" in str(refusal) and "changed" in str(refusal)
 
 
 def test_but_a_writable_array_that_load_reads_is_still_input(run):
