@@ -17,5 +17,5 @@ The versions are saved with the blocks' states, so they outlive a host and count
 **Review.** The new guard at first hid that of local stores if a callback was the first to import Zarr, since `when_imported` served only its latest caller. It now serves all (`test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`).
 A second reviewer found that it [refused growing stores, and some servers](a-remote-store-that-grows-under-a-callback-is-refused.md). Digests have since taken the place of versions, and [metadata is compared](the-metadata-of-a-callbacks-remote-store-is-not-compared.md).
 
-**Cost.** Four more merges and a condition for a job whose callbacks name Zarr or a function that opens a Dataset, since a URL can be made anywhere. Two more requests for each remote chunk that they read.
+**Cost.** Four more merges and a condition for a job whose callbacks name Zarr or a function that opens a Dataset, since a URL can be made anywhere. Two more requests for each remote chunk that they read, and [its digest](a-remote-store-that-grows-under-a-callback-is-refused.md).
 A job is refused that reads a remote chunk, and then writes it by other means than Zarr.

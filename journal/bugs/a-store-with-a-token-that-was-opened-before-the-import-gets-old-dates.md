@@ -13,4 +13,6 @@ A store that only loses chunks before the job lists it is a valid sparse one, wh
 
 **Test.** `test_changed_input.py::test_so_are_they_if_such_a_store_was_opened_before_the_import`
 
+**Review.** A reviewer read the change and ran its tests, but tried no other trigger.
+
 **Cost.** The coordinates of such a store are read again before each job. Those that the script took from another store need `.drop_encoding()`, as the message says.

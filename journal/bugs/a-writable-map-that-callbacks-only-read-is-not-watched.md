@@ -13,4 +13,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_what_its_library_reads_after_loading_may_not_change_either` and `test_nor_may_a_writable_map_that_callbacks_index`; `test_but_the_job_may_fill_one_and_then_read_it`
 
+**Review.** A reviewer read the rule for which uses are harmless, and found no write through a map that it takes for a read. Only the fix's own tests were run.
+
 **Cost.** Four more merges and a condition for such a job, and a `stat` and a list of descriptors after each callback.

@@ -14,4 +14,6 @@ A write of metadata stands for all chunks only if the array had none just before
 
 **Test.** `test_resuming_scripts.py::test_but_a_chunk_that_it_does_not_fill_may_not_change`; `test_changed_input.py::test_nor_an_array_whose_attributes_the_job_writes` and `test_but_the_job_may_empty_it`
 
+**Review.** A reviewer read the four merges for a host that is lost between them, and found no fault. On two separate machines, [a chunk that one deletes](a-chunk-that-another-host-deletes-is-taken-for-a-change.md) is still refused by the other.
+
 **Cost.** One more merge in that step. Two of its merges carry the path of each chunk that one host has read and another has then written.

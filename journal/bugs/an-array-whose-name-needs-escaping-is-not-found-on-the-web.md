@@ -13,4 +13,6 @@ So they are encoded where the name is joined, in `zarr_store.cpp` and `url_of_za
 
 **Test.** `test_changed_input.py::test_the_name_of_an_array_on_the_web_may_have_what_a_url_may_not` and `test_nor_is_such_an_array_taken_for_another`
 
+**Review.** A reviewer read arrays of thirteen names, with accents, brackets, quotes, `+`, `&`, `;`, `#`, `?` and `%41`, from a server that decodes paths. All gave their own cells, with consolidated metadata and from a page of links.
+
 **Cost.** An array whose URL ends in `a%20b`, or that a page links to so, is now named `a b`.

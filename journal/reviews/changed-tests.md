@@ -683,3 +683,11 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 | `test_nor_the_return_of_a_file_that_was_removed` | Stricter. It was an expected failure. It still demands the refusal, now with the file's name, and also that a resume goes on while the file is away or is back as it was. |
 | `test_but_not_one_that_the_callback_sets_or_that_describes_the_launch` | As strict. A variable that nothing read became a scratch folder that the command names, and one of the Fortran runtime's names became another. `TZ` still stands for one that only a system's program reads. |
 | `test_so_does_another_version_of_it_on_the_search_path` | Stricter. Only `LD_LIBRARY_PATH` changes now, and no longer `PATH` and `PYTHONPATH` with it. |
+
+## Three tests of changed input (2027-01-07)
+
+| test | a second reader's verdict |
+| --- | --- |
+| `test_what_its_library_reads_after_loading_may_not_change_either` | As strict. Only the case of the map has changed, which was an expected failure. Its `dd` now runs without the hooks, and so stands for a process outside the job; with them it is the job's own write, which is allowed. The other three openers are rewritten by the same commands as before, and the unchanged map is a new case. |
+| `test_nor_is_such_an_array_taken_for_another` | Stricter. It accepted a refusal of `a%20b`. It now demands that array's own sum, 8, by four routes, beside an array `a b` whose sum is 4. |
+| `test_even_if_a_block_is_loaded_again_afterwards` | As strict. The former expected failure is its case `an array`, with the same job, and must now pass. |
