@@ -16,3 +16,5 @@ Left to try: let the machines agree on a name for each start, and put that into 
 **To avoid it.** Give `resume --from-start` once more.
 
 **Test.** `test_sweeps.py::test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one`, which is expected to fail. The one before it shows what is fixed.
+
+**Review.** The test of what is fixed fails without the fix. A launch that failed between its two marks showed [a new bug](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md), which is fixed.

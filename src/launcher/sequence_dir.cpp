@@ -55,9 +55,8 @@ void SequenceDir::make_folder(int job) const {
   }
 }
 
-bool SequenceDir::has_begun() const {
-  return start_ == 0 || is_there(folder_of_start(start_) / "begun");
-}
+// A launcher may have died before it had marked the starts that this one passes over.
+bool SequenceDir::has_begun() const { return SequenceDir(path_).start() >= start_; }
 
 // Any starts that it passes over are marked last, so that nobody takes one for the latest.
 void SequenceDir::begin_start() const {

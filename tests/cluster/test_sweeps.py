@@ -81,6 +81,15 @@ def test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one(jobs):
     assert [node.wait() for node in nodes] == [0, 0], nodes[0].stderr
 
 
+def test_a_start_that_fails_before_it_has_passed_over_the_lost_one_has_not_begun(jobs):
+    lose_a_start(jobs)
+    (lost := jobs.folder / "jobs/job-sequence/start-1").touch()  # so that folder cannot be made
+    assert from_start(jobs, "a")[0].wait() != 0 and (lost.parent / "start-2/begun").exists()
+    lost.unlink()
+    node, = from_start(jobs, "a")
+    assert node.wait() == 0 and (lost / "begun").exists(), node.stderr
+
+
 @pytest.mark.known_issue("a-restored-jobs-dir-needs-from-start-twice")
 def test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one(jobs):
     lose_a_start(jobs)
