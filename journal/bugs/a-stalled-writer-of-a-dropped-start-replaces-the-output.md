@@ -15,8 +15,11 @@ So either the check fails, or the attempt is found. A machine also makes that ch
 When it came back to join, it was refused for the changed setting, by its notes of the dropped start. Those no longer count for a job that the new start has finished.
 
 **Limits.** What `finish` writes by other means than Blockwork's cannot be fenced, as after any takeover. If `--jobs-dir` has no room even for an empty file, only the check is left.
-A ledger that is moved away from under a stalled machine makes two jobs of one, and then the later writer wins: stop every machine first, as the manual says.
 
 **Test.** `test_publishing.py::test_a_stalled_machine_of_a_dropped_start_replaces_nothing`
 
 **Cost.** An empty file for each launcher while it publishes, and one more look into `--jobs-dir` in each poll. A machine that was stalled during a `--from-start` must be started again, even if that was in the first job.
+
+**Review.** The five tests fail without the fix. With a Zarr store and a NetCDF file in a bucket, the writer was held at each of its requests for the output, which the store then carried out late: the new output stayed.
+The pieces that the dropped start had staged in the bucket stay too. A C++ program that stalled within `write_by_rename`, in either of two jobs, replaced nothing, though it may say only "cannot write". A machine that woke in the middle of the new start's first job joined it, and the answer was right.
+Under Slurm, a `--from-start` that was requeued in its second job went on from that job's commit. If the ledger was lost as well, [the old output did come back](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md), which is fixed.

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -821,6 +822,24 @@ pathlib.Path("told").write_text(str(setting))
 """
 
 
+def stall_one_of_two(jobs, poor_disk, options):
+    """Returns the machine that has stalled, and the other, which has been killed."""
+    folder = jobs.folder
+    nodes = {}
+    for node in "ab":  # whichever takes over stalls as well
+        poor_disk.setenv("DRAFT_STOP_AT_SYNC", str(folder / f"{node}-stalled"))
+        nodes[node] = jobs.spawn([BLOCKWORK, "node", "--name", node, "--store", node, *options.split(),
+                                  sys.executable, "analysis.py"], folder / node)
+    stalled = nodes.pop(wait_until(lambda: next((n for n in nodes if (folder / f"{n}-stalled").is_symlink()), None),
+                                   "a machine to stall"))
+    os.killpg(stalled.process.pid, signal.SIGSTOP)
+    [other] = nodes.values()
+    wait_until((other.dir / "job.json").exists, lambda: other.stderr)
+    other.kill()
+    poor_disk.delenv("DRAFT_STOP_AT_SYNC")
+    return stalled, other
+
+
 @pytest.mark.parametrize("name, place", [("out.nc", "draft"), ("out.zarr", "draft"), ("mean.nc", "draft"),
                                          ("", "finish"), ("", "end")])
 def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, name, place):
@@ -831,18 +850,8 @@ def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, 
     poor_disk.setenv("STALL", place)
     assert blockwork("secret", folder / "secret").returncode == 0
     options = "--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger --jobs-dir jobs --"
-    nodes = {}
-    for node in "ab":  # whichever takes over stalls as well
-        poor_disk.setenv("DRAFT_STOP_AT_SYNC", str(folder / f"{node}-stalled"))
-        nodes[node] = jobs.spawn([BLOCKWORK, "node", "--name", node, "--store", node, *options.split(),
-                                  sys.executable, "analysis.py"], folder / node)
-    stalled = nodes.pop(wait_until(lambda: next((n for n in nodes if (folder / f"{n}-stalled").is_symlink()), None),
-                                   "a machine to stall"))
-    os.killpg(stalled.process.pid, signal.SIGSTOP)
-    [other] = nodes.values()
-    other.kill()
-    for variable in "STALL", "DRAFT_STOP_AT_SYNC":
-        poor_disk.delenv(variable)
+    stalled, other = stall_one_of_two(jobs, poor_disk, options)
+    poor_disk.delenv("STALL")
     (folder / "setting").write_text("2")
     again = jobs.spawn([BLOCKWORK, "resume", "--from-start", other.dir], other.dir)
     assert again.wait() == 0, again.stderr
@@ -854,3 +863,41 @@ def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, 
     assert not list(folder.glob(".blockwork-*"))
     joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
     assert joined.wait() == 0 and (folder / "told").read_text() == "2", joined.stderr
+
+
+# A worker dies once, so that the first run gets to a later epoch than the second.
+TWO_RUNS = """
+import os, pathlib, numpy as np, blockwork as bw
+
+def load(block):
+    if os.path.exists("die") and block.id == 0:
+        os.remove("die")
+        os.kill(os.getpid(), 9)
+    return np.full(block.shape, int(pathlib.Path("setting").read_text()))
+
+job = bw.Job({"x": 8}, blocks=2)
+job.load(load, rereadable=True)
+job.write_field("out.nc", cells=lambda own: own)
+job.run()
+"""
+
+
+@pytest.mark.parametrize("loss, sequence", [("moved", ""), ("removed", ""), ("moved", "--jobs-dir jobs")])
+def test_nor_does_one_whose_ledger_was_lost_meanwhile(jobs, poor_disk, loss, sequence):
+    folder = jobs.folder
+    (folder / "analysis.py").write_text(TWO_RUNS)
+    (folder / "setting").write_text("1")
+    (folder / "die").touch()
+    assert blockwork("secret", folder / "secret").returncode == 0
+    options = f"--listen 127.0.0.1 --machines 2 --processes 1 --secret secret --ledger ledger {sequence} --"
+    stalled, other = stall_one_of_two(jobs, poor_disk, options)
+    (folder / "setting").write_text("2")
+    (folder / "ledger").rename(folder / "old") if loss == "moved" else shutil.rmtree(folder / "ledger")
+    again = jobs.spawn([BLOCKWORK, "resume", "--from-start", other.dir], other.dir)
+    assert again.wait() == 0, again.stderr
+    os.killpg(stalled.process.pid, signal.SIGCONT)
+    status = stalled.wait()
+    assert (xr.load_dataset(folder / "out.nc").cells == 2).all()
+    assert status == 1 and "blockwork resume --from-start" in stalled.stderr.splitlines()[-1], stalled.stderr
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    assert joined.wait() == 0 and (xr.load_dataset(folder / "out.nc").cells == 2).all(), joined.stderr

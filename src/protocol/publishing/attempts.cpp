@@ -70,6 +70,19 @@ void Attempts::fence_others(Epoch epoch) const {
       [&](const std::string& attempt) { return attempt != own_ && epoch_of(attempt) <= epoch; });
 }
 
+void Attempts::fence_beyond(const std::function<std::optional<Epoch>()>& latest) const {
+  std::vector<std::pair<Output*, std::string>> listed;
+  for (const std::shared_ptr<Output>& output : outputs_) {
+    for (const std::string& attempt : output->attempts()) {
+      if (is_writers_attempt(attempt)) listed.emplace_back(output.get(), attempt);
+    }
+  }
+  const std::optional<Epoch> epoch = latest();
+  for (const auto& [output, attempt] : listed) {
+    if (epoch && attempt != own_ && epoch_of(attempt) > *epoch) discard(*output, attempt);
+  }
+}
+
 void Attempts::drop_predecessors() const noexcept {
   try_to([&] {
     discard_if([&](const std::string& attempt) {

@@ -33,6 +33,9 @@ class Attempts {
   // Once this has returned, no other attempt that had been begun in that epoch or before can be
   // published.
   void fence_others(Epoch epoch) const;
+  // A run whose ledger was lost may have got further than this one. `latest` gives the newest epoch
+  // of this run, and is asked after the attempts have been listed, so none of its own is fenced.
+  void fence_beyond(const std::function<std::optional<Epoch>()>& latest) const;
 
   // These only free space. The first is for what a killed launcher of this machine has left. The
   // second is for when the run that had this epoch is over, and cannot be resumed.
