@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 694 bugs, 658 are fixed and 36 are open.
+Of 696 bugs, 660 are fixed and 36 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -257,6 +257,7 @@ Of 694 bugs, 658 are fixed and 36 are open.
 | [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [In C++, real numbers that a program had scaled on purpose were refused](a-scale-of-a-programs-own-is-refused.md) | broken promise | 3 | fixed |
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
+| [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
 | [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [A store that `finish` had changed showed wrong cells after a job failed to replace it](changed-store-shows-wrong-cells-after-a-failed-job.md) | wrong answer | 3 | fixed |
@@ -479,6 +480,7 @@ Of 694 bugs, 658 are fixed and 36 are open.
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
 | [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
+| [A start was taken for begun before it had passed over a lost one](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
 | [Under Slurm, a node that never had the job could give up its result](a-stranger-under-slurm-gives-up-a-result.md) | hang | 3 | fixed |
 | [A test starts a requeued job sooner than Slurm allows](a-test-requeues-within-the-second-of-the-revocation.md) | broken promise | 3 | fixed |

@@ -13,3 +13,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_resuming_scripts.py::test_a_backup_that_is_unpacked_over_a_later_start_is_refused`
 
 **Cost.** One more file in the job's directory, and one listing of that at a resume.
+
+**Review.** Both tests fail without the fix. It has one more cost. A backup that was brought up to date by copying over it, after a `--from-start`, has both names, and is refused even when it is restored into an empty directory. `--unchanged` gets past that.
+It cannot be told from a copy that was started again elsewhere and then laid over an original that had gone on, so the refusal stays, and the manual says how to avoid it.

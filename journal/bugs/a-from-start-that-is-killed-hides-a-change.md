@@ -13,3 +13,5 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_resuming_scripts.py::test_a_from_start_that_is_killed_before_it_acts_does_not_hide_a_change`
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. Starts from the start on a ledger that was moved or removed gave the new answer, with and without `--jobs-dir`. By reading, a launch that is killed between dropping the commit and dropping its notes can only be refused too much.

@@ -15,3 +15,5 @@ A sign that an earlier launch has left does not change, so an output that was re
 **Test.** `test_resuming_scripts.py::test_so_does_one_that_comes_only_after_the_rename`
 
 **Cost.** Four small writes a second on that one machine, and only after it has written an output again.
+
+**Review.** The test fails without the fix. By reading, the sign stops while the writer waits in another finished job, so a machine that is late for all of that wait is still told that the output is gone. Nothing wrong is given then.

@@ -13,3 +13,5 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_resuming_scripts.py::test_a_machine_that_has_missed_a_from_start_heeds_the_report_of_a_later_change`
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. A machine that had stalled through a `--from-start` was still let in with that option, also after the ledger had been lost.

@@ -13,3 +13,5 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_resuming_scripts.py::test_from_start_reaches_a_later_job_in_a_named_directory_through_another_stop`
 
 **Cost.** One synced file for each such job.
+
+**Review.** A reviewer read the change, and saw the test fail without it.

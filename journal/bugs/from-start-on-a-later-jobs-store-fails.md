@@ -13,3 +13,5 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 **Test.** `test_resuming_scripts.py::test_from_start_can_be_added_to_the_command_that_a_node_prints_in_a_later_job`
 
 **Cost.** None.
+
+**Review.** A reviewer read the change, and saw the test fail without it.

@@ -13,3 +13,5 @@ Group: output. Kind: hang. Rank: 3. State: fixed.
 **Test.** `test_resuming_scripts.py::test_a_writer_whose_draft_is_removed_at_every_try_gives_up`
 
 **Cost.** The second holder of that run waits 32 s before it tries.
+
+**Review.** The test fails without the fix. A stalled writer that a later start or run had fenced once was not stopped by this limit.

@@ -691,3 +691,10 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 | `test_what_its_library_reads_after_loading_may_not_change_either` | As strict. Only the case of the map has changed, which was an expected failure. Its `dd` now runs without the hooks, and so stands for a process outside the job; with them it is the job's own write, which is allowed. The other three openers are rewritten by the same commands as before, and the unchanged map is a new case. |
 | `test_nor_is_such_an_array_taken_for_another` | Stricter. It accepted a refusal of `a%20b`. It now demands that array's own sum, 8, by four routes, beside an array `a b` whose sum is 4. |
 | `test_even_if_a_block_is_loaded_again_afterwards` | As strict. The former expected failure is its case `an array`, with the same job, and must now pass. |
+
+## Late machines and lost starts (2027-01-07)
+
+| test | verdict |
+| --- | --- |
+| `test_so_does_one_that_comes_only_after_the_rename` | The expected failure was wrong, since it had removed the file without which its second job never reports. The new one is as strict: it waits for the same event, gives `--unchanged` as the test before it does, and fails on the build from before the fix. |
+| `test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one` | As strict. Its lines have only moved into `lose_a_start`, and it fails on the build from before the fix. |
