@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 696 bugs, 660 are fixed and 36 are open.
+Of 697 bugs, 661 are fixed and 36 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -472,6 +472,7 @@ Of 696 bugs, 660 are fixed and 36 are open.
 | [A machine that resumes late calls an output gone that another has written again and renamed](a-late-machine-calls-a-renamed-output-gone.md) | broken promise | 3 | fixed |
 | [A machine that came late was refused if the `--jobs-dir` had been too full for a result](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md) | broken promise | 3 | fixed |
 | [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
+| [A machine that woke in a later start's first job lost its notes of that work](a-machine-that-wakes-in-a-later-start-loses-its-notes.md) | wrong answer | 3 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
 | [A refused resume on more nodes raised for good the count that a resume needs](a-refused-resume-raises-the-count-of-nodes.md) | broken promise | 3 | fixed |
 | [On separate machines, a launch that had been refused misled later resumes](a-refused-skip-misleads-later-resumes-on-nodes.md) | lost data | 3 | fixed |

@@ -20,6 +20,6 @@ When it came back to join, it was refused for the changed setting, by its notes 
 
 **Cost.** An empty file for each launcher while it publishes, and one more look into `--jobs-dir` in each poll. A machine that was stalled during a `--from-start` must be started again, even if that was in the first job.
 
-**Review.** The five tests fail without the fix. With a Zarr store and a NetCDF file in a bucket, the writer was held at each of its requests for the output, which the store then carried out late: the new output stayed.
-The pieces that the dropped start had staged in the bucket stay too. A C++ program that stalled within `write_by_rename`, in either of two jobs, replaced nothing, though it may say only "cannot write". A machine that woke in the middle of the new start's first job joined it, and the answer was right.
+**Review.** The five tests fail without the fix. With a Zarr store and a NetCDF file in a bucket, the writer was held at each of up to seven requests for the output, which the store then carried out late: the new output stayed.
+The pieces that the dropped start had staged in the bucket stay too. A C++ program that stalled within `write_by_rename`, in either of two jobs, replaced nothing, though it may say only "cannot write". A machine that woke in the middle of the new start's first job joined it, which led to [a wrong answer](a-machine-that-wakes-in-a-later-start-loses-its-notes.md) that is fixed.
 Under Slurm, a `--from-start` that was requeued in its second job went on from that job's commit. If the ledger was lost as well, [the old output did come back](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md), which is fixed.

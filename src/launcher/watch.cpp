@@ -7,6 +7,7 @@
 #include "launcher/objections.hpp"
 #include "launcher/progress_display.hpp"
 #include "launcher/resumption.hpp"
+#include "launcher/sequence_dir.hpp"
 #include "launcher/stop_signals.hpp"
 #include "runtime/dependency_file.hpp"
 
@@ -138,6 +139,13 @@ class Watch {
         "they may be loaded a second time");
   }
 
+  // A program's first job has one ledger in all starts, so a node that wakes would join the new
+  // one. But the next launch takes this store's notes for those of the old one, and drops them.
+  void leave_if_dropped() const {
+    if (!job_.file.node || job_.file.node->jobs_dir.empty()) return;
+    SequenceDir(job_.file.node->jobs_dir, job_.file.start).fail_if_dropped();
+  }
+
   void take_in_record() {
     const std::optional<Record>& record = ledger_.latest().record;
     if (record && record->fingerprint != job_.file.fingerprint) {
@@ -152,6 +160,7 @@ class Watch {
             "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
             "trusted");
       }
+      if (!seen_ || seen_->view->epoch != record->view->epoch) leave_if_dropped();
       warn_of_second_load(*record);
       seen_ = record;
       outputs_.on_record(*record);

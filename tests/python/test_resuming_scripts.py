@@ -1469,6 +1469,25 @@ def test_a_machine_that_has_missed_a_from_start_heeds_the_report_of_a_later_chan
         check_resume_is_refused(jobs, name, "weight has changed")
 
 
+def test_a_machine_that_wakes_in_the_first_job_of_a_later_start_leaves_it(jobs):
+    """If it stayed, its next resume would drop its notes of that work, and miss a change."""
+    write_weighed(jobs)
+    first, stalled = start_nodes(jobs)
+    for node in first, stalled:
+        wait_until((node.dir / "last-record").exists, lambda: node.stderr)
+    os.killpg(stalled.process.pid, signal.SIGSTOP)
+    first.kill()
+    (jobs.folder / "weight").write_text("2")
+    again = jobs.spawn([BLOCKWORK, "resume", "--from-start", "a"], first.dir)
+    wait_until_reached(jobs, again, "2")
+    os.killpg(stalled.process.pid, signal.SIGCONT)
+    assert stalled.wait() == 1 and "has dropped what this one was doing" in stalled.stderr, stalled.stderr
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "b"], stalled.dir)
+    wait_until(lambda: "round" in joined.stderr, lambda: joined.stderr)
+    (jobs.folder / "hold").unlink()
+    assert [again.wait(), joined.wait()] == [0, 0] and "2\n" in (again.stdout, joined.stdout), joined.stderr
+
+
 @pytest.mark.parametrize("dirs", [["job"], ["a", "b"]], ids=["local", "nodes"])
 def test_a_backup_that_is_unpacked_over_a_later_start_is_refused(jobs, dirs):
     write_weighed(jobs)
