@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_or_delete_a_chunk_that_was_there_at_the_launch`
 
+**Review.** A reviewer had four workers of one host clear every other chunk, and all read the array in a later step. The sum was right.
+
 **Cost.** A host keeps the path of each chunk that is set to the fill value, until the job ends.

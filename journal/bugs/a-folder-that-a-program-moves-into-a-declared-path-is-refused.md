@@ -12,4 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_and_its_programs_may_put_a_folder_or_a_link_where_it_had_looked`
 
+**Review.** A reviewer swapped a folder, and turned a link, from outside the job, during a callback whose command named them. Both jobs were refused.
+
 **Cost.** None. A hard link, or a link that no command names, still refuses a job that had looked for it, as a static program's file does. `os.link` and `os.symlink` do not.

@@ -13,4 +13,6 @@ A rollback to a commit loads nothing, and never was compared. [Callbacks may run
 
 **Test.** `test_changed_input.py::test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step`
 
+**Review.** A reviewer filled each chunk in two steps, with a slow loader, with a limit on memory, and with a worker killed in between. All three jobs were right.
+
 **Cost.** A `stat` of each chunk of such an array, in the script and in each worker as it loads. As before that fix, a job is refused that reads a chunk which was filled before the reader began to load, and Zarr reads each chunk that it writes in part.

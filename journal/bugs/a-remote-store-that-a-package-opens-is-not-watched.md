@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_nor_may_one_change_that_a_package_opens[catalog]`
 
+**Review.** A reviewer ran callbacks that name netCDF4, h5py, fsspec, cftime and pytest, a missing package and a relative import. The job was right.
+
 **Cost.** A script reads the source of each such package once, but not that of NumPy, SciPy, pandas, xarray or Dask. A job that names one which can open a store has four more merges and a condition.

@@ -699,3 +699,7 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 | `test_so_does_one_that_comes_only_after_the_rename` | The expected failure was wrong, since it had removed the file without which its second job never reports. The new one is as strict: it waits for the same event, gives `--unchanged` as the test before it does, and fails on the build from before the fix. |
 | `test_from_start_works_on_a_jobs_dir_from_before_an_earlier_one` | As strict. Its lines have only moved into `lose_a_start`, and it fails on the build from before the fix. |
 | `test_a_stalled_machine_of_a_dropped_start_replaces_nothing` | As strict. Its set-up has moved into `stall_one_of_two`, which also waits for the other machine's `job.json` before killing it, since the test resumes from that directory. No assertion has changed. |
+
+## The test of what a job overwrote before a failure (2027-01-07)
+
+`test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step` gained a case, and `commit=1000`, so that no commit comes before the kill. A refusal may now have either wording, but must name the chunk. A second reader found it as strict, since the sum that it demands is the same.

@@ -311,6 +311,15 @@ def test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning(tmp_path, s
         assert done.returncode == 2 and "changed while it was in use" in done.stderr, done.stdout
 
 
+@pytest.mark.known_issue("callbacks-see-a-growing-store-at-two-lengths")
+def test_nor_may_callbacks_sum_all_its_days_before_and_after_an_append(tmp_path, script):
+    for name, days in ("a.zarr", 3), ("b.zarr", 5):
+        zarr.create_array(name, name="sst", shape=(days, 4), chunks=(4, 4), dtype="f8")[:] = 1
+    opening = dict(imports="import zarr", opening="zarr.open_array(url, path='sst', mode='r')[:].sum(axis=0)")
+    done = read_in_two_rounds(tmp_path, script, opening, "os.system('cp -rT b.zarr a.zarr')")
+    assert done.stdout == "6.0 3.0\n" or "changed while it was in use" in done.stderr, done.stdout
+
+
 @pytest.mark.parametrize("habit", ["no HEAD", "a new ETag each time"])
 @pytest.mark.parametrize("is_sharded", [False, True])
 def test_nor_need_its_server_give_steady_versions(tmp_path, script, monkeypatch, habit, is_sharded):

@@ -86,6 +86,7 @@ BROKEN_BY = {
     "a-store-opened-before-the-import-is-judged-by-its-dates": [6, 89],
     "a-tombstone-that-stays-blocks-an-added-array": [51],
     "an-array-that-is-open-for-writing-can-change-after-loading": [6, 88],
+    "callbacks-see-a-growing-store-at-two-lengths": [6, 88],
     "chunks-of-a-store-that-the-job-does-not-know-are-land": [6, 88],
     "eastward-velocities-on-a-projection-without-maps-are-not-turned": [6, 93],
     "lost-land-outside-the-first-plane-is-water": [6, 94],
