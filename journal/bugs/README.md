@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 698 bugs, 661 are fixed and 37 are open.
+Of 702 bugs, 665 are fixed and 37 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -171,6 +171,7 @@ Of 698 bugs, 661 are fixed and 37 are open.
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
+| [The census used the first day's mask for all days, if it lay in other files than u](a-mask-in-other-daily-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
 | [After a recovery, a step read the cells that a later step had written](a-recovery-reads-what-the-job-has-overwritten.md) | wrong answer | 3 | fixed |
 | [A remote store that a package opened for a callback was not watched](a-remote-store-that-a-package-opens-is-not-watched.md) | wrong answer | 3 | fixed |
@@ -180,6 +181,7 @@ Of 698 bugs, 661 are fixed and 37 are open.
 | [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A store that only Zarr reads got its old dates if it was opened before the import](a-store-with-a-token-that-was-opened-before-the-import-gets-old-dates.md) | wrong answer | 3 | fixed |
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
+| [A velocity that was named alone got the partner of another](a-velocity-named-alone-gets-the-partner-of-another.md) | wrong answer | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
 | [A writable memory map that callbacks only read could change unseen](a-writable-map-that-callbacks-only-read-is-not-watched.md) | wrong answer | 3 | fixed |
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
@@ -190,8 +192,10 @@ Of 698 bugs, 661 are fixed and 37 are open.
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
 | [After arithmetic, NetCDF's default fill was a velocity if the first plane had no land](census-takes-a-moved-fill-below-the-surface-for-water.md) | wrong answer | 3 | fixed |
+| [The census refused clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
+| [The census refused axes and masks that were in order](harmless-axes-are-refused-as-misplaced.md) | broken promise | 3 | fixed |
 | [The census refused fill values that could not change its catalog](harmless-fill-values-are-refused.md) | broken promise | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
 | [Land that xarray had written as a number was water, if the first plane had none](lost-land-of-later-planes-is-not-looked-for.md) | wrong answer | 3 | fixed |

@@ -12,4 +12,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_contradictions.py::test_a_mask_that_changes_from_file_to_file_is_refused`
 
+**Review.** A reviewer compared the builds before and after on 14 layouts of masks in daily files. Constant masks kept their catalogs, [but for one](harmless-axes-are-refused-as-misplaced.md), and [a mask in other files than u's still got through](a-mask-in-other-daily-files-is-that-of-the-first-day.md).
+A changing mask is refused also where the velocities have the same land, as it is in one file; leave it out there. So is one that only the first file has filled in.
+
 **Cost.** Such a mask is read from every file before the job starts. To avoid that, put it in a file of its own, and name that first.

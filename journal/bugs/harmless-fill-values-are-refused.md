@@ -13,4 +13,6 @@ So it was with a fill value, or packed land, only in cells that have no position
 
 **Test.** `test_census_datasets.py::test_a_record_that_was_never_written_is_not_refused`, `test_nor_is_land_that_has_no_position`. In 72 runs on nine layouts, such a record gave the catalog of NaN.
 
+**Review.** A reviewer filled a record or a level beside scattered land, with and without a stagger. Each gave as many eddies as with NaN there.
+
 **Cost.** Each block of such a level reads all of it. A level that is all another fill value, such as 1e30, is still refused, since W need not overflow there.

@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_contradictions.py::test_nor_are_the_months_of_a_climatology_taken_for_levels`, `test_a_vertical_axis_is_not_taken_for_a_horizontal_one`, `test_levels_are_not_taken_for_snapshots`, `test_x_before_y_is_refused_under_other_names_too`
 
+**Review.** Real files of NEMO, MITgcm, POP and altimetry kept their catalogs, and 120 random grids agreed with the reference. [Two harmless layouts were refused](harmless-axes-are-refused-as-misplaced.md).
+
 **Cost.** The axis of a climatology without levels must be renamed to `time`.

@@ -12,4 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_census_datasets.py::test_whether_an_islet_is_taken_for_packed_land_does_not_depend_on_the_blocks`
 
+**Review.** A reviewer compared this build with one from before the check, on 170 inputs made from real altimetry. None was newly refused, and none got another catalog.
+
 **Cost.** An input in which no land is three cells wide is [taken for water](lost-land-outside-the-first-plane-is-water.md), under any blocks.

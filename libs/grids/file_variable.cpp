@@ -22,6 +22,21 @@ bool is_named(const std::string& name, const std::regex& names) {
   return std::regex_match(lowered(name.substr(0, max_length)), names);
 }
 
+bool says(const FileVariable& axis, const std::regex& names) {
+  return is_named(axis.name(), names) || is_named(axis.info->text("axis"), names) ||
+         is_named(axis.info->text("standard_name"), names);
+}
+
+bool says_x(const FileVariable& axis) {
+  static const std::regex names("x([cfghqtuv]|_.*)?|(grid_|r)?lon.*|easting|projection_x_.*");
+  return says(axis, names);
+}
+
+bool says_y(const FileVariable& axis) {
+  static const std::regex names("y([cfghqtuv]|_.*)?|(grid_|r)?lat.*|northing|projection_y_.*");
+  return says(axis, names);
+}
+
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
 bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
   const std::vector<std::int64_t>& shape = candidate.info->shape;
@@ -145,9 +160,12 @@ bool FileVariable::is_vertical(int axis) const {
   static const std::regex names("z([cflt]|_.*)?|depth.*|lev(el)?");
   if (is_named(info->dimensions[axis < 0 ? rank() + axis : axis], names)) return true;
   const std::optional<FileVariable> own = coordinate(axis);
-  const std::string positive = own ? lowered(own->info->text("positive")) : "";
-  return positive == "up" || positive == "down" ||
-         (own && (own->info->text("axis") == "Z" || own->info->text("standard_name") == "depth"));
+  if (!own) return false;
+  if (own->info->text("axis") == "Z" || own->info->text("standard_name") == "depth") return true;
+  // On a horizontal axis, it only says which way is up in a picture.
+  const std::string positive = lowered(own->info->text("positive"));
+  return (positive == "up" || positive == "down") && !own->in_degrees() && !says_x(*own) &&
+         !says_y(*own);
 }
 
 std::string FileVariable::describe() const {
@@ -198,15 +216,7 @@ Coordinates2D CoordinatePair::points() const {
   return points;
 }
 
-bool CoordinatePair::is_swapped() const {
-  static const std::regex of_x("x([cfghqtuv]|_.*)?|(grid_|r)?lon.*|easting|projection_x_.*");
-  static const std::regex of_y("y([cfghqtuv]|_.*)?|(grid_|r)?lat.*|northing|projection_y_.*");
-  const auto says = [](const FileVariable& axis, const std::regex& names) {
-    return is_named(axis.name(), names) || is_named(axis.info->text("axis"), names) ||
-           is_named(axis.info->text("standard_name"), names);
-  };
-  return says(x, of_y) && says(y, of_x);
-}
+bool CoordinatePair::is_swapped() const { return says_y(x) && says_x(y); }
 
 void CoordinatePair::refuse_units() const {
   y.refuse(

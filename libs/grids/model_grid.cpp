@@ -26,9 +26,34 @@ struct Remarks {
   std::int64_t repeated_columns = 0;
 };
 
+// As w, uz and vovecrtz are.
+bool is_upward(const std::string& name) {
+  return name.starts_with('w') || name.starts_with('W') || name.ends_with('z') ||
+         name.ends_with('Z');
+}
+
+// If only one is named, the other is u or v. But ugos belongs with vgos, if there is one.
+Names pair_with_named(const Dataset& dataset, const ModelOptions& options) {
+  Names pair{options.u.value_or("u"), options.v.value_or("v")};
+  if (options.u && options.v) return pair;
+  const std::string& named = pair[options.u ? 0 : 1];
+  const std::string& other = pair[options.u ? 1 : 0];
+  if (dataset.files_with(named).empty() || dataset.files_with(other).empty()) return pair;
+  for (std::size_t at = 0; at < named.size(); ++at) {
+    const std::size_t letter = std::string_view(options.u ? "uU" : "vV").find(named[at]);
+    if (letter == std::string_view::npos) continue;
+    std::string twin = named;
+    twin[at] = (options.u ? "vV" : "uU")[letter];
+    if (twin == other || dataset.files_with(twin).empty()) continue;
+    variables_named(dataset, twin)[0].refuse(
+        fmt::format("'{}' may go with '{}' or '{}'; give both --u and --v", named, twin, other));
+  }
+  return pair;
+}
+
 Names field_names(const Dataset& dataset, const ModelOptions& options) {
   if (options.ssh) return {*options.ssh, *options.ssh};
-  if (options.u || options.v) return {options.u.value_or("u"), options.v.value_or("v")};
+  if (options.u || options.v) return pair_with_named(dataset, options);
   for (const Names& pair : {Names{"u", "v"},
                             {"uo", "vo"},
                             {"uoce", "voce"},
@@ -179,11 +204,8 @@ CellCoordinates find_coordinates(const Dataset& dataset, const FileVariable& u,
 
 // On a plane, depth has the units of x and y. A section is meant only if its velocity is named.
 void check_is_horizontal(const FileVariable& u, const FileVariable& v) {
-  const auto is_upward = [](const FileVariable& one) {
-    return one.name().starts_with('w') || one.name().starts_with('W');
-  };
   for (const int axis : {-2, -1}) {
-    if (!u.is_vertical(axis) || is_upward(u) || is_upward(v)) continue;
+    if (!u.is_vertical(axis) || is_upward(u.name()) || is_upward(v.name())) continue;
     u.refuse(fmt::format(
         "'{}' is vertical, but is one of the last two axes of {}; order them as (time, depth, y, "
         "x) (ncpdq -a), or if a section is meant, give --x and --y",
@@ -367,18 +389,32 @@ bool has_same_sea(const Variable& ours, const Variable& theirs) {
   return true;
 }
 
+// The later files of the series that the mask came from: that of u, or else those that have the
+// same variables. So a mask of its own is not compared with one beside the velocities.
+std::vector<FileVariable> later_masks(const Dataset& dataset, const FileVariable& mask,
+                                      std::span<const FileVariable> us) {
+  std::vector<FileVariable> later = variables_named(dataset, mask.name());
+  std::erase_if(later, [&](const FileVariable& one) {
+    if (one.file == mask.file) return true;
+    if (mask.file == us[0].file) return one.file->find(us[0].name()) == nullptr;
+    return !std::ranges::equal(one.file->variables(), mask.file->variables(), {},
+                               &VariableInfo::name, &VariableInfo::name);
+  });
+  return later;
+}
+
 // The first file's mask serves for all snapshots, so one of sea ice must not pass for being in
 // daily files. A mask that lacks the time axis of its field says that it is constant.
-void check_mask_is_constant(const FileVariable& mask, const Variable& values,
-                            std::span<const FileVariable> us) {
-  if (mask.file != us[0].file) return;
-  for (const FileVariable& u : us.subspan(1)) {
-    const FileVariable later{u.file, u.file->find(mask.name())};
-    if (later.info == nullptr || later.rank() < 2 || (u.has_time() && !later.has_time())) continue;
+void check_mask_is_constant(const Dataset& dataset, const FileVariable& mask,
+                            const Variable& values, std::span<const FileVariable> us) {
+  for (const FileVariable& later : later_masks(dataset, mask, us)) {
+    if (later.rank() < 2 || (us[0].has_time() && !later.has_time())) continue;
     constexpr int absent = Variable::new_axis;
     const int rank = later.rank();
-    const Variable theirs = later.values().with_axes(
-        {later.has_time() ? 0 : absent, later.has_depth() ? rank - 3 : absent, rank - 2, rank - 1});
+    int time = later.has_time() ? 0 : absent;
+    int depth = later.has_depth() ? rank - 3 : absent;
+    if (rank == 4 && later.file->is_time(later.info->dimensions[1])) std::swap(time, depth);
+    const Variable theirs = later.values().with_axes({time, depth, rank - 2, rank - 1});
     const bool is_alike = later.rows() == mask.rows() && later.columns() == mask.columns() &&
                           theirs.shape()[depth_axis] >= values.shape()[depth_axis];
     if (!is_alike || has_same_sea(values, theirs)) continue;
@@ -475,7 +511,7 @@ ModelGrid apply_rules(const Dataset& dataset, std::span<const FileVariable> us,
     model.mask = find_mask(mask, std::ssize(model.axes.depth.values), u.rows(), v.columns(),
                            options.ssh.has_value());
     check_mask(mask, u, cells.pair, dataset, options);
-    check_mask_is_constant(mask, *model.mask, us);
+    check_mask_is_constant(dataset, mask, *model.mask, us);
     check_not_an_image(mask, *model.mask);
     check_has_sea(mask, *model.mask, model.fields[0]);
     used.push_back(*model.mask);

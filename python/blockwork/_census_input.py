@@ -38,6 +38,7 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
+    named |= _twins(options) & set(dataset.variables)
     dataset = _repeatable(dataset, _census_copy.used_names(dataset, named))
     files, used = Files(), [dataset[name] for name in _census_copy.used_names(dataset, named)]
     files.inspect(used)
@@ -87,6 +88,15 @@ def files_for(dataset: Any, options: Mapping[str, Any], folder_for_copy: Callabl
         if not _read_same_files(dataset, u.name, v.name):  # or else those files lack the values
             description.refuse_padded_snapshots(u.name, v.name)
     return paths
+
+
+def _twins(options: Mapping[str, Any]) -> set[str]:
+    """Of a velocity that is named alone, which `pair_with_named` in libs/grids/model_grid.cpp must see."""
+    if bool(options.get("u")) == bool(options.get("v")):
+        return set()
+    name = options.get("u") or options["v"]
+    letters = {"u": "v", "U": "V"} if options.get("u") else {"v": "u", "V": "U"}
+    return {name[:at] + letters[one] + name[at + 1:] for at, one in enumerate(name) if one in letters} - {"u", "v"}
 
 
 def _repeatable(dataset: Any, names: list[str]) -> Any:

@@ -217,3 +217,71 @@ def test_a_mask_that_changes_from_file_to_file_is_refused(parts):
     ice_free[3, :20] = 0
     with pytest.raises(bw.BadInput, match=f"day{len(parts) - 1}.nc: the mask 'ice_free' has other land"):
         census(write(ice_free), mask="ice_free")
+
+
+@pytest.mark.parametrize("beside", [[], ["v"]])
+def test_so_is_one_in_daily_files_other_than_those_of_u(beside):
+    def write(ocean):
+        for day in range(4):
+            ocean.drop_vars(["ice_free", *beside]).isel(time=[day]).to_netcdf(f"a{day}.nc")
+            ocean[["ice_free", *beside]].isel(time=[day]).to_netcdf(f"b{day}.nc")
+        return "[ab]?.nc"
+
+    ocean = OCEAN.assign(ice_free=xr.ones_like(OCEAN.u).drop_attrs(deep=False))
+    assert len(census(write(ocean), mask="ice_free")) > 0
+    ocean.ice_free[3, :20] = 0
+    with pytest.raises(bw.BadInput, match="b3.nc: the mask 'ice_free' has other land"):
+        census(write(ocean), mask="ice_free")
+
+
+def test_the_levels_of_a_mask_are_not_taken_for_its_days():
+    sea = np.ones((2, *U.shape))
+    sea[1, :, :20] = 0
+    ocean = OCEAN.assign(sea=(("depth", *OCEAN.u.dims), sea))
+    for day in range(4):
+        ocean.isel(time=[day]).to_netcdf(f"day{day}.nc")
+    assert census("day*.nc", ssh="u", mask="sea").id.tolist() == census("day*.nc", ssh="u").id.tolist() != []
+
+
+def test_a_horizontal_axis_may_say_which_way_is_up():
+    for ocean, y in (OCEAN, "lat"), (PLANE, "y"):
+        marked = ocean.assign_coords({y: ocean[y].assign_attrs(positive="up")})
+        assert census(marked).id.tolist() == census(ocean).id.tolist() != []
+
+
+def test_a_vertical_velocity_may_be_named_for_z():
+    section = PLANE.isel(z=0, drop=True)
+    assert census(section.rename(y="z", u="ux", v="uz"), u="ux", v="uz").id.tolist() == census(section).id.tolist()
+
+
+def test_a_velocity_that_is_named_alone_does_not_get_the_partner_of_another():
+    both = OCEAN.assign(ugos=OCEAN.v, vgos=-OCEAN.u)
+    both.to_netcdf("both.nc")
+    for source in both, "both.nc":
+        for one in {"u": "ugos"}, {"v": "vgos"}:
+            with pytest.raises(bw.BadInput, match="give both --u and --v"):
+                census(source, **one)
+    expected = census(OCEAN).id.tolist()
+    assert census(both, u="u").id.tolist() == census(OCEAN.rename(u="east"), u="east").id.tolist() == expected != []
+
+
+def jets():
+    """Two of them, in a sea that is far calmer."""
+    row = xr.DataArray(np.arange(41) + np.sin(np.arange(61) / 5)[:, None], dims=("lon", "lat"))
+    return OCEAN.assign(u=OCEAN.u / 4 + 2 * np.exp(-((row - 10) / 3) ** 2) - 2 * np.exp(-((row - 30) / 3) ** 2))
+
+
+def test_jets_that_were_clipped_are_not_taken_for_land():
+    clipped = jets().clip(-1, 1)
+    clipped.to_netcdf("clipped.nc")
+    assert census(clipped).id.tolist() == census("clipped.nc").id.tolist() != []
+
+
+def test_but_land_is_if_it_was_clipped_or_blurred():
+    def with_land(ocean, value):
+        return ocean.where((OCEAN.lon > 1) | (abs(OCEAN.lat - 32) > 0.35), value)
+
+    for ocean in (with_land(OCEAN, -32.767).clip(-1, 1), with_land(jets().clip(-1, 1), 0.3),
+                  with_land(OCEAN, -3.2767).rolling(lat=3, lon=3, center=True, min_periods=1).mean().round(4)):
+        with pytest.raises(bw.BadInput, match="a patch with a sharp edge"):
+            census(ocean)
