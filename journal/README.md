@@ -186,6 +186,7 @@ These pages record what reviewers found. They are not decisions.
 | [third-search-of-security](reviews/third-search-of-security.md) | A short third search of security: new notes in the ledger were not encrypted. |
 | [changed-tests](reviews/changed-tests.md) | Every change to a fault test, checked by someone else. Several tests had to be made strict again. |
 | [last-changed-tests](reviews/last-changed-tests.md) | The last changes to tests, read by someone else. Those of a slow `finish` reach less, and an edited output can still be lost. |
+| [last-leads](reviews/last-leads.md) | What became of the last suspected wrong answers. Three were no bugs. |
 | [tests-on-two-cores](reviews/tests-on-two-cores.md) | A search for tests that pass by luck. Three of the four that failed had found a bug. |
 | [promises-at-c3405da](reviews/promises-at-c3405da.md) | A verdict on each numbered promise, before the last fixes. Random faults gave no wrong answer, but known bugs break over half of the promises. |
 | [promises-after-the-first-fixes](reviews/promises-after-the-first-fixes.md) | The same, with faults of disks, ledgers and input. |

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 702 bugs, 665 are fixed and 37 are open.
+Of 708 bugs, 670 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -212,6 +212,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
 | [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
+| [A NetCDF-4 variable that stops short was misread through xarray](short-variable-is-misread-through-xarray.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
 | [The metadata of a remote store that only a callback opened could change unseen](the-metadata-of-a-callbacks-remote-store-is-not-compared.md) | wrong answer | 3 | fixed |
@@ -297,6 +298,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | open |
 | [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | open |
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | open |
+| [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | open |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
 | [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
@@ -327,6 +329,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [A resume missed that a path led to another file than before](a-path-leads-to-another-file-and-resume-misses-it.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
 | [A setting was missed because a part of its name seemed to describe the machine](a-setting-is-missed-for-a-part-of-its-name.md) | wrong answer | 2 | fixed |
+| [A machine that stalled through a `--from-start` joined it with old values](a-stalled-machine-joins-a-from-start-with-its-caches.md) | wrong answer | 2 | fixed |
 | [A callback's temporary file hid a change to the numbered input beside it](a-temporary-file-hides-a-change-to-numbered-input.md) | wrong answer | 2 | fixed |
 | [A script that called a wrapper of a compiled function could not run](a-wrapper-of-compiled-code-fails-the-search-for-settings.md) | crash | 2 | fixed |
 | [An array on disk whose cells callbacks only write was refused as being read too](an-array-that-is-only-written-is-refused.md) | broken promise | 2 | fixed |
@@ -355,6 +358,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
 | [Under Slurm, a finished job's old result was given although its file was gone, or one node had refused it](slurm-gives-a-result-that-one-node-has-refused.md) | wrong answer | 2 | fixed |
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
+| [`BLOCKWORK_UNCHANGED=0` said that nothing had changed](unchanged-0-counted-as-set.md) | wrong answer | 2 | fixed |
 | [`--unchanged` also covered a second change to a program, a package or another machine's file](unchanged-covers-a-second-change-to-a-program-or-a-package.md) | wrong answer | 2 | fixed |
 | [`--unchanged` also covers a second change to the same file](unchanged-covers-a-second-change.md) | wrong answer | 2 | fixed |
 | [An unchanged script with xarray's `weighted` or `dot` could not be resumed](unchanged-weighted-mean-cannot-be-resumed.md) | broken promise | 2 | fixed |
@@ -498,6 +502,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
 | [A new store waited for ever for an earlier version's ledger in etcd or a bucket](earlier-ledger-in-etcd-or-a-bucket-is-waited-for.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
+| [Stores from before a `--from-start` ignored the next one in silence](from-start-is-ignored-in-silence-by-old-stores.md) | broken promise | 3 | fixed |
 | [`--from-start` was refused at a job that reads an earlier one's output](from-start-is-refused-by-a-script-that-reads-its-own-output.md) | broken promise | 3 | fixed |
 | [Python ignored Ctrl-C for up to 45 s while an object store did not answer](interrupt-is-ignored-while-an-object-store-is-silent.md) | broken promise | 3 | fixed |
 | [The directory of a script with a census in memory could not be moved](moved-directory-with-a-census-is-refused.md) | broken promise | 3 | fixed |
@@ -734,6 +739,7 @@ Of 702 bugs, 665 are fixed and 37 are open.
 | [A reversed tile is still misplaced if its dates lie between seconds, and fall or precede the file's epoch](dates-between-seconds-are-still-compared-as-text.md) | wrong answer | 3 | fixed |
 | [`map_overlap` takes the rounding of a float32 kernel, on doubles with an offset, for too little depth](depth-check-refuses-a-float32-kernel-on-doubles.md) | broken promise | 3 | fixed |
 | [Every block seeded the generators of all, if it took its own by position or from a DataArray](every-block-seeds-the-generators-of-all.md) | broken promise | 3 | fixed |
+| [A lone extreme of float16 could not be written to NetCDF](float16-extreme-cannot-be-written-to-netcdf.md) | crash | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |

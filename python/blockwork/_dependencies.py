@@ -193,7 +193,7 @@ def describe_new_folder(value: Any) -> list | None:
 def _is_like_folder(then: list, now: Any, written_in: set[str]) -> bool:
     """What callbacks have left in the earlier one is not in a new one. With --unchanged, the new one's note takes the
     place of the old, which the next resume would otherwise refuse again."""
-    return now == then or (type(now) is list and now[1] == then[1] and "BLOCKWORK_UNCHANGED" not in os.environ
+    return now == then or (type(now) is list and now[1] == then[1] and not _task_files.is_said_to_be_unchanged()
                            and written_in.isdisjoint([then[0], os.path.realpath(then[0])]))
 
 

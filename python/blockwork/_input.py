@@ -161,6 +161,7 @@ class Input:
         """In the order of the source's own axes. The result may be a view that must not be changed."""
         if (view := self._files.view_of(source)) and all(map(operator.lt, lower, upper)):
             return view.read(lower, upper)
+        self._files.refuse_if_misread(source)
         # An xarray variable is quicker to index without its coordinates.
         return _fields.unmasked(repeatable(getattr(source, "variable", source)[tuple(map(slice, lower, upper))]))
 

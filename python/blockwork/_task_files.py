@@ -38,6 +38,11 @@ _of_worker: "TaskFiles | None" = None
 _unsaved: set[tuple[str, str]] = set()  # what this worker has noted since it last saved a state
 
 
+def is_said_to_be_unchanged() -> bool:
+    """As in the launcher: see launcher/dependencies.hpp."""
+    return os.environ.get("BLOCKWORK_UNCHANGED") == "1"
+
+
 def may_open_files(value: Any) -> bool:
     """Whether it is lazy, and its cells come from other than arrays that the script has opened."""
     is_collection = str(type(value).__module__).startswith(("xarray.", "dask.array.", "dask.delayed"))
@@ -194,7 +199,7 @@ def inherit(saved: str) -> None:
     """And this with those of a state that it has restored."""
     if _of_worker:
         for path, stamp in json.loads(saved):
-            if not (stamp.startswith(_REMOTE) and "BLOCKWORK_UNCHANGED" in os.environ):
+            if not (stamp.startswith(_REMOTE) and is_said_to_be_unchanged()):
                 _of_worker._keep(path, stamp)
 
 

@@ -117,6 +117,7 @@ class Files:
     def __init__(self) -> None:
         self._files: dict[str, Any] = {}
         self._checked: dict[int, Any] = {}  # xarray's arrays in files, by their ids
+        self._misread: dict[int, str] = {}  # why, for those of them that their own library cannot read rightly
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
         self._watch, self._script = Watch(lists_remote=True), os.getpid()
@@ -134,7 +135,7 @@ class Files:
     def inspect(self, sources: Sequence[Any], afresh: bool = False) -> None:
         """Reads the headers. Raises BadInput if a file is no longer the one that xarray opened."""
         if afresh:
-            self._files, self._checked = {}, {}
+            self._files, self._checked, self._misread = {}, {}, {}
         paths = sorted({path for source in sources for path, _ in self._arrays_under(source)}
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):
@@ -151,11 +152,27 @@ class Files:
                 self._checked[id(stack[-1])] = leaves[id(stack[-1])] = stack[-1]
         for leaf in leaves.values():  # each time, since a store can be rewritten in place with no change to its headers
             self._refuse_other_axes(leaf, file_of)
+            self._note_if_misread(leaf)
         for source in filter(_variables_of, sources):
             for array in source.data_vars.values() if hasattr(type(source), "data_vars") else [source]:
                 if getattr(array, "coords", None) and (path := self._path_with_other_coordinates(array, file_of)):
                     raise BadInput(f"{path} was replaced after xarray had opened it, as its coordinates show: open it "
                                    "again. (If you have only changed those in the script, call .drop_encoding())")
+
+    def _note_if_misread(self, leaf: Any) -> None:
+        """See check_extent in netcdf4.cpp. The library shifts such a variable's cells, and leaves others unset."""
+        if type(leaf).__name__ == "NetCDF4ArrayWrapper":
+            try:
+                self._stored(*_array_in_file(leaf))
+            except (BadInput, *NOT_RECOGNISED) as error:
+                if "stops short of the end" in str(error):
+                    self._misread[id(leaf)] = str(error)
+
+    def refuse_if_misread(self, source: Any) -> None:
+        """Before xarray reads it. That is no sooner, since a job may use only the other variables of a dataset."""
+        for stack in itertools.chain(*map(stacks_under, _data_of(source))) if self._misread else ():
+            if reason := self._misread.get(id(stack[-1])):
+                raise BadInput(f"{reason}, or open it with engine='h5netcdf', since the NetCDF library misreads it")
 
     def _path_with_other_coordinates(self, array: Any, file_of: Callable[[str, str | None], Any]) -> str | None:
         leaves = [stack[-1] for stack in stacks_under(array.variable._data)]

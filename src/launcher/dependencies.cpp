@@ -247,12 +247,17 @@ void begin_dependencies(const PreparedJob& job) {
 
 }  // namespace
 
+bool is_said_to_be_unchanged() {
+  const char* value = std::getenv(unchanged_variable);
+  return value != nullptr && std::string_view(value) == "1";
+}
+
 void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
   DependencyFile file(launch.dependencies);
   std::vector<Dependency> present = dependencies_at_start(plan);
   const std::optional<std::vector<Dependency>> noted = file.try_to_read();
   const std::vector<Dependency> earlier = noted.value_or(std::vector<Dependency>());
-  const bool is_vouched_for = std::getenv(unchanged_variable) != nullptr;
+  const bool is_vouched_for = is_said_to_be_unchanged();
   if (!noted && !is_vouched_for && launch.find_work() != EarlierWork::none) {
     refuse(
         launch,
@@ -373,7 +378,7 @@ void check_shared_dependencies(const detail::Plan& plan, const EarlierLaunch& la
   if (launch.is_wiped) own.push_back({R"(["wiped store", ""])", "null"});
   const std::string changed = find_change_in_notes(plan, *notes, own);
   if (changed.empty()) return;
-  if (std::getenv(unchanged_variable) != nullptr) {
+  if (is_said_to_be_unchanged()) {
     const std::vector<Dependency> true_ones = still_true(plan, *notes, own);
     const std::set<Dependency> kept(true_ones.begin(), true_ones.end());
     std::erase_if(*notes, [&](const Dependency& one) { return kept.contains(one); });

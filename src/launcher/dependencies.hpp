@@ -11,9 +11,10 @@ namespace bw {
 inline constexpr std::string_view words_for_a_change =
     " has changed since the job began, and a resume would mix old and new";
 
-// If it is set, the user says that the job is as it was. It passes through a batch system.
+// If it is 1, the user says that the job is as it was. It passes through a batch system.
 // `resume --unchanged` sets it, and says why it is off by default.
 inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
+bool is_said_to_be_unchanged();
 
 // What one machine tells the others. With no `what`, it has found no change.
 struct Change {

@@ -131,7 +131,7 @@ Hash first_with_same_cells(Registers& registers, const Keys& keys, int jobs_befo
     if (then.bytes != now.bytes)
       differences.insert(describe_rewriting(path, then.parts.value(), now.parts.value()));
   }
-  if (differences.empty() || std::getenv(unchanged_variable) != nullptr) return first;
+  if (differences.empty() || is_said_to_be_unchanged()) return first;
   throw BadInput(
       fmt::format("{}. If that does not bear on the answer, and the old one was not changed while "
                   "a job read it, resume with --unchanged",
@@ -156,8 +156,7 @@ Hash first_before_restoring(Registers& registers, const LooseJob& job, const Fin
     restored = job.paths[i];
   }
   if (restored.empty() || first == own.present) return own.present;
-  if (std::getenv(unchanged_variable) != nullptr)
-    return agree(registers, name_of("first", own.present), first);
+  if (is_said_to_be_unchanged()) return agree(registers, name_of("first", own.present), first);
   throw BadInput(restored +
                  " has its old size and time, but has been copied or touched. If it has had the "
                  "same contents ever since a finished job read it, resume with --unchanged");
@@ -206,7 +205,7 @@ bool may_go_on(const SequenceDir& dir, int job, const Fingerprints& own) {
                          *own.input) == own.input;
   if (has_first_input || own.first == own.present) return true;
   const std::string vouched = name_of("vouched", hash_of(to_bytes(job, own.present)));
-  if (std::getenv(unchanged_variable) != nullptr) return agree(*registers, vouched, true);
+  if (is_said_to_be_unchanged()) return agree(*registers, vouched, true);
   return !registers->read(vouched).value_or(Bytes()).empty();
 }
 

@@ -169,7 +169,7 @@ std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
                 " has its old size and time, but has been copied or touched. If it has had the "
                 "same contents ever since the job began";
   }
-  if (!question.empty() && std::getenv(unchanged_variable) == nullptr) return question;
+  if (!question.empty() && !is_said_to_be_unchanged()) return question;
   for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].first = earlier[i].first;
   return "";
 }

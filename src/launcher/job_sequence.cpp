@@ -156,6 +156,9 @@ void JobSequence::choose_start() {
     } else {
       dir_ = SequenceDir(dir_.path(), last_begun + 1);
     }
+  } else if (first_.from_start && !first_.node->is_slurms && !starts.empty()) {
+    say("--from-start is ignored here: the program has been started again since this machine's "
+        "store was written, so it joins that start");
   }
   first_.start = dir_.start();
   const bool is_void = starts.contains(store.path()) && starts[store.path()] < dir_.start();

@@ -113,8 +113,6 @@ bool is_about_later_change(const ChangeReport& report) {
   return sequence != nullptr && sequence->is_of_this_launch(report.finished_job);
 }
 
-bool is_said_to_be_unchanged() { return std::getenv(unchanged_variable) != nullptr; }
-
 }  // namespace
 
 void report_change(const PreparedJob& job, const Change& change) {

@@ -229,6 +229,7 @@ bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
 bool ask_to_start_over(Record& record) {
   if (!record.outcome && (!record.commit || record.start_over)) return false;
   clear_outcome(record, /*drops_commit=*/true);
+  ++record.fresh_starts;
   return true;
 }
 

@@ -22,6 +22,13 @@ void LedgerView::learn(Record record) {
          "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
          "trusted"});
   }
+  // Its workers may have cached the very files or settings for whose sake the work was dropped.
+  if (record_.view && record.fresh_starts != record_.fresh_starts) {
+    return context_.host.refuse(
+        {OutcomeKind::failed,
+         "--from-start on another machine has dropped what this one was doing; to join the new "
+         "start, run `blockwork resume --from-start` here too"});
+  }
   if (!record_.view) context_.host.store().dedicate(record.run);
   if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance)
     status_ = {};

@@ -540,6 +540,90 @@ def test_from_start_is_ignored_while_another_machine_is_between_jobs(jobs):
     assert [leader.wait(), late.wait()] == [0, 0] and leader.stdout + late.stdout == "the end\n"
 
 
+def test_stores_from_before_a_start_from_the_start_say_that_they_ignore_the_option(jobs):
+    def from_start():
+        nodes = [jobs.spawn([BLOCKWORK, "resume", "--from-start", name], jobs.folder / name) for name in "ab"]
+        assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+        return nodes
+
+    write(jobs, 'held("never")')
+    assert [node.wait() for node in start_nodes(jobs)] == [0, 0]
+    for name in "ab":
+        subprocess.run(["cp", "-a", name, f"{name}-backup"], cwd=jobs.folder, check=True)
+    from_start()
+    for name in "ab":
+        shutil.rmtree(jobs.folder / name)
+        (jobs.folder / f"{name}-backup").rename(jobs.folder / name)
+    assert all("--from-start is ignored" in node.stderr for node in from_start())
+
+
+CACHED_GAIN = """
+import functools
+
+@functools.cache
+def gain():
+    return int(open("gain").read())
+
+def use_gain(state):
+    time.sleep(0.02)
+    pathlib.Path(f"used-{gain()}").touch()
+    return os.path.exists("hold")
+
+gain()
+if os.environ.get("IS_LATE"):
+    pathlib.Path("late-reached").touch()
+    while os.path.exists("late"):
+        time.sleep(0.02)
+job = bw.Job(blocks=8)
+job.load(lambda: 0, rereadable=True)
+with job.repeat_while(lambda now: now.get(is_held)):
+    is_held = job.merge(use_gain, max)
+gains = job.merge(lambda state: {gain()}, set.union)
+print(job.run().get(gains))
+"""
+
+
+def check_that_the_old_gain_is_not_used(jobs, first, other, wake):
+    first.kill()
+    (jobs.folder / "gain").write_text("22")
+    first = jobs.spawn([BLOCKWORK, "resume", "--from-start", first.dir], first.dir)
+    wait_until((jobs.folder / "used-22").exists, lambda: first.stderr)
+    (jobs.folder / "used-1").unlink(missing_ok=True)
+    wake()
+    wait_until(lambda: other.process.poll() is not None or (
+        (jobs.folder / "used-1").exists() and all(machine["alive"] for machine in first.status()["machines"])),
+        lambda: other.stderr)
+    (jobs.folder / "hold").unlink()
+    assert first.wait() == 0, first.stderr
+    assert (other.wait(), first.stdout + other.stdout) == (1, "{22}\n"), other.stderr
+    assert "--from-start on another machine has dropped" in other.stderr
+
+
+@pytest.mark.parametrize("shared", ["--ledger ledger", "--ledger ledger --jobs-dir jobs"], ids=["one", "several"])
+def test_a_machine_that_stalls_through_a_start_from_the_start_does_not_join_it(jobs, shared):
+    write(jobs, CACHED_GAIN)
+    (jobs.folder / "gain").write_text("1")
+    first, other = start_nodes(jobs, shared)
+    for node in first, other:
+        node.wait_for_commit(3)
+    first.wait_for(lambda status: sum(machine["alive"] for machine in status["machines"]) == 2)
+    os.killpg(other.process.pid, signal.SIGSTOP)
+    check_that_the_old_gain_is_not_used(jobs, first, other, lambda: os.killpg(other.process.pid, signal.SIGCONT))
+
+
+@pytest.mark.long
+@pytest.mark.known_issue("a-script-that-predates-a-from-start-joins-with-its-caches")
+def test_nor_does_one_whose_script_had_not_come_to_the_job(jobs):
+    write(jobs, CACHED_GAIN)
+    (jobs.folder / "gain").write_text("1")
+    (jobs.folder / "late").touch()
+    is_b_late = ["sh", "-c", 'case "$*" in *"--name b"*) export IS_LATE=1;; esac; exec "$@"', "sh"]
+    first, other = start_nodes(jobs, "--ledger ledger", is_b_late)
+    wait_until_reached(jobs, other, "late")
+    wait_until((jobs.folder / "used-1").exists, lambda: first.stderr)
+    check_that_the_old_gain_is_not_used(jobs, first, other, (jobs.folder / "late").unlink)
+
+
 def test_a_directory_with_a_census_in_memory_can_be_moved(jobs):
     write(jobs, SCRIPTS["census-in-memory"])
     stop(jobs, start(jobs, "--dir job"))

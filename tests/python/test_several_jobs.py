@@ -569,6 +569,22 @@ def test_a_finished_jobs_result_is_not_taken_if_a_file_that_it_read_has_changed(
     assert [node.wait() for node in start_nodes(jobs, "ab")] == [0, 0]
 
 
+@pytest.mark.parametrize("value", ["0", ""])
+def test_only_a_1_in_the_variable_says_that_nothing_has_changed(jobs, monkeypatch, value):
+    (jobs.folder / "analysis.py").write_text("""if True:
+        import blockwork as bw
+        job = bw.Job(blocks=4)
+        job.load(lambda: int(open("gain").read()))
+        job.run()
+        """)
+    (jobs.folder / "gain").write_text("1")
+    assert [node.wait() for node in start_nodes(jobs, "a")] == [0]
+    (jobs.folder / "gain").write_text("22")
+    monkeypatch.setenv("BLOCKWORK_UNCHANGED", value)
+    node, = start_nodes(jobs, "a")
+    assert node.wait() == 2 and "gain has changed" in node.stderr
+
+
 ONE_PATH = """
 import os, numpy as np, xarray as xr, blockwork as bw
 for k, path in (1., "scratch.nc"), (2., "here/scratch.nc"):

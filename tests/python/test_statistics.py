@@ -382,3 +382,9 @@ def test_text_from_zarr_can_be_the_coordinate_of_another_output(tmp_path, option
 def test_a_lazy_result_has_the_coordinates_that_went_in(tmp_path, options, name, attrs, ending):
     sst = xr.DataArray(np.ones((3, 2)), {name: ("time", np.arange(3), attrs)}, ("time", "x"))
     xr.testing.assert_equal(bw.reduce(sst, "sum", "x", output=tmp_path / f"sums{ending}", **options()), sst.sum("x"))
+
+
+def test_a_lone_extreme_of_float16_can_be_written_to_netcdf(tmp_path):
+    field = xr.DataArray(np.array([0.5, 2.5], "f2"), dims="x")
+    assert bw.reduce(field, "max", output=tmp_path / "max.nc", processes=1, dir=tmp_path / "job") == 2.5
+    assert xr.load_dataarray(tmp_path / "max.nc") == 2.5

@@ -232,3 +232,20 @@ def test_so_does_one_under_the_census(tmp_path, monkeypatch):
     flow = xr.Dataset({"u": (("y", "x"), np.sin(x) * np.cos(y)), "v": (("y", "x"), -np.cos(x) * np.sin(y))}, axes)
     expected = bw.census(2 * flow, processes=2)
     assert len(expected) > 0 and bw.census(in_tasks(doubled, flow.chunk(x=20)), processes=2).equals(expected)
+
+
+def test_a_variable_that_the_netcdf_library_misreads_is_refused(tmp_path):
+    with netCDF4.Dataset(tmp_path / "short.nc", "w") as file:
+        for name in "time", "x":
+            file.createDimension(name, None)
+        for name, records in ("whole", 4), ("short", 1):
+            file.createVariable(name, "f4", ("time", "x"), fill_value=9)[:records, :3] = np.ones((records, 3))
+        file.createVariable("unwritten", "f4", ("time", "x"), fill_value=9)
+
+    def count(name, engine):
+        with xr.open_dataset(tmp_path / "short.nc", engine=engine) as dataset:
+            return bw.reduce(dataset[name], "count", processes=1, dir=tmp_path / f"{name}-{engine}")
+
+    with pytest.raises(bw.BadInput, match="stops short.*h5netcdf"):
+        count("short", "netcdf4")
+    assert [count("short", "h5netcdf"), count("whole", "netcdf4"), count("unwritten", "netcdf4")] == [3, 12, 0]

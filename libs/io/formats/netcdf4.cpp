@@ -163,7 +163,10 @@ void check_extent(Storage& storage, const VariableInfo& variable, const FileInde
   for (int axis = 1; axis < storage.shape.size(); ++axis) {
     if (storage.extent[axis] != storage.shape[axis] ||
         std::ranges::count(index.unlimited_dimensions, variable.dimensions[axis]) > 0) {
-      storage.unreadable = "stops short of the end of its unlimited axes; write all of it";
+      // Python tells these apart, since the library does fill a variable that has no cells.
+      storage.unreadable = std::ranges::count(storage.extent, 0) > 0
+                               ? "stops short of its first cell; write all of it"
+                               : "stops short of the end of its unlimited axes; write all of it";
     }
   }
 }

@@ -78,6 +78,7 @@ BROKEN_BY = {
     "a-copy-that-is-staged-late-is-taken-for-a-change": [61, 71],
     "a-task-that-changes-a-large-or-hidden-array-is-applied-again": [6, 86],
     "a-paused-standby-loses-the-role-to-the-next-in-line": [45],
+    "a-script-that-predates-a-from-start-joins-with-its-caches": [6],
     "a-restored-jobs-dir-needs-from-start-twice": [62],
     "slow-code-between-jobs-leaves-the-next-to-one-machine": [55],
     "a-script-that-skips-its-latest-job-is-refused": [55, 61],

@@ -1,0 +1,18 @@
+# A script that began before a `--from-start` joins it with what it had cached
+
+Group: identity. Kind: wrong answer. Rank: 3. State: open.
+
+**Found by.** A developer, following a reviewer's lead.
+
+**How it showed.** A script read a file through `functools.cache`, and was held up before its job. The file was changed, and another machine was given `--from-start`. The script went on and joined, and the answer mixed old and new.
+
+**Cause.** Machines do not compare what a cache holds, and nothing tells a launcher that its script is older than the start.
+
+**Attempts.** [A machine whose node had seen the earlier start now leaves](a-stalled-machine-joins-a-from-start-with-its-caches.md). That misses one that had seen no record yet, and a `--from-start` that found no commit to drop, which changes no record.
+Left to try: have `blockwork node` read the count of starts before it runs the script, and count a start that drops nothing too.
+
+**To avoid it.** End the job's processes on every machine before a `--from-start`.
+
+**Test.** `test_resuming_scripts.py::test_nor_does_one_whose_script_had_not_come_to_the_job`, which is expected to fail.
+
+**Cost.** None.
