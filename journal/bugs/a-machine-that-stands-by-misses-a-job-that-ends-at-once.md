@@ -13,3 +13,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 **Test.** `test_disks.py::test_it_ends_well_though_the_job_ends_as_soon_as_it_stands_by`
 
 **Cost.** One more read of the ledger by such a machine.
+
+**Review.** A machine that gets no answer from the ledger until the job has ended still exits with 2, since it cannot tell that run from an earlier one.
+The test failed once on busy cores, and fails so if etcd answers late. It now starts the full machine once etcd answers, and still fails without the fix.

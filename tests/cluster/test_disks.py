@@ -179,11 +179,14 @@ def test_a_machine_whose_disk_is_full_as_it_starts_ends_well(cluster, drill, mis
 
 
 def test_it_ends_well_though_the_job_ends_as_soon_as_it_stands_by(cluster, drill):
-    _, _, full = cluster.build(drill)
+    *others, full = cluster.build(drill)
     full.dir.mkdir()
     (full.dir / "logs").symlink_to(full.home / "logs")
     full.host.use_up_inodes()
-    cluster.start()
+    for machine in others:
+        machine.start()
+    cluster.wait_for(lambda status: True)  # etcd answers: a machine that has never read it cannot know the run
+    full.start()
     wait_until(lambda: "when that disk has room" in full.node.stderr, "it to stand by")
     full.signal(signal.SIGSTOP)
     cluster.finish(without=[full])
