@@ -13,3 +13,6 @@ Group: commits. Kind: hang. Rank: 3. State: fixed.
 **Test.** `PackSet.FindsAPackThatAnErrorHadHiddenAtItsStart`
 
 **Cost.** None while the disk works.
+
+**Review.** The test fails if the second listing is taken out. Two real nodes were killed after a commit, and restarted with listings that failed for ten seconds.
+Before the fix, the job was still paused 30 s after the errors had ended. After it, the job had ended with the right answer within 8 s.

@@ -13,3 +13,5 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_publishing.py::test_a_failed_read_while_a_store_is_sealed_does_not_spoil_it`
 
 **Cost.** None.
+
+**Review.** Its tests passed five times on two busy cores. By reading, a failed read of a published root makes the store count as not intact, which is the safe side. No other trigger was tried.

@@ -1,6 +1,6 @@
-# A failed write while NetCDF closes a file crashes the writer
+# A failed write while NetCDF closed a file crashed the writer
 
-Group: output. Kind: crash. Rank: 3. State: open.
+Group: output. Kind: crash. Rank: 3. State: fixed.
 
 **Found by.** A reviewer, in [the seventh check of the promises](../reviews/promises-seventh-check.md), by making a launcher's calls to the file system fail, one at a time.
 
@@ -9,8 +9,9 @@ Group: output. Kind: crash. Rank: 3. State: open.
 **Cause.** If `H5Fclose` fails within `nc_close`, the NetCDF library lists the objects that are still open, and crashes on the file that is half closed. It takes a write that fails within that very call.
 [A full disk](full-disk-crashes-the-netcdf-writer.md) is noticed sooner.
 
-**Attempts.** None was built. A fix would lay the file out in memory or in a child process.
+**Fix.** The writer holds a reference of its own to the HDF5 file, so the last close is ours, and its failure is an ordinary error (`close_netcdf`).
+Each write of a `synth` and of a census was then made to fail in turn. Every such run ended with status 1 and no output, and a run without a fault wrote the same values as before.
 
-**To avoid it.** Resume the job, or write Zarr.
+**Test.** `test_publishing.py::test_nor_does_one_failed_write`
 
-**Test.** `test_publishing.py::test_nor_does_one_failed_write`, which is expected to fail.
+**Cost.** None.

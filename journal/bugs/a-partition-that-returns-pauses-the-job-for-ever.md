@@ -16,3 +16,6 @@ Giving a new try only once the coordinator had been admitted again was built fir
 **Test.** `Progress.TheSideWithTheReplicasEndsThePauseAgainWhenAPartitionReturns`.
 
 **Cost.** If neither side has every replica, and the record lists a damaged one, the role now changes sides at those growing intervals, where it used to come to rest.
+
+**Review.** On five separate machines, a partition came three times, once both ways and once one way. Both jobs gave the right answer; in the second, the last pause lasted a minute.
+On seven, with no side that had every replica, the role was claimed once in 70 s, and the job ended well after the partition.

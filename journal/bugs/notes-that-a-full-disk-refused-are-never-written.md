@@ -15,3 +15,7 @@ So no state is committed without its notes, and the job goes on as on any full d
 **Test.** `test_resuming.py::test_a_file_counts_though_the_disk_was_full_when_it_was_read` and `test_nothing_is_committed_while_the_notes_cannot_be_written`
 
 **Cost.** One more field in a message from a worker to its own node. A disk with room for states but none for notes counts as full.
+
+**Review.** With notes refused for good, jobs on one to three machines ended with the right answer, also with a table to write. Stopped ones resumed from before the first read, and gave the new answer.
+On a disk that was really full and then freed, jobs ended, and a resume after an edit was refused. [A job that ends without its notes](a-job-that-ends-without-its-notes-gives-its-old-result.md) is still open.
+By reading, a shard that has not changed stays held although its notes are lacking. Two jobs with such a shard committed nothing after the first read.

@@ -13,3 +13,5 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_resuming.py::test_notes_that_cannot_be_read_do_not_pass_for_none`
 
 **Cost.** If the notes are unreadable for good, the resume needs `--unchanged`.
+
+**Review.** Its test passed five times on two busy cores. A reviewer read the change, and tried no other trigger.

@@ -95,7 +95,6 @@ def test_a_full_disk_does_not_crash_the_writer_of_netcdf(tmp_path, poor_disk, co
     assert done.returncode == 1 and "cannot write" in done.stderr.splitlines()[-1]
 
 
-@pytest.mark.known_issue("a-failed-write-while-netcdf-closes-crashes-the-writer")
 def test_nor_does_one_failed_write(tmp_path, poor_disk):
     for nth in range(1, 100):
         poor_disk.setenv("DRAFT_FAILED_WRITE", str(nth))

@@ -1308,6 +1308,14 @@ def test_nothing_is_committed_while_the_notes_cannot_be_written(tmp_path):
     assert done.stdout.split() == ["1.0", "0"], done.stderr
 
 
+@pytest.mark.known_issue("a-job-that-ends-without-its-notes-gives-its-old-result")
+def test_nor_is_a_result_given_again_if_its_notes_were_never_written(tmp_path):
+    read_without_room(tmp_path).check_returncode()
+    (tmp_path / "gain.txt").write_text("10")
+    done = blockwork("resume", tmp_path / "job")
+    assert done.returncode == 2, done.stdout + done.stderr
+
+
 def test_notes_that_cannot_be_read_do_not_pass_for_none(tmp_path):
     job = Stopped(tmp_path, "value = lambda: float(np.loadtxt('gain.txt'))", {"gain.txt": "1"}, is_old=True)
     job.write({"gain.txt": "2"})

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/netcdf_closing.hpp>
 #include <blockwork/errors.hpp>
 #include <cstdlib>
 #include <utility>
@@ -12,15 +13,16 @@ NetcdfFile::NetcdfFile(std::string path) : path_(std::move(path)) {
   // Or the library reads settings from the working directory, where they may be a pipe.
   setenv("NCRCENV_IGNORE", "1", /*replace=*/0);
   check(nc_create(path_.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
+  held_ = bw::io::hold_newest_hdf5_file();
   int previous = 0;
   check(nc_set_fill(id_, NC_NOFILL, &previous));
 }
 
 NetcdfFile::~NetcdfFile() {
-  if (id_ >= 0) nc_close(id_);
+  if (id_ >= 0) bw::io::close_netcdf(id_, held_);
 }
 
-void NetcdfFile::close() { check(nc_close(std::exchange(id_, -1))); }
+void NetcdfFile::close() { check(bw::io::close_netcdf(std::exchange(id_, -1), held_)); }
 
 void NetcdfFile::check(int status) const {
   if (status == NC_NOERR) return;

@@ -2,6 +2,7 @@
 
 #include <netcdf.h>
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ class NetcdfFile {
  private:
   std::string path_;
   int id_ = -1;
+  std::int64_t held_ = -1;
 };
 
 }  // namespace census

@@ -7,6 +7,8 @@
 #include <netcdf.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <blockwork/detail/netcdf_closing.hpp>
 #include <map>
 #include <mutex>
 
@@ -62,10 +64,11 @@ class Layout {
   Layout(const Destination& destination, const std::string& path) : destination_(destination) {
     avoid_endless_netcdf_settings();
     check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_));
+    held_ = hold_newest_hdf5_file();
   }
   Layout(const Layout&) = delete;
   ~Layout() {
-    if (file_ >= 0) nc_close(file_);
+    if (file_ >= 0) close_netcdf(file_, held_);
   }
 
   // Returns the names that the library has given the arrays, which are in Unicode's composed form.
@@ -83,7 +86,7 @@ class Layout {
       names.emplace_back(name.data());
       if (dataset.arrays[i].chunk.empty()) put_values(variables[i], dataset.arrays[i]);
     }
-    check(nc_close(std::exchange(file_, -1)));
+    check(close_netcdf(std::exchange(file_, -1), held_));
     return names;
   }
 
@@ -171,6 +174,7 @@ class Layout {
 
   const Destination& destination_;
   int file_ = -1;
+  hid_t held_ = -1;
   std::map<std::string, int> dimensions_;
 };
 
@@ -332,6 +336,22 @@ class NetcdfWriter final : public ArrayWriter {
 }  // namespace
 
 void require_netcdf(const std::string& /*path*/) {}
+
+// HDF5 counts its identifiers up. It is not asked for names, since one file may be half closed.
+std::int64_t hold_newest_hdf5_file() {
+  std::vector<hid_t> files(std::max<ssize_t>(H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE), 0));
+  if (files.empty() || H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, files.size(), files.data()) <= 0)
+    return -1;
+  const hid_t newest = std::ranges::max(files);
+  return H5Iinc_ref(newest) > 0 ? newest : -1;
+}
+
+int close_netcdf(int file, std::int64_t held) {
+  int status = nc_close(file);
+  if (held >= 0 && H5Fclose(held) < 0) status = NC_EHDFERR;
+  if (status != NC_NOERR) has_failed = true;
+  return status;
+}
 
 std::unique_ptr<ArrayWriter> open_netcdf_writer(const Destination& destination,
                                                 const std::string& attempt,
