@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 709 bugs, 671 are fixed and 38 are open.
+Of 713 bugs, 675 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -724,6 +724,7 @@ Of 709 bugs, 671 are fixed and 38 are open.
 | [`advect` moved particles whose positions were masked](advect-moves-masked-particles.md) | wrong answer | 3 | fixed |
 | [`advect` refused degrees near the equator if their `units` still said radians](advect-refuses-degrees-near-the-equator.md) | broken promise | 3 | fixed |
 | [`advect` swapped the axes of a flow that was stored as `(xC, yC)`](advect-swaps-axes-named-xc-and-yc.md) | wrong answer | 3 | fixed |
+| [`advect` swapped the axes of a section that was stored as `(zC, yC)`](advect-swaps-the-axes-of-a-vertical-section.md) | wrong answer | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
 | [The library's calls matched variables of netCDF4, and arrays of NumPy, by their leading axes](bare-arrays-are-matched-by-their-leading-axes.md) | wrong answer | 3 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose axis ran the other way](bare-variables-are-matched-upside-down.md) | wrong answer | 3 | fixed |
@@ -732,6 +733,7 @@ Of 709 bugs, 671 are fixed and 38 are open.
 | [Blocks shared the script's array if they took it by `np.from_dlpack`](blocks-share-an-array-from-dlpack.md) | wrong answer | 3 | fixed |
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
+| [The copies for the tasks of Dask took much memory](copies-for-tasks-of-dask-take-much-memory.md) | broken promise | 3 | fixed |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | fixed |
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [In C++, two fields from different files were refused if a coordinate held text](cpp-fields-with-a-coordinate-of-text-are-refused.md) | broken promise | 3 | fixed |
@@ -743,6 +745,7 @@ Of 709 bugs, 671 are fixed and 38 are open.
 | [A lone extreme of float16 could not be written to NetCDF](float16-extreme-cannot-be-written-to-netcdf.md) | crash | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [Latitudes that are no index were read whole, however long](long-latitudes-are-read-whole-to-compare-them.md) | broken promise | 3 | fixed |
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |
 | [Fields of one grid were refused if a map had a fill value for tiles of land](maps-with-a-fill-value-are-refused.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
@@ -751,6 +754,7 @@ Of 709 bugs, 671 are fixed and 38 are open.
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
 | [A coordinate of text from Zarr 3 could not be written again](text-coordinate-of-zarr-fails-any-output.md) | crash | 3 | fixed |
+| [The check of a periodic seam refused right functions, and could take gigabytes](the-check-of-a-seam-refuses-right-functions.md) | broken promise | 3 | fixed |
 | [Two of many blocks drew the same numbers from NumPy's global generator](two-of-many-blocks-draw-the-same-numbers.md) | wrong answer | 3 | fixed |
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
 

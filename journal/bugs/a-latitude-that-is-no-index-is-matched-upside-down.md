@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_likely_mistakes.py::test_fields_whose_latitudes_are_no_index_must_have_them_in_one_order`
 
 **Cost.** None.
+
+**Review.** [Long latitudes were read whole](long-latitudes-are-read-whole-to-compare-them.md), which is mended.

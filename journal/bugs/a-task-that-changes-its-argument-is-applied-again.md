@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_xarray.py::test_a_task_that_changes_its_argument_does_so_once`, `test_so_does_one_under_the_census`
 
 **Cost.** One copy of each such chunk whenever its tasks run.
+
+**Review.** A reviewer doubled in place after slices, lists of indexes, masked chunks, a delayed slice and `dask.optimize`, bare and in xarray. Every sum was right. [The copies could take much memory](copies-for-tasks-of-dask-take-much-memory.md), which is mended.

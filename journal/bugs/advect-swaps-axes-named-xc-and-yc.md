@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_likely_mistakes.py::test_axes_are_known_by_the_names_that_models_give_them`
 
 **Cost.** None.
+
+**Review.** The names [swapped a vertical section](advect-swaps-the-axes-of-a-vertical-section.md), which is mended.

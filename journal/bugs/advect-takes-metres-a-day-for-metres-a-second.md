@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_likely_mistakes.py::test_on_a_plane_a_velocity_must_count_time_as_the_flow_does`, `test_one_that_does_is_taken_as_it_is`
 
 **Cost.** Units that arithmetic has left stale must be corrected.
+
+**Review.** A reviewer read the patterns against dates, spans, plain numbers and steady flows, and found no right pair of units that is refused. A velocity that was scaled but has kept its old `units` is refused, as it is for a length.

@@ -11,6 +11,7 @@ This looks at Dask's private parts, so whatever it does not recognise is left to
 import bisect
 import concurrent.futures
 import contextlib
+import copy
 import functools
 import itertools
 import math
@@ -119,6 +120,12 @@ def _copy_of(array: np.ndarray) -> np.ndarray:
     return array.copy("K")
 
 
+def _detached(result: Any) -> Any:
+    """A small view of a copy would keep all of that copy in memory."""
+    is_part = isinstance(result, np.ndarray) and isinstance(result.base, np.ndarray)
+    return _copy_of(result) if is_part and result.nbytes < result.base.nbytes else result
+
+
 class _GivingCopies:
     """Stands in a graph for an array in memory, whose slices would be views."""
 
@@ -169,12 +176,23 @@ def _copying_layer(layer: Any) -> Any:
             return _copy_of, chunk
         if _versions.untested() or type(task := _with_copies(value)).__name__ != "Task" or task is value:
             return value
-        return type(task)(key, task.func, *task.args, **task.kwargs)
+        return type(task)(key, _detached, task)
 
     if id(layer) not in _copying_layers:
         tasks = {key: giving_copies(key, value) for key, value in layer.items()}
         _copying_layers[id(layer)] = None if all(map(operator.is_, tasks.values(), layer.values())) else (
             MaterializedLayer(tasks, collection_annotations=layer.collection_annotations))
+        weakref.finalize(layer, _copying_layers.pop, id(layer), None)
+    return _copying_layers[id(layer)]
+
+
+def _copying_slices(layer: Any) -> Any:
+    """A layer of slices, which gives copies and not views."""
+    from dask.highlevelgraph import MaterializedLayer
+
+    if id(layer) not in _copying_layers:
+        tasks = {key: (copy.copy, task) for key, task in layer.items()}
+        _copying_layers[id(layer)] = MaterializedLayer(tasks, collection_annotations=layer.collection_annotations)
         weakref.finalize(layer, _copying_layers.pop, id(layer), None)
     return _copying_layers[id(layer)]
 
@@ -190,11 +208,23 @@ def _on_copies(graph: Any) -> Any:
             return str(name).startswith("original-") or _is_in_memory(next(iter(layer.values()), None))
         return f"original-{name}" in inputs or _kind(str(name)) in _REARRANGEMENTS or bool(_elementwise_function(layer))
 
+    def is_slicing(name: Any) -> bool:
+        layer = graph.layers[name]
+        return _kind(str(name)) == "getitem" and type(layer) is MaterializedLayer and name not in layer
+
     if not hasattr(graph, "layers") or all(map(is_harmless, graph.layers)):
         return graph
     copying = {name: safe for name, layer in graph.layers.items()  # one of `dask.delayed` has a single task
                if type(layer) is MaterializedLayer and (not graph.dependencies[name] or name in layer)
                and (safe := _copying_layer(layer)) is not None}
+    # One level may be all that is used of a large chunk, so what is only sliced is copied after that.
+    waiting = [] if _versions.untested() else [name for name in copying if is_harmless(name)]
+    while waiting:
+        users = graph.dependents[name := waiting.pop()]
+        if name in copying and users and all(map(is_slicing, users)):
+            del copying[name]
+            copying |= {user: _copying_slices(graph.layers[user]) for user in users}
+            waiting += users
     return HighLevelGraph({**graph.layers, **copying}, graph.dependencies) if copying else graph
 
 

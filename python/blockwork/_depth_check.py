@@ -31,6 +31,7 @@ _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
 _MIN_CELLS_OF_A_TURN = 8  # so that some cell is far from the ends
 _MAX_TURNS = 16
+_MAX_CELLS_OF_A_TURN = 1 << 12  # the function may build a square matrix of that size
 
 
 def _largest(*arrays: np.ndarray) -> float:
@@ -125,16 +126,43 @@ class DepthCheck:
             length = self._grid.cells[axis]
             if length > len(box[axis]) or not self._disagree(read, box, result, _turned(box, axis)):
                 continue
+            if not self._looks_across_the_seam(read, box, axis):
+                continue
             if length >= _MIN_CELLS_OF_A_TURN and not self._disagree(
                     read, box, result, _turned(box, axis), _far_from_ends(box, axis)):
                 if self._changes_in_made_up_turn(read, box, axis, length) in ("none", "ends"):
                     return axis
             # A stencil may reach around much of a short axis, such as the months of a climatology.
-            longer = min(_MAX_TURNS * length, _MAX_LINE_CELLS * length // result.size) // (2 * length) * 2 * length
+            turns = min(_MAX_TURNS, _MAX_LINE_CELLS // result.size, _MAX_CELLS_OF_A_TURN // length)
+            longer = turns // 2 * 2 * length
             if longer > length and self._changes_in_made_up_turn(read, box, axis, longer) == "ends":
                 return axis
             self._uses_whole.add(axis)
         return None
+
+    def _looks_across_the_seam(self, read: Read, box: Box, axis: int) -> bool:
+        """Further than its depth. A turn also moves the function's own mask, and cuts a gap that lies elsewhere."""
+        turned, seam, depth = _turned(box, axis), len(box[axis]), self._depths[axis]
+        first, end = turned[axis].start, turned[axis].stop
+        sides = ((range(first, seam), range(seam + depth, end + depth)),
+                 (range(seam, end), range(first - depth, seam - depth)))
+        return any(self._follows(read, turned, axis, *side, limit) for limit in (100, 0) for side in sides)
+
+    def _follows(self, read: Read, box: Box, axis: int, part: range, source: range, limit: float = 100) -> bool:
+        """Whether a part of a block changes if the cells at `source` along the axis get random values up to `limit`."""
+        twin, shift = list(box), self._depths[axis] - box[axis].start
+        changed = (*[slice(None)] * axis, slice(source.start + shift, source.stop + shift))
+
+        def read_either(whole: Box) -> list[np.ndarray]:
+            arrays = read(whole)
+            for array in arrays if whole is twin else ():
+                array[changed] = limit * np.random.default_rng(1).random(array[changed].shape, np.float32)
+            return arrays
+
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            result = _fields.unmasked(self._func(*read(box))).copy()
+            return self._disagree(read_either, box, result, twin, [*box[:axis], part, *box[axis + 1:]])
+        return False
 
     def _changes_in_made_up_turn(self, read: Read, box: Box, axis: int, length: int) -> str | None:
         """Which cells half a turn changes in a block of that length. None if the function fails on it."""
@@ -144,6 +172,8 @@ class DepthCheck:
             trial = made_up, block, _fields.unmasked(self._func(*made_up(block))).copy(), _turned(block, axis)
             if self._disagree(*trial, _far_from_ends(block, axis)):
                 return "all"
+            if not self._depths[axis] and self._follows(made_up, block, axis, range(1), range(length - 1, length)):
+                return "all"  # it joins the ends by itself
             return "ends" if self._disagree(*trial) else "none"
         return None
 

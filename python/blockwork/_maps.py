@@ -11,6 +11,7 @@ from ._errors import BadInput
 from ._retries import repeated
 
 _SAMPLED_ROWS = 4
+_MAX_LINE_CELLS = 1 << 20  # of a line that is read whole
 _MAX_STEPS_APART = 0.75  # the points of a staggered grid are half a step apart, and other cells at least one
 
 
@@ -38,9 +39,14 @@ def _lines_of(field: Any) -> dict[Any, Any]:
 
 
 def _are_reordered(a: Any, b: Any) -> bool:
-    """Other values pass, since a section may be staggered."""
-    return a is not b and is_reordered(*(repeated(lambda: one.compute(scheduler="synchronous").values)
-                                         for one in (a, b)))
+    """Other values pass, since a section may be staggered. The positions of observations may not fit in memory, so a
+    long line is only compared with the other's reverse, by its ends."""
+    def differ(*lines: Any) -> bool:
+        return is_reordered(*(repeated(lambda: one.compute(scheduler="synchronous").values) for one in lines))
+
+    if a is b or a.size != b.size:
+        return False
+    return differ(a, b) if a.size <= _MAX_LINE_CELLS else differ(a[::a.size - 1], b[::b.size - 1])
 
 
 def _sample(variable: Any, dims: tuple) -> np.ndarray:

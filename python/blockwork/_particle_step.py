@@ -21,9 +21,8 @@ if TYPE_CHECKING:
     import xarray
 
 _ANGLES = {"x": r"(nav_|geo|grid_|r)?lon.*", "y": r"(nav_|geo|grid_|r)?lat.*"}
-_OTHER_NAMES = {"x": "easting|xi_.*", "y": "northing|eta_.*"}
-_NAMES = {axis: rf"{axis}[cfgv]?|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}|{_OTHER_NAMES[axis]}"
-          for axis in "xy"}
+_NAMES = {axis: rf"{axis}|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}" for axis in "xy"}
+_NAMES_IN_PAIRS = "x[cfgv]|easting|xi_.*", "y[cfgv]|northing|eta_.*"  # alone, yC may be the x of a section (zC, yC)
 _DEGREES = {"x": r"deg(rees?)?[_ ]?e(ast)?", "y": r"deg(rees?)?[_ ]?n(orth)?"}
 _LENGTHS = {"mm": r"mm|millimet(er|re)s?", "cm": r"cm|centimet(er|re)s?", "m": r"m|met(er|re)s?",
             "km": r"km|kilomet(er|re)s?", "mi": r"miles?", "nmi": r"nautical[ _]miles?|nmi", "ft": r"ft|feet"}
@@ -45,6 +44,11 @@ def _is_named(coordinate: Any, pattern: str) -> bool:
 def _is_axis(field: Any, dim: Hashable, axis: str) -> bool:
     return bool(_is_named(field[dim], _NAMES[axis]) or field[dim].attrs.get("axis") == axis.upper()
                 or re.fullmatch(_DEGREES[axis], _units(field[dim]), re.I))
+
+
+def _is_x_before_y(field: Any, first: Hashable, second: Hashable) -> bool:
+    return (_is_axis(field, first, "x") or _is_axis(field, second, "y")
+            or all(map(_is_named, (field[first], field[second]), _NAMES_IN_PAIRS)))
 
 
 def _length_in(variable: Any, after: str = "") -> str | None:
@@ -74,7 +78,7 @@ def _flow_dims(field: Any) -> tuple[Hashable, ...]:
     if len(times) > 1 or len(space) != 2:
         raise BadInput(f"the flow has the dimensions {field.dims}, but particles move in two, and in time: select "
                        "one level with .isel(), or name the dimensions with dims=(time, y, x)")
-    if _is_axis(field, space[0], "x") or _is_axis(field, space[1], "y"):
+    if _is_x_before_y(field, *space):
         space.reverse()
     return (*times, *space)
 
@@ -299,7 +303,7 @@ def declare_in_own_job(job: Any, u: Any, v: Any, *others: Any) -> Answer:
         raise BadInput("particles need a job with the dimensions time, y and x, as Job.like(u) makes it")
     u, v = arranged(u, v, job.grid._dimensions.declared)
     Fields({"u": u, "v": v})
-    if _is_axis(u, u.dims[1], "x") or _is_axis(u, u.dims[2], "y") or any(is_time(u, dim) for dim in u.dims[1:]):
+    if _is_x_before_y(u, *u.dims[1:]) or any(is_time(u, dim) for dim in u.dims[1:]):
         raise BadInput(f"particles need a job with the dimensions time, y and x in that order, and not {u.dims}: "
                        "transpose u before Job.like(u)")
     return declare(job, u, v, *others)

@@ -3,6 +3,7 @@
 import contextlib
 import warnings
 
+import dask.array
 import numpy as np
 import pytest
 import xarray as xr
@@ -405,3 +406,57 @@ def test_fields_whose_latitudes_are_no_index_must_have_them_in_one_order():
     with pytest.raises(bw.BadInput, match="different coordinates in lat"):
         bw.label(field, above=11, measure={"other": field.sortby("lat", ascending=False)}, processes=2)
     assert len(bw.label(field, above=11, measure={"staggered": field.assign_coords(lat=field.lat + 0.5)}, processes=2))
+
+
+def test_so_must_they_if_they_are_too_many_to_be_read_at_once():
+    def latitudes(chunk):
+        assert chunk[0] < 1 << 20 or chunk[0] >= 2 << 20, "the middle was read"
+        return chunk / 1e5
+
+    lat = dask.array.arange(3 << 20, chunks=1 << 20).map_blocks(latitudes, meta=np.empty(0))
+    field = xr.DataArray(np.ones(lat.shape, "f4"), {"lat": ("obs", lat)}, "obs")
+    assert len(bw.label(field, above=0, measure={"other": field.copy()}, processes=2)) == 1
+    with pytest.raises(bw.BadInput, match="different coordinates in lat"):
+        bw.label(field, above=0, measure={"other": field[::-1]}, processes=2)
+
+
+def test_a_vertical_section_is_taken_in_the_order_of_its_dimensions():
+    u = (on_a_plane(1) * on_a_plane(1).y / 10).drop_attrs().rename(x="yC", y="zC")
+    ends = bw.advect(u, 0 * u, [6], [5], step=1, duration=1, processes=2)
+    assert (ends.x.item(), ends.y.item()) == pytest.approx((6.5, 5))
+
+
+BASIN = np.where(abs(np.arange(60) - 24) < 4, np.nan, 1)
+
+
+@pytest.mark.parametrize("func, depth", [
+    (lambda cells: cells * BASIN, 0), (lambda cells: ndimage.uniform_filter1d(cells, 3, mode="wrap") * BASIN, 0),
+    (lambda cells: ndimage.uniform_filter1d(cells, 3) * np.pad(BASIN, 1, "wrap"), 1)])
+def test_a_function_may_have_its_own_mask_along_a_whole_periodic_dimension(func, depth):
+    result = overlap(func, {"lon": depth}, periodic="lon", blocks={"time": 2})
+    expected = func(SST.pad(lon=depth, mode="wrap").values)[..., depth:depth + 60]
+    np.testing.assert_allclose(result, expected, atol=1e-5)
+
+
+def test_a_long_gap_is_refused_only_if_it_lies_on_the_seam():
+    def filled(line):
+        return np.interp(np.arange(line.size), np.flatnonzero(line == line), line[line == line])
+
+    def run(field):
+        return bw.map_overlap(lambda cells: np.apply_along_axis(filled, -1, cells), field, depth={"lon": 1},
+                              periodic="lon", blocks={"lat": 2}, output="out.nc", processes=2)
+
+    field = SST[0].where(abs(SST.lon - 180) > 30)
+    with pytest.raises(bw.BadInput, match=TOO_LITTLE.format("lon")):
+        run(field.roll(lon=30))
+    np.testing.assert_allclose(run(field), field.interpolate_na("lon"), rtol=1e-6)
+
+
+def test_a_long_periodic_dimension_is_not_made_longer_for_a_trial(tmp_path):
+    def total(cells):
+        (tmp_path / f"{cells.shape[-1]}.length").touch()
+        return cells.cumsum(-1)
+
+    bw.map_overlap(total, xr.DataArray(np.ones(3600), dims="lon"), depth=0, periodic="lon", blocks={"lon": 1},
+                   output="out.nc", processes=1)
+    assert [path.stem for path in tmp_path.glob("*.length")] == ["3600"]

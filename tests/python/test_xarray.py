@@ -249,3 +249,34 @@ def test_a_variable_that_the_netcdf_library_misreads_is_refused(tmp_path):
     with pytest.raises(bw.BadInput, match="stops short.*h5netcdf"):
         count("short", "netcdf4")
     assert [count("short", "h5netcdf"), count("whole", "netcdf4"), count("unwritten", "netcdf4")] == [3, 12, 0]
+
+
+class NeverCopiedWhole(np.ndarray):
+    def copy(self, order="C"):
+        assert self.ndim < 4 or self.shape[1] < 8
+        return np.array(self)
+
+
+def levels_of_chunks(cells):
+    array = dask.array.from_array(cells[:, None].repeat(8, 1), chunks=-1)
+    chunks = {(array.name, 0, 0, 0, 0): array.compute().view(NeverCopiedWhole)}
+    return dask.array.Array(chunks, array.name, array.chunks, meta=array._meta)[:, 0]
+
+
+def parts_of_an_argument(cells):
+    parts = [dask.delayed(lambda whole, i: whole[i])(cells, i) for i in range(len(cells))]
+    return dask.array.stack([dask.array.from_delayed(part, cells.shape[1:], float) for part in parts])
+
+
+def doubled_unless_it_holds_more(cells):
+    assert not isinstance(cells.base, np.ndarray) or cells.base.nbytes == cells.nbytes
+    return doubled(cells)
+
+
+@pytest.mark.parametrize("derive", [levels_of_chunks, parts_of_an_argument])
+def test_a_small_part_does_not_keep_a_large_copy_in_memory(run, ocean, derive):
+    field = derive(ocean.values.copy()).map_blocks(doubled_unless_it_holds_more, meta=np.empty((0, 0, 0)))
+    job = bw.Job(field.shape, blocks=(1, 1, 2))
+    job.load(field)
+    total = job.merge(lambda cells: np.nansum(cells), np.add)
+    assert run(job, machines=1, processes=1).get(total) == pytest.approx(2 * np.nansum(ocean))
