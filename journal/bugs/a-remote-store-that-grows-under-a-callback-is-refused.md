@@ -13,7 +13,7 @@ So it ended on a server that dates each reply to the present, and under obstore 
 
 **Test.** `test_changed_input.py::test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning` and `test_nor_need_its_server_give_steady_versions`
 
-**Review.** A reviewer had xarray append days in both formats, with whole and partial chunks, strings and a scalar, and read with and without Dask. Jobs that read old days were right, and a corrected cell was refused. Sums of all days [see two lengths](callbacks-see-a-growing-store-at-two-lengths.md).
+**Review.** A reviewer had xarray append days in both formats, with whole and partial chunks, strings and a scalar, and read with and without Dask. Jobs that read old days were right, and a corrected cell was refused. Sums of all days [saw two lengths](a-callback-reads-days-that-another-did-not-see.md).
 
 **Cost.** Each such chunk is hashed, and one at the end is decoded twice. The last step fetches again those that have another version or none, and those that were read before a resume or by a lost worker.
 A job is still refused if an append rewrites a shard that it has read in part, or a chunk at the end of another axis than the first.

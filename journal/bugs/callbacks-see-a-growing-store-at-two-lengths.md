@@ -4,14 +4,20 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Found by.** A reviewer of [the fix that lets such a store grow](a-remote-store-that-grows-under-a-callback-is-refused.md).
 
-**How it showed.** Callbacks opened a store on a web server in two rounds, and summed all its days. Two days were appended in between. The job gave 12 and 20 for the same sum, with status 0.
-It did so before such stores were watched, too. While workers compared versions, it was refused if the append rewrote a chunk, but so was a job that read only the old days.
+**How it showed.** Callbacks opened a store on a web server in two rounds, and two days were appended in between. `sst[-3]` gave the first day and then the third, with status 0.
+A sum of all days by Dask gave two answers too, where the new days began no chunk of Dask's.
 
-**Cause.** Each callback gets the length of the moment, and an array's shape is not compared.
+**Cause.** Each callback gets the length of the moment.
 
-**Attempts.** None is in the code. The watch is on the store, and a callback that asks for one old day can fetch the same chunks as one that asks for all days. So to compare shapes would refuse sound jobs again.
-Left to try: note each selection that Zarr is given, and refuse one that reaches past the least length that any worker saw. xarray reads the dates whole, so those would need an exception.
+**Attempts.** A job is now [refused if a selection reaches past a length that another saw](a-callback-reads-days-that-another-did-not-see.md). That misses these uses:
+
+- A day that is counted from the end but is an old one, and the length itself. To Zarr, `sst[len(sst) - 3]` is the same as a fixed day.
+- New days in a chunk of Dask's that begins with old ones. Dask can read the same chunk for one old day.
+- The dates, and arrays that look like labels: those that hold no numbers, have two columns, or have one axis and are named for it or for time. xarray reads dates to their end on opening.
+- Zarr's asynchronous interface, whose selections are not noted.
+
+No fix is left to try in what is watched. The first three make the same requests as jobs that read only old days, so to refuse them would refuse those too. The last could be noted, but would have the same gaps.
 
 **To avoid it.** Select the days by fixed dates or numbers, or open the store in the script.
 
-**Test.** `test_changed_input.py::test_nor_may_callbacks_sum_all_its_days_before_and_after_an_append`, which is expected to fail.
+**Test.** `test_changed_input.py::test_nor_may_they_use_its_length_where_no_selection_shows_it`, which is expected to fail.

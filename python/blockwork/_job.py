@@ -1,5 +1,6 @@
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import operator
 import os
@@ -8,8 +9,8 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 
-from . import (_absent_chunks, _chunk_reads, _engine, _fields, _forking, _ghosts, _identity, _input, _merging, _node,
-               _notebook, _options, _pickling, _remote, _remote_chunks, _seeds, _settings, _sources, _state,
+from . import (_absent_chunks, _chunk_reads, _engine, _fields, _forking, _ghosts, _identity, _input, _lengths, _merging,
+               _node, _notebook, _options, _pickling, _remote, _remote_chunks, _seeds, _settings, _sources, _state,
                _task_files, _writable_maps)
 from ._algorithm_steps import AlgorithmSteps
 from ._arguments import describes_its_steps
@@ -557,20 +558,27 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
         its blocks given to another. So all learn of a change before any raises it."""
         def has_read(state: Any, lent: Any) -> int:
             self._changed_task_files = None
+            changes_among.cache_clear()
             return 0
 
         def look(state: Any, lent: Any) -> tuple[str, ...]:
             all_have_read._value(self.grid, lent, False)
             if self._changed_task_files is None:  # once in each worker
                 _remote_chunks.ask_again(files)
-                self._changed_task_files = files.find_changes(self._may_be_input)
+                self._changed_task_files = tuple(sorted(files.find_changes(self._may_be_input)
+                                                        + _lengths.outgrown(files)))
             return self._changed_task_files
 
         def strike_out(state: Any, lent: Any) -> tuple[str, ...]:
             return files.not_written(suspected._value(self.grid, lent, False))
 
+        @functools.cache  # each block asks
+        def changes_among(paths: tuple[str, ...]) -> tuple[str, ...]:
+            """That an array has grown is a change only if some host has read the new rows."""
+            return tuple(path for path in paths if not _lengths.is_note(path)) or _lengths.overreached(files, paths)
+
         def learn(state: Any, lent: Any) -> str:
-            if path := min(found._value(self.grid, lent, False)[:1], default=""):
+            if path := min(changes_among(found._value(self.grid, lent, False))[:1], default=""):
                 files.note_changed(path)
                 self._changed_task_files = (path,)
             return path
@@ -579,7 +587,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps):
             return lambda a, b: a if a is b or a == b else tuple(sorted(join(set(a), b)))
 
         def refuse(lent: Any) -> bool:
-            _task_files.refuse_if_changed(PlanContext(self.grid, lent).get(known))
+            _lengths.refuse_if_overreached(path := PlanContext(self.grid, lent).get(known))
+            _task_files.refuse_if_changed(path)
             return False
 
         files = self.grid._input.task_files

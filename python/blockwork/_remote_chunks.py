@@ -8,6 +8,7 @@ import contextlib
 import functools
 import importlib.util
 import inspect
+import itertools
 import json
 import os
 import pathlib
@@ -16,7 +17,7 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from . import _chunk_contents, _code, _stamps
+from . import _chunk_contents, _code, _lengths, _stamps
 from ._absent_chunks import DOCUMENTS
 from ._chunk_contents import Part
 from ._imports import when_imported
@@ -118,9 +119,12 @@ def ask_again(files: TaskFiles) -> None:
                 if (name := repr(byte_range := _chunk_contents.range_of(part))) not in values:
                     values[name] = await repeated_async(functools.partial(get, key, byte_range=byte_range))
                 files.note_remote(path, await _chunk_contents.digest_of(key, part, values[name]))
+                if part[0] == "node":
+                    array = os.path.normpath(os.path.join(os.path.dirname(os.path.dirname(path)), part[1]))
+                    _lengths.note_later(files, array, _chunk_contents.nodes_in(key, values[name]).get(part[1], {}))
 
     by_store: dict[str, dict[str, dict[str, Part]]] = {}
-    for path in files.remote_paths():
+    for path in itertools.filterfalse(_lengths.is_note, files.remote_paths()):
         root, (name, text) = path, os.path.split(path)
         while root not in _stores and root != "/":
             root = os.path.dirname(root)
@@ -134,6 +138,7 @@ def ask_again(files: TaskFiles) -> None:
 def start_worker(files: TaskFiles) -> None:
     documents: dict[str, dict[tuple[str, str, str], dict[str, Any]]] = {}  # of each array, what each one last said
     unnoted: set[str] = set()  # arrays from which nothing has been read since they were opened
+    kinds: list[Any] = []  # of remote stores
 
     def nodes_of(path: str) -> tuple[str, list[dict[str, Any]]]:
         """Gives the name of a chunk within its array, and that array's metadata, which counts from now on."""
@@ -172,10 +177,21 @@ def start_worker(files: TaskFiles) -> None:
 
         return write
 
+    def guard_selections(module: Any) -> None:
+        def select(array: Any, indexer: Any, *arguments: Any, **keywords: Any) -> Any:
+            if isinstance(array.store, tuple(kinds)) and (root := _root_of(array.store)):
+                _lengths.note_selection(files, root, array, indexer)
+            return plain(array, indexer, *arguments, **keywords)
+
+        if plain := getattr(module.AsyncArray, "_get_selection", None):  # test_changed_input.py would notice
+            module.AsyncArray._get_selection = select
+
     def guard(storage: Any) -> None:
-        for kind in filter(None, (getattr(storage, name, None) for name in ("FsspecStore", "ObjectStore"))):
+        kinds.extend(filter(None, (getattr(storage, name, None) for name in ("FsspecStore", "ObjectStore"))))
+        for kind in kinds:
             kind.get = noting_reads(kind.get)
             for name in "set", "delete", "delete_dir", "clear":
                 setattr(kind, name, noting_writes(getattr(kind, name)))
 
     when_imported("zarr.storage", guard)
+    when_imported("zarr.core.array", guard_selections)

@@ -16,7 +16,7 @@ import stat
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
 from ._errors import BadInput
@@ -246,6 +246,9 @@ class TaskFiles:
         entries = self._entries.copy()
         return {path for path, stamp in entries
                 if stamp.startswith(_REMOTE) and (os.path.dirname(path), _PLACED) not in entries}
+
+    def paths_of_host(self) -> Iterable[str]:
+        return self._stamps().keys()
 
     def note_second_version(self, path: str) -> None:
         """Of a file that differs from that of the launch."""

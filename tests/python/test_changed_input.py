@@ -311,13 +311,67 @@ def test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning(tmp_path, s
         assert done.returncode == 2 and "changed while it was in use" in done.stderr, done.stdout
 
 
-@pytest.mark.known_issue("callbacks-see-a-growing-store-at-two-lengths")
 def test_nor_may_callbacks_sum_all_its_days_before_and_after_an_append(tmp_path, script):
     for name, days in ("a.zarr", 3), ("b.zarr", 5):
         zarr.create_array(name, name="sst", shape=(days, 4), chunks=(4, 4), dtype="f8")[:] = 1
     opening = dict(imports="import zarr", opening="zarr.open_array(url, path='sst', mode='r')[:].sum(axis=0)")
     done = read_in_two_rounds(tmp_path, script, opening, "os.system('cp -rT b.zarr a.zarr')")
     assert done.stdout == "6.0 3.0\n" or "changed while it was in use" in done.stderr, done.stdout
+
+
+def select_as_it_grows(tmp_path, script, selection, zarr_format=3, days_in_chunk=4):
+    """One block selects from three days, and then the other from five. Each day's cells have its number."""
+    for name, days in ("a.zarr", 3), ("b.zarr", 5):
+        dates = pd.date_range("2024-01-01", periods=days)
+        xr.Dataset({"sst": (("time", "x"), np.arange(1., days + 1).repeat(4).reshape(days, 4)),
+                    "edges": (("time", "side"), np.stack([dates, dates + pd.Timedelta("1D")], axis=1))},
+                   {"time": ("time", dates, {"bounds": "edges"}), "issued": ("time", dates)}).to_zarr(
+            name, zarr_format=zarr_format, consolidated=True,
+            encoding={"sst": {"chunks": (days_in_chunk, 4)}, "edges": {"chunks": (10, 2)}, "issued": {"chunks": (10,)},
+                      "time": {"chunks": (10,), "units": "days since 2024-01-01"}})
+    job = script(f"""
+        import os, sys, numpy as np, xarray as xr, zarr, blockwork as bw
+        url = sys.argv[1]
+
+        def select():
+            group = zarr.open_group(url, mode="r")
+            return float(np.asarray({selection}).sum())
+
+        job = bw.Job(blocks=2)
+        job.load(lambda: 0)
+        first = job.merge(lambda state, block: 0. if block.id else select(), max)
+        job.merge(lambda state: 0, max)
+        job.merge(lambda state, block: block.id or os.system("cp -rT b.zarr a.zarr"), max)
+        job.merge(lambda state: 0, max)
+        second = job.merge(lambda state, block: select() if block.id else 0., max)
+        result = job.run(machines=2, processes=2, commit="every")
+        print(result.get(first), result.get(second))
+        """)
+    with serving(tmp_path) as url:
+        return subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("selection, zarr_format, days_in_chunk", [
+    ("group['sst'][-1]", 2, 4), ("group['sst'].vindex[[0, -1], [1, 1]]", 3, 4),
+    ("xr.open_dataset(url, engine='zarr').sst.isel(time=[-1, 0])", 3, 4), ("xr.open_zarr(url).sst.mean()", 3, 1)])
+def test_nor_may_one_host_read_a_day_that_another_did_not_see(tmp_path, script, selection, zarr_format, days_in_chunk):
+    done = select_as_it_grows(tmp_path, script, selection, zarr_format, days_in_chunk)
+    assert done.returncode == 2 and "a.zarr/sst changed" in done.stderr and "a length of 3" in done.stderr, done
+
+
+@pytest.mark.parametrize("selection, zarr_format", [
+    ("group['sst'].oindex[group['time'][:] == 2]", 3), ("(xr.open_zarr(url).sst * 1).sel(time='2024-01-03')", 3),
+    ("xr.open_dataset(url, engine='zarr').sel(time=slice('2024-01-03', '2024-01-03')).load().sst", 2)])
+def test_but_each_may_look_up_an_old_day_among_all_the_dates(tmp_path, script, selection, zarr_format):
+    done = select_as_it_grows(tmp_path, script, selection, zarr_format)
+    assert done.stdout == "12.0 12.0\n", done.stderr
+
+
+@pytest.mark.known_issue("callbacks-see-a-growing-store-at-two-lengths")
+@pytest.mark.parametrize("selection", ["group['sst'][-3]", "xr.open_zarr(url).sst.sum()"])
+def test_nor_may_they_use_its_length_where_no_selection_shows_it(tmp_path, script, selection):
+    done = select_as_it_grows(tmp_path, script, selection, days_in_chunk=8)
+    assert "changed while it was in use" in done.stderr or len(set(done.stdout.split())) == 1, done.stdout
 
 
 @pytest.mark.parametrize("habit", ["no HEAD", "a new ETag each time"])
