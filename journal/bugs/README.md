@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 714 bugs, 676 are fixed and 38 are open.
+Of 715 bugs, 677 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -747,6 +747,7 @@ Of 714 bugs, 676 are fixed and 38 are open.
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
 | [Latitudes that are no index were read whole, however long](long-latitudes-are-read-whole-to-compare-them.md) | broken promise | 3 | fixed |
+| [Long latitudes in another order were matched by position](long-latitudes-in-another-order-are-matched-by-position.md) | wrong answer | 3 | fixed |
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |
 | [Fields of one grid were refused if a map had a fill value for tiles of land](maps-with-a-fill-value-are-refused.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |

@@ -12,4 +12,4 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_likely_mistakes.py::test_so_must_they_if_they_are_too_many_to_be_read_at_once`
 
-**Cost.** Such long lines in any other order are matched by position, as they were before the comparison.
+**Cost.** Such long lines in any other order were matched by position, [which is mended](long-latitudes-in-another-order-are-matched-by-position.md).

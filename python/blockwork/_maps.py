@@ -38,15 +38,35 @@ def _lines_of(field: Any) -> dict[Any, Any]:
             and is_longitude_or_latitude(name, one.variable)}
 
 
-def _are_reordered(a: Any, b: Any) -> bool:
-    """Other values pass, since a section may be staggered. The positions of observations may not fit in memory, so a
-    long line is only compared with the other's reverse, by its ends."""
-    def differ(*lines: Any) -> bool:
-        return is_reordered(*(repeated(lambda: one.compute(scheduler="synchronous").values) for one in lines))
+def _values_of(line: Any) -> np.ndarray:
+    return repeated(lambda: line.compute(scheduler="synchronous").values)
 
-    if a is b or a.size != b.size:
+
+def _checksums_of(line: Any) -> tuple[int, int]:
+    """One that depends on the order of its values, and one that does not. It is read in parts."""
+    from pandas.util import hash_array
+
+    ordered = unordered = 0
+    step = max([_MAX_LINE_CELLS, *(line.chunks or [()])[0]])
+    for start in range(0, line.size, step):
+        part = _values_of(line[start:start + step])
+        for at in range(0, part.size, _MAX_LINE_CELLS):
+            hashes = hash_array(part[at:at + _MAX_LINE_CELLS].astype("f8"))
+            ordered += int((hashes * (np.arange(hashes.size, dtype="u8") + np.uint64(start + at))).sum())
+            unordered += int(hashes.sum())
+    return ordered % 2 ** 64, unordered % 2 ** 64
+
+
+def _are_reordered(a: Any, b: Any) -> bool:
+    """Other values pass, since a section may be staggered. The positions of observations may not fit in memory."""
+    if a._data is b._data or a.size != b.size or (a.chunks and b.chunks and a.data.name == b.data.name):
         return False
-    return differ(a, b) if a.size <= _MAX_LINE_CELLS else differ(a[::a.size - 1], b[::b.size - 1])
+    if a.size <= _MAX_LINE_CELLS:
+        return is_reordered(_values_of(a), _values_of(b))
+    if is_reordered(_values_of(a[::a.size - 1]), _values_of(b[::b.size - 1])):
+        return True
+    (order, values), (its_order, its_values) = _checksums_of(a), _checksums_of(b)
+    return values == its_values and order != its_order
 
 
 def _sample(variable: Any, dims: tuple) -> np.ndarray:

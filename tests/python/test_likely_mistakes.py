@@ -239,6 +239,16 @@ def test_a_lag_that_only_a_rare_value_sets_off_is_right_or_refused():
         assert found.sum() == 1
 
 
+@pytest.mark.known_issue("map-overlap-misses-a-long-reach-in-few-places")
+def test_so_is_a_stencil_at_a_seam_if_the_function_also_uses_the_whole_dimension():
+    def standardised(cells, mode="reflect"):
+        return ndimage.gaussian_filter1d(cells, 2, mode=mode) / cells.std(-1, keepdims=True)
+
+    with contextlib.suppress(bw.BadInput):
+        found = overlap(standardised, {"lon": 0}, periodic="lon", blocks={"time": 2})
+        np.testing.assert_allclose(found, standardised(SST.values, "wrap"), rtol=1e-4)
+
+
 DENSITY = 1027.8 + 0.005 * WAVES / WAVES.std()
 
 
@@ -418,6 +428,18 @@ def test_so_must_they_if_they_are_too_many_to_be_read_at_once():
     assert len(bw.label(field, above=0, measure={"other": field.copy()}, processes=2)) == 1
     with pytest.raises(bw.BadInput, match="different coordinates in lat"):
         bw.label(field, above=0, measure={"other": field[::-1]}, processes=2)
+
+
+def test_also_if_only_some_in_the_middle_have_changed_places():
+    def field_at(lat):
+        return xr.DataArray(np.ones(lat.shape, "f4"), {"lat": ("obs", dask.array.from_array(lat, 1 << 19))}, "obs")
+
+    lat = np.arange(3 << 19) / 1e5
+    swapped = lat.copy()
+    swapped[[5, -5]] = lat[[-5, 5]]
+    assert len(bw.label(field_at(lat), above=0, measure={"other": field_at(lat + 5e-6)}, processes=2)) == 1
+    with pytest.raises(bw.BadInput, match="different coordinates in lat"):
+        bw.label(field_at(lat), above=0, measure={"other": field_at(swapped)}, processes=2)
 
 
 def test_a_vertical_section_is_taken_in_the_order_of_its_dimensions():
