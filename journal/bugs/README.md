@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 715 bugs, 677 are fixed and 38 are open.
+Of 716 bugs, 678 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -372,6 +372,7 @@ Of 715 bugs, 677 are fixed and 38 are open.
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A machine left a `--from-start` that it had been given too](a-machine-leaves-a-from-start-that-it-was-given-too.md) | broken promise | 3 | fixed |
 | [A machine that had missed a `--from-start` withdrew another's report of a change](a-machine-that-missed-from-start-withdraws-reports.md) | wrong answer | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |

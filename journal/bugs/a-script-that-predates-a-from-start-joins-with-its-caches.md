@@ -10,6 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Attempts.** [A machine whose node had seen the earlier start now leaves](a-stalled-machine-joins-a-from-start-with-its-caches.md). That misses one that had seen no record yet, and a `--from-start` that found no commit to drop, which changes no record.
 Left to try: have `blockwork node` read the count of starts before it runs the script, and count a start that drops nothing too.
+That has not been built. It needs care: the machines that are given the option after the first also drop nothing, and if they were counted the first would leave.
 
 **To avoid it.** End the job's processes on every machine before a `--from-start`.
 

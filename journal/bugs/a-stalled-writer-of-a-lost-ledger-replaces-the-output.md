@@ -17,3 +17,5 @@ If the run is its own, it fences the attempts that it had listed before that rea
 **Test.** `test_publishing.py::test_nor_does_one_whose_ledger_was_lost_meanwhile`
 
 **Cost.** On nodes, one more read of the record and one more listing of each staging area for each publication, and one read for each file that `finish` writes.
+
+**Review.** A node with its ledger in a bucket finished with status 0 when each request took 0.7 s or 2.1 s, when three in ten were reset, and when the bucket was cut off for 8 s just after the publisher's first register had appeared. A restart of etcd was not tried.

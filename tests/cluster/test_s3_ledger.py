@@ -237,3 +237,33 @@ def test_a_store_that_is_reached_over_a_network_without_tls_is_warned_of(jobs, s
     job = jobs.start("drill --blocks 1,2,2 --rounds 2 --processes 1 --ledger", LEDGER)
     job.outcome()
     assert ("use https" in job.stderr) == warns
+
+
+@pytest.mark.long
+def test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted(jobs, s3, start_node):
+    """If it began on the old record instead, it would have to leave once the other had changed that."""
+    def resume(node, *options):
+        return jobs.spawn([BLOCKWORK, "resume", *options, node.dir], node.dir)
+
+    def has_note(name):
+        return any(f"/{name}-" in url for url in s3.list(LEDGER))
+
+    probe = Probe(jobs, 10**6).set("slow")
+    first, away = [start_node(name, probe.command("--commit 3"), machines=2, ledger=LEDGER) for name in "ab"]
+    first.wait_for_commit(3)
+    wait_until((away.dir / "last-record").exists, lambda: away.stderr)
+    away.kill()
+    first.kill()
+    before = (first.dir / "last-record").read_bytes()
+    first = resume(first)
+    first.wait_for(lambda status: status["running"] and status["coordinator"] == "a" and status["state"] != "starting")
+    wait_until(lambda: (first.dir / "last-record").read_bytes() != before, lambda: first.stderr)
+    first.kill()
+    s3.faults(reset=1, only="PUT .*/record-")
+    first = resume(first, "--from-start")
+    wait_until(lambda: has_note("from-start"), lambda: first.stderr)
+    first.kill()
+    s3.faults(reset=0)
+    away = resume(away, "--from-start")
+    wait_until(lambda: has_note("started-over") or "is ignored" in away.stderr, lambda: away.stderr)
+    assert "is ignored" not in away.stderr
