@@ -15,3 +15,6 @@ Each write of a `synth` and of a census was then made to fail in turn. Every suc
 **Test.** `test_publishing.py::test_nor_does_one_failed_write`
 
 **Cost.** None.
+
+**Review.** A census read one NetCDF file and wrote two, with every other write up to the 99th made to fail in turn. None of the 50 runs crashed: each ended with status 1 and no output, or with status 0 and the values of a run without a fault.
+By reading, the library's writer holds its mutex from `nc_create` to the hold, so the newest file is its own unless the program itself calls HDF5 on another thread. The packaging tests pass.

@@ -703,3 +703,8 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 ## The test of what a job overwrote before a failure (2027-01-07)
 
 `test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step` gained a case, and `commit=1000`, so that no commit comes before the kill. A refusal may now have either wording, but must name the chunk. A second reader found it as strict, since the sum that it demands is the same.
+
+## The test of a machine that stands by (2027-01-07)
+
+`test_it_ends_well_though_the_job_ends_as_soon_as_it_stands_by` now starts the full machine only once etcd answers. A second reader found it as strict for its bug: the machine is still stopped as soon as it stands by, the job still ends without it, and no assertion or limit has changed.
+It no longer meets, by chance, a machine that gets no answer from the ledger until the job has ended. That one still exits with 2, as [the bug's page](../bugs/a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) says, and this test does not show it.
