@@ -16,11 +16,12 @@ These are left, unless the machine that read the file has reported it before ano
 - The machine died before it had shared that note. It now [shares its notes after each commit too](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md), and variables of the environment are compared.
   That leaves a death in the moment between a commit, or the job's end, and the sharing; a dead machine's listings and absent files; and a machine that joined only after that death.
   A machine that has died with notes leaves the same ledger as one that had none. To refuse for both would end the resuming of any script that has lost a machine, so the commit itself would have to wait for each machine's notes.
+- The machine's disk [refused that note until the job had ended](a-job-that-ends-without-its-notes-gives-its-old-result.md). It refuses the resume itself, unless its disk took no mark either, but the others do not know of the mark.
 - All machines are new, in name as well as in store, and the change is to a variable, or is in the last job of a program with `--jobs-dir`. Each looks like [a machine that is only late](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md).
 - The job is in C++, whose notes are samples of steps. We shared those at the job's end, and had each machine try them all. That caught a changed file whose block [happened to be sampled](resume-mixes-two-values-captured-in-cpp.md).
   But both machines then refused an unchanged job in which each reads its blocks' files from its own disk, so it was undone.
 
-Two fixes are left to try, and neither was built: a commit that waits for each machine's notes; and for C++, trying the others' samples as the job ends, to learn which of them this machine can reproduce. For the other cases none is possible without a wait for machines that may be gone.
+Three fixes are left to try, and none was built: a commit that waits for each machine's notes; recording in the ledger that a machine's notes are lacking; and for C++, trying the others' samples as the job ends, to learn which of them this machine can reproduce. For the other cases none is possible without a wait for machines that may be gone.
 
 **To avoid it.** Declare such files in `load(..., rereadable=)`, or use `--from-start` after a change.
 

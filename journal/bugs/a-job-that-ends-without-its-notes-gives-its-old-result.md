@@ -1,6 +1,6 @@
-# A job that ends without its notes gives its old result after a change
+# A job that ended without its notes gave its old result after a change
 
-Group: identity. Kind: wrong answer. Rank: 3. State: open.
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer, who tried to break [the fix for refused notes](notes-that-a-full-disk-refused-are-never-written.md).
 
@@ -9,9 +9,10 @@ The file was edited, and a resume gave the old answer with status 0 (promises 6 
 
 **Cause.** A commit waits for the notes, but the job's result does not.
 
-**Attempts.** None was built. To hold the result back would pause such a job for as long as the notes are refused, although its answer is right.
-One fix is left to try: to record with the result that notes are lacking, and refuse to give it a second time.
+**Fix.** A worker whose notes are still refused leaves an empty file, `noted-dependencies-lacking`, before it says that it has finished. If no file can be made, it renames one that is there.
+The job gives its answer, but a resume on that host is refused until `--unchanged` or `--from-start` is given. To hold the result back would have paused a job whose answer is right.
+The mark is the host's own, so [the other machines can still give the result](a-finished-job-is-refused-only-where-its-file-was-read.md). So can a host whose disk refused the rename too.
 
-**To avoid it.** Declare the file in `load(..., rereadable=)`, or use `--from-start` after a change.
+**Test.** `test_resuming.py::test_nor_is_a_result_given_again_if_its_notes_were_never_written` and `test_the_user_can_vouch_for_such_a_result`
 
-**Test.** `test_resuming.py::test_nor_is_a_result_given_again_if_its_notes_were_never_written`, which is expected to fail.
+**Cost.** The resume of such a job needs `--unchanged` even if nothing has changed.

@@ -17,5 +17,5 @@ So no state is committed without its notes, and the job goes on as on any full d
 **Cost.** One more field in a message from a worker to its own node. A disk with room for states but none for notes counts as full.
 
 **Review.** With notes refused for good, jobs on one to three machines ended with the right answer, also with a table to write. Stopped ones resumed from before the first read, and gave the new answer.
-On a disk that was really full and then freed, jobs ended, and a resume after an edit was refused. [A job that ends without its notes](a-job-that-ends-without-its-notes-gives-its-old-result.md) is still open.
+On a disk that was really full and then freed, jobs ended, and a resume after an edit was refused. [A job that ends without its notes](a-job-that-ends-without-its-notes-gives-its-old-result.md) was still a gap.
 By reading, a shard that has not changed stays held although its notes are lacking. Two jobs with such a shard committed nothing after the first read.

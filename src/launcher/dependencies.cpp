@@ -264,6 +264,12 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
         launch.dependencies.string() + " cannot be read, so a resume cannot tell what has changed",
         "Try again; or if nothing has");
   }
+  if (!is_vouched_for && file.is_marked_as_lacking() && launch.find_work() == EarlierWork::saved) {
+    refuse(launch,
+           "the disk had no room for " + launch.dependencies.string() +
+               " when the job ended, so a resume cannot tell what has changed",
+           "If nothing has");
+  }
   if (is_vouched_for) {
     // Samples are dropped untried, so that there is a way past callbacks that upset the trial.
     if (plan.dependencies) {
@@ -271,6 +277,8 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
     }
     file.begin();
   } else if (file.is_from_backup() && check_backup(launch)) {
+    file.begin();
+  } else if (file.is_marked_as_lacking() && launch.find_work() == EarlierWork::none) {
     file.begin();
   } else if (compare(plan, launch, earlier, present)) {
     const std::set<Dependency> known(earlier.begin(), earlier.end());

@@ -14,6 +14,7 @@
 //   last-delivery   the last run whose result this host knows to have been delivered
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   noted-dependencies-begun-*   empty; it tells those notes from a backup's (dependency_file.hpp)
+//   noted-dependencies-lacking   empty; the disk still refused some notes as the job ended
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)

@@ -108,6 +108,7 @@ std::vector<std::string> DependencyFile::names_of_beginnings() const {
 void DependencyFile::begin() {
   std::error_code ignored;
   fs::remove(through_held(path_), ignored);
+  fs::remove(through_held(mark_of_lack()), ignored);
   for (const std::string& name : names_of_beginnings())
     fs::remove(through_held(path_.parent_path() / name), ignored);
   const std::string name =
@@ -128,6 +129,21 @@ bool DependencyFile::is_from_backup() const {
                                     [&](const std::string& name) { return name != own->name; });
 }
 
+void DependencyFile::mark_as_lacking() const {
+  const Fd file(open(through_held(mark_of_lack()).c_str(),
+                     O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  if (file) return;
+  // A rename needs no new inode.
+  std::error_code ignored;
+  for (const std::string& name : names_of_beginnings())
+    fs::rename(through_held(path_.parent_path() / name), through_held(mark_of_lack()), ignored);
+}
+
+bool DependencyFile::is_marked_as_lacking() const {
+  std::error_code ignored;
+  return fs::exists(through_held(mark_of_lack()), ignored);
+}
+
 void note_dependencies_in(const fs::path& path) { file_of_worker.emplace(path); }
 
 bool write_kept_dependencies() {
@@ -135,6 +151,10 @@ bool write_kept_dependencies() {
   if (!file_of_worker) return true;
   file_of_worker->append({});
   return !file_of_worker->is_refused_by_disk();
+}
+
+void write_last_dependencies() {
+  if (!write_kept_dependencies()) file_of_worker->mark_as_lacking();
 }
 
 std::uint64_t bytes_of_noted_dependencies() { return file_of_worker ? file_of_worker->bytes() : 0; }

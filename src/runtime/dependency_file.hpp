@@ -30,7 +30,13 @@ class DependencyFile {
   void begin();
   bool is_from_backup() const;  // whether it is older than its last beginning
 
+  // The mark says that the job's result may rest on notes that the disk refused. It is an empty
+  // file, for which a full disk still has room, and it stays until the next beginning.
+  void mark_as_lacking() const;  // as far as it can
+  bool is_marked_as_lacking() const;
+
  private:
+  fs::path mark_of_lack() const { return path_.native() + "-lacking"; }
   std::vector<std::string> names_of_beginnings() const;
 
   fs::path path_;
@@ -43,6 +49,8 @@ class DependencyFile {
 void note_dependencies_in(const fs::path& path);
 // Tries again to write what this process has noted. False if the disk refuses that.
 bool write_kept_dependencies();
+// The same, for the job's result, which does not wait: the file is marked as lacking instead.
+void write_last_dependencies();
 std::uint64_t bytes_of_noted_dependencies();  // by all of the host's processes
 
 }  // namespace bw

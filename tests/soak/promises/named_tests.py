@@ -71,7 +71,6 @@ BROKEN_BY = {
     "a-chunk-that-another-host-deletes-is-taken-for-a-change": [51],
     "a-filled-array-is-changed-input-after-a-recovery": [51],
     "a-finished-job-is-refused-only-where-its-file-was-read": [6, 92],
-    "a-job-that-ends-without-its-notes-gives-its-old-result": [6, 92],
     "a-lone-survivor-runs-on-input-with-no-second-copy": [29],
     "a-piece-in-flight-is-left-in-a-bucket": [81],
     "a-report-about-own-copies-stops-a-sound-job": [51, 53],
