@@ -15,3 +15,5 @@ Dates, their bounds and other labels do not count, since they are read whole to 
 **Test.** `test_changed_input.py::test_nor_may_callbacks_sum_all_its_days_before_and_after_an_append`, `test_nor_may_one_host_read_a_day_that_another_did_not_see` and `test_but_each_may_look_up_an_old_day_among_all_the_dates`
 
 **Cost.** Each selection adds two notes for each axis to a block's saved state. If the store grows between two reads, a job is also refused that asks for a new day on purpose, or that reads all days and then keeps only old ones, as `sst.values[0]` does.
+
+**Review.** A reviewer made 46 selections in both formats: slices, `oindex`, `vindex`, masks, `blocks`, and arrays that are empty, have no axes, or hold text, dates or records. Each gave a callback what it gave the script, also after a worker was killed. A read of a new day was still refused after such a death.

@@ -13,3 +13,5 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 **Test.** `test_xarray.py::test_a_small_part_does_not_keep_a_large_copy_in_memory`
 
 **Cost.** None.
+
+**Review.** A reviewer doubled in place after ten kinds of slice of persisted, masked and delayed chunks. Every sum was right.

@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_likely_mistakes.py::test_also_if_only_some_in_the_middle_have_changed_places`
 
 **Cost.** Each machine reads both lines once before the job, unless they are the same array.
+
+**Review.** A reviewer compared long lines with a NaN, in memory, in Dask and in a file. Equal ones passed, and two swapped cells were found.
