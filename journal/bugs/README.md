@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 716 bugs, 679 are fixed and 37 are open.
+Of 717 bugs, 680 are fixed and 37 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -747,6 +747,7 @@ Of 716 bugs, 679 are fixed and 37 are open.
 | [A lone extreme of float16 could not be written to NetCDF](float16-extreme-cannot-be-written-to-netcdf.md) | crash | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [Two fields whose latitudes were a level of a stacked index raised a TypeError](latitudes-of-a-stacked-index-raise-a-type-error.md) | crash | 3 | fixed |
 | [Latitudes that are no index were read whole, however long](long-latitudes-are-read-whole-to-compare-them.md) | broken promise | 3 | fixed |
 | [Long latitudes in another order were matched by position](long-latitudes-in-another-order-are-matched-by-position.md) | wrong answer | 3 | fixed |
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |

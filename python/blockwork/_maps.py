@@ -39,7 +39,7 @@ def _lines_of(field: Any) -> dict[Any, Any]:
 
 
 def _values_of(line: Any) -> np.ndarray:
-    return repeated(lambda: line.compute(scheduler="synchronous").values)
+    return repeated(lambda: line.to_base_variable().compute(scheduler="synchronous").values)
 
 
 def _checksums_of(line: Any) -> tuple[int, int]:
