@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 717 bugs, 680 are fixed and 37 are open.
+Of 718 bugs, 681 are fixed and 37 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -329,6 +329,7 @@ Of 717 bugs, 680 are fixed and 37 are open.
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
 | [A resume missed that a path led to another file than before](a-path-leads-to-another-file-and-resume-misses-it.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
+| [A sampled state was written past the end of its buffer](a-sampled-state-overruns-its-buffer.md) | crash | 2 | fixed |
 | [A setting was missed because a part of its name seemed to describe the machine](a-setting-is-missed-for-a-part-of-its-name.md) | wrong answer | 2 | fixed |
 | [A machine that stalled through a `--from-start` joined it with old values](a-stalled-machine-joins-a-from-start-with-its-caches.md) | wrong answer | 2 | fixed |
 | [A callback's temporary file hid a change to the numbered input beside it](a-temporary-file-hides-a-change-to-numbered-input.md) | wrong answer | 2 | fixed |

@@ -84,10 +84,9 @@ class Sampler final : public StepSampler {
     if (bytes_of_noted_dependencies() > max_bytes_on_host) return false;
     const bool can_load = plan_.rereadable && round == Round(1);
     Writer measure;
+    plan_.save(state, measure);  // first, since its padding depends on where it begins
+    const std::size_t state_bytes = measure.size();
     measure(spec.start);
-    const std::size_t start_bytes = measure.size();
-    plan_.save(state, measure);
-    const std::size_t state_bytes = measure.size() - start_bytes;
     // Hashing the outcome takes copies of the state, which the job's memory may not allow for.
     if (measure.size() > (can_load ? 16 : 1) * max_sample_bytes) return false;
     sample_ = {block, round, stretch, spec.start, std::nullopt};
