@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "grids/model_fields.hpp"
-
 namespace bw::grids {
 namespace {
 
@@ -35,9 +33,6 @@ class Plane {
   }
 
   double at(std::int64_t j, std::int64_t i) const { return values_[j * columns + i]; }
-  bool has_cell(std::int64_t j, std::int64_t i) const {
-    return j >= 0 && j < rows && i >= 0 && i < columns;
-  }
   bool is_wet(std::int64_t j, std::int64_t i) const {
     return std::isfinite(at(j, i)) && at(j, i) != 0;
   }
@@ -101,33 +96,9 @@ bool is_merged_nemo(const FileVariable& u, const FileVariable& v, const Coordina
          (is_computed(u) && (cells.x.name().starts_with("nav_lon") || cells.x.name() == "glamt"));
 }
 
-// Whether the field was clipped at a value, whose patches are then in jets and have steep edges.
-// It is an extreme, a round speed up to `fastest`, and is left by steps like those beyond. The
-// steps alone would not tell it from land that interpolation has blurred.
-bool is_clipped_at(const Plane& field, double value, double fastest) {
-  const double rounded = std::strtod(fmt::format("{:.2g}", value).c_str(), nullptr);
-  if (std::abs(value) > fastest || std::abs(value / rounded - 1) > 1e-6) return false;
-  std::int64_t sharp = 0;
-  std::int64_t smooth = 0;
-  for (std::int64_t j = 0; j < field.rows; ++j) {
-    for (std::int64_t i = 0; i < field.columns; ++i) {
-      if (field.at(j, i) / value > 1) return false;
-      if (field.at(j, i) != value) continue;
-      for (const auto [dj, di] : {std::array<std::int64_t, 2>{0, 1}, {0, -1}, {1, 0}, {-1, 0}}) {
-        if (!field.has_cell(j + 2 * dj, i + 2 * di)) continue;
-        const double next = field.at(j + dj, i + di);
-        const double beyond = field.at(j + 2 * dj, i + 2 * di);
-        if (next == value || beyond == value || !std::isfinite(beyond - next)) continue;
-        ++(std::abs(next - value) > 2 * std::abs(beyond - next) ? sharp : smooth);
-      }
-    }
-  }
-  return smooth > 3 * sharp;
-}
-
 // A value other than 0 that fills a patch, and from which the field jumps at the patch's edge.
 // Water that flows evenly joins the rest smoothly.
-std::optional<double> value_of_land(const Plane& field, double fastest) {
+std::optional<double> value_of_land(const Plane& field) {
   std::map<double, std::int64_t> flat;
   std::vector<double> steps;
   const auto for_each_pair = [&](auto visit) {
@@ -143,23 +114,18 @@ std::optional<double> value_of_land(const Plane& field, double fastest) {
     if (a == b && is_like_diagonal && a != 0) ++flat[a];
     if (a != b && std::isfinite(a - b)) steps.push_back(std::abs(a - b));
   });
+  const auto commonest = std::ranges::max_element(flat, {}, [](auto& one) { return one.second; });
+  if (flat.empty() || commonest->second < 2 * min_telling_cells) return std::nullopt;
+  std::vector<double> jumps;
+  for_each_pair([&, land = commonest->first](double a, double b, bool) {
+    if ((a == land) != (b == land) && std::isfinite(a - b)) jumps.push_back(std::abs(a - b));
+  });
   const auto median = [](std::vector<double>& values) {
     std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
     return values[values.size() / 2];
   };
-  while (!flat.empty()) {  // at most three times, since a field has two extremes
-    const auto commonest = std::ranges::max_element(flat, {}, [](auto& one) { return one.second; });
-    if (commonest->second < 2 * min_telling_cells) break;
-    const double land = commonest->first;
-    std::vector<double> jumps;
-    for_each_pair([&](double a, double b, bool) {
-      if ((a == land) != (b == land) && std::isfinite(a - b)) jumps.push_back(std::abs(a - b));
-    });
-    if (jumps.empty() || median(jumps) <= 2 * median(steps)) break;
-    if (!is_clipped_at(field, land, fastest)) return land;
-    flat.erase(commonest);
-  }
-  return std::nullopt;
+  if (jumps.empty() || median(jumps) <= 2 * median(steps)) return std::nullopt;
+  return commonest->first;
 }
 
 // Whether the mask has land under most of the faces that hold a value. Otherwise it is water's.
@@ -180,9 +146,7 @@ bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
 // Unless land `has_any_value`, it is the default fill of integers, which is about the least.
 void check_no_patch(const FileVariable& field, const Plane& plane, const ModelGrid& model,
                     bool has_any_value) {
-  constexpr double fastest = 5;  // in m/s
-  const std::optional<double> land =
-      value_of_land(plane, in_centimetres(field) ? 100 * fastest : fastest);
+  const std::optional<double> land = value_of_land(plane);
   if (!land || (model.mask && !lies_on_land(plane, *land, *model.mask))) return;
   if (!has_any_value && plane.has_less_than(*land)) return;
   field.refuse(fmt::format(

@@ -275,7 +275,10 @@ void check_dependencies(const detail::Plan& plan, const EarlierLaunch& launch) {
     if (plan.dependencies) {
       std::ranges::move(vouched_for(plan, earlier, present), std::back_inserter(present));
     }
+    // The user's word covers this launch, and no callback may run again to make the lacking notes.
+    const bool still_lacks = file.is_marked_as_lacking() && launch.find_work() != EarlierWork::none;
     file.begin();
+    if (still_lacks) file.mark_as_lacking();
   } else if (file.is_from_backup() && check_backup(launch)) {
     file.begin();
   } else if (file.is_marked_as_lacking() && launch.find_work() == EarlierWork::none) {

@@ -1318,9 +1318,17 @@ def test_nor_is_a_result_given_again_if_its_notes_were_never_written(tmp_path):
 def test_the_user_can_vouch_for_such_a_result(tmp_path):
     read_without_room(tmp_path).check_returncode()
     assert "--unchanged" in blockwork("resume", tmp_path / "job").stderr
-    for words in ["--unchanged"], []:
-        done = blockwork("resume", *words, tmp_path / "job")
+    for _ in range(2):
+        done = blockwork("resume", "--unchanged", tmp_path / "job")
         assert done.stdout.split() == ["1.0", "0"], done.stderr
+
+
+def test_but_that_does_not_cover_a_later_change(tmp_path):
+    read_without_room(tmp_path).check_returncode()
+    blockwork("resume", "--unchanged", tmp_path / "job").check_returncode()
+    (tmp_path / "gain.txt").write_text("10")
+    done = blockwork("resume", tmp_path / "job")
+    assert done.returncode == 2, done.stdout + done.stderr
 
 
 def test_notes_that_cannot_be_read_do_not_pass_for_none(tmp_path):

@@ -2362,6 +2362,35 @@ def test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes
     assert_refused_alone(jobs, "shares/1")
 
 
+# The worker that reads the second share can write no notes from then on, as on a full disk.
+NO_ROOM_FOR_NOTES = """
+import resource
+
+def share(block):
+    if block.id == 1:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.getrlimit(resource.RLIMIT_FSIZE)[1]))
+    return int(pathlib.Path(f"shares/{block.id}").read_text())
+
+job = bw.Job(cells=2, blocks=2)
+job.load(share)
+total = job.merge(int, lambda a, b: a + b)
+print(job.run().get(total))
+"""
+
+
+@pytest.mark.known_issue("a-finished-job-is-refused-only-where-its-file-was-read")
+def test_so_it_does_although_its_reader_had_no_room_for_the_note(jobs):
+    write(jobs, NO_ROOM_FOR_NOTES)
+    (jobs.folder / "shares").mkdir()
+    for block in "01":
+        (jobs.folder / "shares" / block).write_text("1")
+    assert [node.wait() for node in start_nodes(jobs, "--ledger ledger")] == [0, 0]
+    (jobs.folder / "shares/1").write_text("2")
+    name = next(name for name in "ab" if not (jobs.folder / name / "noted-dependencies-lacking").exists())
+    node = jobs.spawn([BLOCKWORK, "resume", name], jobs.folder / name)
+    assert node.wait() == 2, node.stdout + node.stderr
+
+
 @pytest.mark.parametrize("reader", ["xarray", "zarr"])
 def test_on_separate_machines_too_other_attributes_take_the_users_word(jobs, reader):
     write(jobs, f"{DATED}write = dated\n{READERS[reader]}")

@@ -1,0 +1,15 @@
+# After `--unchanged`, a result without its notes was given whatever changed
+
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
+
+**Found by.** A reviewer of [the fix that refuses such a result](a-job-that-ends-without-its-notes-gives-its-old-result.md).
+
+**How it showed.** A job ended while no note of what its callbacks read could be written. It was resumed with `--unchanged`. A file that it had read was then edited, and a plain resume gave the old answer with status 0.
+
+**Cause.** `--unchanged` removed the mark of the lacking notes, and no callback runs again that could make them.
+
+**Fix.** The mark stays for as long as the saved work does.
+
+**Test.** `test_resuming.py::test_but_that_does_not_cover_a_later_change`
+
+**Cost.** Every resume of that result needs `--unchanged`. `test_the_user_can_vouch_for_such_a_result` had expected a plain one to pass, and now gives the option each time.
