@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 718 bugs, 681 are fixed and 37 are open.
+Of 719 bugs, 681 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -80,6 +80,7 @@ Of 718 bugs, 681 are fixed and 37 are open.
 | [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
 | [Callbacks that open a growing remote store can see it at two lengths](callbacks-see-a-growing-store-at-two-lengths.md) | wrong answer | 3 | open |
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
+| [The census refuses clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | open |
 | [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
 | [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
 | [One level of a Dataset that has forgotten its file has its records taken for levels](records-that-nothing-marks-as-time-are-levels.md) | wrong answer | 3 | open |
@@ -193,7 +194,6 @@ Of 718 bugs, 681 are fixed and 37 are open.
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
 | [After arithmetic, NetCDF's default fill was a velocity if the first plane had no land](census-takes-a-moved-fill-below-the-surface-for-water.md) | wrong answer | 3 | fixed |
-| [The census refused clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [The census refused axes and masks that were in order](harmless-axes-are-refused-as-misplaced.md) | broken promise | 3 | fixed |
@@ -382,6 +382,7 @@ Of 718 bugs, 681 are fixed and 37 are open.
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
+| [After `--unchanged`, a result without its notes was given whatever changed](a-result-without-notes-is-vouched-for-once-and-for-all.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [A script that imports `ipykernel` could not be resumed](a-script-that-imports-ipykernel-cannot-be-resumed.md) | broken promise | 3 | fixed |

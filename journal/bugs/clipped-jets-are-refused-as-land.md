@@ -1,6 +1,6 @@
-# The census refused clipped velocities as packed land
+# The census refuses clipped velocities as packed land
 
-Group: input. Kind: broken promise. Rank: 3. State: fixed.
+Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Found by.** A reviewer, who compared two builds on real altimetry.
 
@@ -8,8 +8,11 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Cause.** The check of the first plane compared the steps at a patch's edge with those of the whole plane. Clipped patches lie in jets, where all steps are high.
 
-**Fix.** A patch is water if its value is an extreme of the plane, has at most two digits, is at most 5 m/s, and if over three quarters of the steps from it are at most twice as high as the next. The next commonest value is then judged in its place. All 16 regions now get a catalog.
+**Attempts.** We took a patch for water if its value was a round extreme of the plane, and the steps from it were like those beyond. All 16 regions then got a catalog.
+But a reviewer showed that lost land which was clipped and then smoothed looks the same: the census gave 15 eddies for 67, with status 0. That is worse than a refusal, so the fix was undone.
 
-**Test.** `test_contradictions.py::test_jets_that_were_clipped_are_not_taken_for_land`. `test_but_land_is_if_it_was_clipped_or_blurred` has what must still be refused.
+**To avoid it.** Give a `--mask` that says that the patch is water.
 
-**Cost.** Land that was lost and then clipped is [taken for water](lost-land-outside-the-first-plane-is-water.md) if far more of the edge is that of clipped water. A bound that is no round number is still refused, since land that interpolation has blurred has such steps too. `--mask` lifts that refusal.
+**Test.** `test_contradictions.py::test_jets_that_were_clipped_are_not_taken_for_land`, which is expected to fail. `test_but_land_is_if_it_was_clipped_or_blurred` has what must be refused.
+
+**Cost.** None.

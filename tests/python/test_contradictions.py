@@ -271,10 +271,15 @@ def jets():
     return OCEAN.assign(u=OCEAN.u / 4 + 2 * np.exp(-((row - 10) / 3) ** 2) - 2 * np.exp(-((row - 30) / 3) ** 2))
 
 
+@pytest.mark.known_issue("clipped-jets-are-refused-as-land")
 def test_jets_that_were_clipped_are_not_taken_for_land():
     clipped = jets().clip(-1, 1)
     clipped.to_netcdf("clipped.nc")
-    assert census(clipped).id.tolist() == census("clipped.nc").id.tolist() != []
+    try:
+        found = [census(one).id.tolist() for one in (clipped, "clipped.nc")]
+    except bw.BadInput as refusal:
+        raise AssertionError(refusal) from None
+    assert found[0] == found[1] != []
 
 
 def test_but_land_is_if_it_was_clipped_or_blurred():
@@ -282,6 +287,7 @@ def test_but_land_is_if_it_was_clipped_or_blurred():
         return ocean.where((OCEAN.lon > 1) | (abs(OCEAN.lat - 32) > 0.35), value)
 
     for ocean in (with_land(OCEAN, -32.767).clip(-1, 1), with_land(jets().clip(-1, 1), 0.3),
+                  with_land(OCEAN, -32.767).clip(-1, 1).rolling(lat=3, lon=3, center=True, min_periods=1).mean(),
                   with_land(OCEAN, -3.2767).rolling(lat=3, lon=3, center=True, min_periods=1).mean().round(4)):
         with pytest.raises(bw.BadInput, match="a patch with a sharp edge"):
             census(ocean)
