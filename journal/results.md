@@ -119,20 +119,20 @@ one **missed** the target by 0.27 s.
 We did not measure reading from a cold disk or from a parallel file system, real ocean data, or the long census at the baseline.
 
 ## What the fixes cost
-2027-01-06. [All the fixes](bugs/README.md), at 0c404513, beside c3405da, on an idle virtual machine of 32 AMD EPYC cores. Each figure is the median (and the worst) of three
-alternating runs, in seconds, on 4 local machines of 4 workers. The census read the ocean of `blockwork synth 8,16,1024,2048` from the page cache, in chunks of 512 x 512 cells
-with zlib at level 1. All its catalogs were equal, and so were the drill's answers.
+2027-01-07. [The fixes](bugs/README.md) up to d0a8dc6c, beside c3405da, on an idle virtual machine of 32 AMD EPYC cores. Each figure is the median (and the worst) of three
+alternating runs, in seconds, on 4 local machines of 4 workers. The census read the ocean of `blockwork synth 8,16,1024,2048`, which xarray had written in chunks of 512 x 512 cells
+with zlib at level 1, from the page cache. All its catalogs were equal, and so were the drill's answers.
 
-| | c3405da | 0c404513 |
+| | c3405da | d0a8dc6c |
 | --- | --- | --- |
-| census of deflated NetCDF | 0.52 (0.55) | 0.81 (0.88) |
-| the same, with `--kill m1@2` | 0.63 (0.65) | 0.85 (0.89) |
-| census of a Zarr store | 0.54 (0.55) | 0.80 (0.87) |
-| the same, with `--kill m1@2` | 0.65 (0.67) | 0.93 (0.95) |
-| `drill --blocks 4,16,16 --state-bytes 1048576 --rounds 20 --commit 2` | 13.8 (14.0) | 17.6 (18.1) |
+| census of deflated NetCDF | 0.58 (0.61) | 0.89 (0.91) |
+| the same, with `--kill m1@2` | 0.68 (0.69) | 0.95 (0.98) |
+| census of a Zarr store | 0.58 (0.68) | 0.89 (0.89) |
+| the same, with `--kill m1@2` | 0.69 (0.72) | 0.94 (0.99) |
+| `drill --blocks 4,16,16 --state-bytes 1048576 --rounds 20 --commit 2` | 14.3 (14.5) | 17.8 (17.9) |
 
-So these censuses take 0.2 to 0.3 s longer, which is 35 to 60%, and the drill 28% longer. The five jobs together take 41% more processor time.
-We did not find out where the census's time goes, nor whether it grows with the input. Nothing was measured on separate machines, on object stores or in Python.
+So these censuses take about 0.3 s longer, which is 36 to 54%, and the drill 24% longer. The five jobs together take 41% more processor time.
+We did not find out where the census's time goes. Part of it grows with the input, since every cell is now looked at for lost land. Nothing was measured on separate machines, on object stores or in Python.
 
 ### Earlier measurements
 With the fixes up to ce44c08b, in the same way and on an ocean of the same size:
