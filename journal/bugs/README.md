@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 719 bugs, 681 are fixed and 38 are open.
+Of 721 bugs, 682 are fixed and 39 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -75,6 +75,7 @@ Of 719 bugs, 681 are fixed and 38 are open.
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | open |
 | [A chunk that another host has deleted is taken for changed input](a-chunk-that-another-host-deletes-is-taken-for-a-change.md) | broken promise | 3 | open |
+| [A changing mask without a time axis passes for that of the first day](a-daily-mask-without-a-time-axis-is-that-of-the-first-day.md) | wrong answer | 3 | open |
 | [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
 | [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
@@ -162,6 +163,7 @@ Of 719 bugs, 681 are fixed and 38 are open.
 | [A callback could read days of a growing remote store that another had not seen](a-callback-reads-days-that-another-did-not-see.md) | wrong answer | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
 | [A chunk that the job had deleted was taken for changed input](a-chunk-that-the-job-deletes-is-taken-for-a-change.md) | broken promise | 3 | fixed |
+| [A changing mask passed for that of the first day if its files were unlike](a-daily-mask-in-unlike-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
 | [A variable that had got a date from another store was refused as replaced](a-date-from-another-store-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A path in `rereadable=` that a later callback opened could change unseen](a-declared-path-that-a-later-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |

@@ -390,13 +390,15 @@ bool has_same_sea(const Variable& ours, const Variable& theirs) {
 }
 
 // The later files of the series that the mask came from: that of u, or else those that have the
-// same variables. So a mask of its own is not compared with one beside the velocities.
+// same variables, or that give it a time axis too. A mask of its own is not compared with one
+// beside the velocities.
 std::vector<FileVariable> later_masks(const Dataset& dataset, const FileVariable& mask,
                                       std::span<const FileVariable> us) {
   std::vector<FileVariable> later = variables_named(dataset, mask.name());
   std::erase_if(later, [&](const FileVariable& one) {
     if (one.file == mask.file) return true;
     if (mask.file == us[0].file) return one.file->find(us[0].name()) == nullptr;
+    if (mask.has_time() && one.has_time() && one.file->find(us[0].name()) == nullptr) return false;
     return !std::ranges::equal(one.file->variables(), mask.file->variables(), {},
                                &VariableInfo::name, &VariableInfo::name);
   });

@@ -234,6 +234,30 @@ def test_so_is_one_in_daily_files_other_than_those_of_u(beside):
         census(write(ocean), mask="ice_free")
 
 
+def test_also_if_its_file_has_another_variable_than_the_first():
+    ocean = OCEAN.assign(ice_free=xr.ones_like(OCEAN.u).drop_attrs(deep=False), thickness=OCEAN.u)
+    ocean.ice_free[3, :20] = 0
+    for day in range(4):
+        ocean[["u", "v"]].isel(time=[day]).to_netcdf(f"a{day}.nc")
+        ocean[["ice_free", "thickness"] if day == 3 else ["ice_free"]].isel(time=[day]).to_netcdf(f"b{day}.nc")
+    with pytest.raises(bw.BadInput, match="b3.nc: the mask 'ice_free' has other land"):
+        census("[ab]?.nc", mask="ice_free")
+
+
+@pytest.mark.known_issue("a-daily-mask-without-a-time-axis-is-that-of-the-first-day")
+def test_or_if_it_has_no_time_axis():
+    ocean = OCEAN.assign(ice_free=xr.ones_like(OCEAN.u).drop_attrs(deep=False))
+    ocean.ice_free[3, :20] = 0
+    for day in range(4):
+        mask = ocean.ice_free.isel(time=day, drop=True)
+        ocean.isel(time=[day]).assign(ice_free=mask).to_netcdf(f"day{day}.nc")
+    try:
+        found = census("day?.nc", mask="ice_free")
+    except bw.BadInput:
+        return
+    assert found.id.tolist() == census(ocean[["u", "v"]].where(ocean.ice_free > 0)).id.tolist()
+
+
 def test_the_levels_of_a_mask_are_not_taken_for_its_days():
     sea = np.ones((2, *U.shape))
     sea[1, :, :20] = 0
