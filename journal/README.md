@@ -196,4 +196,5 @@ These pages record what reviewers found. They are not decisions.
 | [promises-fourth-check](reviews/promises-fourth-check.md) | The same, with scenes for more clauses, and the installing. No job under faults answered wrongly, but four new bugs showed. |
 | [promises-fifth-check](reviews/promises-fifth-check.md) | The same, on the merged fixes. No job under faults answered wrongly, but one new bug showed, and 22 promises were broken. |
 | [promises-sixth-check](reviews/promises-sixth-check.md) | The same, with the audit and further loads. No job under faults answered wrongly, but four new bugs showed, and 26 promises were broken. |
+| [audit-of-the-third-search](reviews/audit-of-the-third-search.md) | The audit of 0c404513, after the fixes of the third search. No job under faults answered wrongly, but two runs did not pass, and 28 promises were broken. |
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 721 bugs, 682 are fixed and 39 are open.
+Of 724 bugs, 682 are fixed and 42 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -229,6 +229,7 @@ Of 721 bugs, 682 are fixed and 39 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | open |
+| [A machine whose name another host has taken says that the result is lost](a-replaced-machine-takes-itself-for-a-holder.md) | broken promise | 3 | open |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | open |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
@@ -303,6 +304,7 @@ Of 721 bugs, 682 are fixed and 39 are open.
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | open |
 | [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | open |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
+| [A wiped machine takes its own value of a variable for a change](a-wiped-machine-takes-its-own-variable-for-a-change.md) | broken promise | 3 | open |
 | [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
@@ -575,6 +577,7 @@ Of 721 bugs, 682 are fixed and 39 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
+| [A second signal kills a launcher that is ending, before it names the resume](a-second-signal-kills-a-launcher-that-is-ending.md) | broken promise | 3 | open |
 | [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | open |
 | [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |

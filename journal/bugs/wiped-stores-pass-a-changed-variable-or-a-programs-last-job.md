@@ -13,4 +13,4 @@ A machine of a new name cannot be told from a late one with values of its own, a
 
 **Test.** `test_resuming_scripts.py::test_but_after_its_store_was_wiped_it_must_have_a_value_that_was_noted` and `test_and_so_is_the_last_job_of_a_program_that_has_ended`
 
-**Cost.** A wiped machine needs `--unchanged` if it has its own value of a variable that only the others' callbacks had read.
+**Cost.** A wiped machine needs `--unchanged` if it has its own value of a variable that only the others' callbacks had read. That is [an open bug](a-wiped-machine-takes-its-own-variable-for-a-change.md).

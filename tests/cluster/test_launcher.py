@@ -110,6 +110,19 @@ def test_nothing_outlives_a_killed_launcher_even_if_stopped(probe):
     assert not status["running"] and not any(m["alive"] for m in status["machines"])
 
 
+@pytest.mark.known_issue("a-second-signal-kills-a-launcher-that-is-ending")
+def test_a_signal_that_comes_as_the_launcher_ends_does_not_kill_it(jobs):
+    for _ in range(30):  # the moment is short, and a busy host may miss it
+        job = jobs.start("drill --rounds 100000000 --machines 2 --processes 1 --commit 50")
+        job.wait_for_commit()
+        job.process.terminate()
+        while job.process.poll() is None:
+            caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{job.process.pid}/status").read_text())[1]
+            if not int(caught, 16) & 1 << signal.SIGTERM - 1:
+                job.process.terminate()
+        assert job.wait() == 1 and "continue with" in job.stderr, job.stderr
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import disks
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 from probe import Probe
 
 NAMES = ["ash", "birch", "cedar"]
@@ -86,6 +86,26 @@ def test_a_node_can_start_late_and_again(jobs, start_node):
     nodes["birch"].wait_for(lambda s: [m["alive"] for m in s["machines"]] == [True] * 3)
     probe.clear("slow")
     assert set(answers(nodes).values()) == {None, probe.answer()}
+
+
+@pytest.mark.known_issue("a-replaced-machine-takes-itself-for-a-holder")
+def test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name(jobs, start_node):
+    probe = Probe(jobs).set("slow")
+    command = probe.command("--json --commit 5")
+    ash, replaced = (start_node(name, command, machines=2) for name in NAMES[:2])
+    ash.wait_for_commit()
+    send_signal(replaced.processes(), signal.SIGSTOP)
+    ash.wait_for(lambda status: status["recoveries"] > 0)
+    store = jobs.folder / "spare"
+    spare = jobs.spawn([store if word == str(replaced.dir) else word for word in replaced.process.args], store)
+    ash.wait_for(lambda status: [m["alive"] for m in status["machines"]] == [True] * 2)
+    for holder in [ash, spare]:
+        holder.process.send_signal(signal.SIGSTOP)  # their nodes finish the job, and no launcher delivers it
+    probe.clear("slow")
+    ash.wait_for(lambda status: status["state"] == "done")
+    send_signal(replaced.processes(), signal.SIGCONT)
+    replaced.wait()
+    assert re.search("give the same command on (ash or birch|birch or ash)", replaced.stderr), replaced.stderr
 
 
 def test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input(jobs, start_node):

@@ -2285,6 +2285,23 @@ job.run()
     assert (2, True) in again("20", wiped="")
 
 
+@pytest.mark.known_issue("a-wiped-machine-takes-its-own-variable-for-a-change")
+def test_nor_is_its_own_value_a_change_after_its_store_was_wiped(jobs):
+    write(jobs, """
+job = bw.Job(blocks=2)
+job.load(lambda block: block.id or len(os.environ["DISK"]), rereadable=True)
+job.write_table(bw.Table("out.csv", {"v": "i8"}), lambda state: {"v": [state]})
+job.run()
+""")
+    nodes = start_nodes(jobs, "--ledger ledger", wrapper=["sh", "-c", 'DISK=$4 exec "$@"', "sh"])
+    assert [node.wait() for node in nodes] == [0, 0]
+    wiped = nodes["ab".index(machine_that_has_not_read(jobs, "DISK"))]
+    shutil.rmtree(wiped.dir)
+    again = jobs.spawn(wiped.process.args, wiped.dir)
+    again.wait()
+    assert "DISK has changed" not in again.stderr, again.stderr
+
+
 def start_held_on_shares(jobs):
     """Returns the machine that has read "shares/1", and the other, once both have left their notes at a commit."""
     write(jobs, SUM_OF_SHARES.replace("total = job.merge", """

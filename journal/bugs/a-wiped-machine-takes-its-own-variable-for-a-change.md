@@ -1,0 +1,16 @@
+# A wiped machine takes its own value of a variable for a change
+
+Group: identity. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** The reviewer who made [the last audit](../../docs/audit.md), in the random trials with seeds 600105 and 600110. [An earlier check](../reviews/promises-seventh-check.md) had seen it once.
+
+**How it showed.** The callbacks of a Python job read a variable of which each machine has its own value. A machine came back with an empty disk as the job ended, or after that, and exited with 2:
+"the environment variable AUDIT_MACHINE has changed since the job began". Nothing had changed, and promise 71 says that the other machines exit with 0. Another machine gave the right answer.
+
+**Cause.** [A fix](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md) brought it, and names it as its cost: a member's new store must have a value that the job's notes show.
+
+**Attempts.** None. To undo that fix would bring back a wrong answer. The ledger could keep each member's own value, so that a wiped machine is compared with itself.
+
+**To avoid it.** Run the `blockwork resume --unchanged` that it prints, or name the variable in `leave_out_of_fingerprint`.
+
+**Test.** `test_resuming_scripts.py::test_nor_is_its_own_value_a_change_after_its_store_was_wiped`, which is expected to fail.
