@@ -25,6 +25,6 @@ Three fixes are left to try, and none was built: a commit that waits for each ma
 
 **To avoid it.** Declare such files in `load(..., rereadable=)`, or use `--from-start` after a change.
 
-**Test.** `test_resuming_scripts.py::test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes`, which is expected to fail.
+**Test.** `test_resuming_scripts.py::test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes` and `test_so_it_does_although_its_reader_had_no_room_for_the_note`, which are expected to fail.
 
 **Cost.** None.

@@ -16,3 +16,5 @@ The mark is the host's own, so [the other machines can still give the result](a-
 **Test.** `test_resuming.py::test_nor_is_a_result_given_again_if_its_notes_were_never_written` and `test_the_user_can_vouch_for_such_a_result`
 
 **Cost.** The resume of such a job needs `--unchanged` even if nothing has changed.
+
+**Review.** A reviewer saw it refuse rightly with three machines of two workers, and in a script of two jobs. `--from-start` clears the mark. The rename was not tried.

@@ -15,3 +15,5 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 **Test.** `test_s3_ledger.py::test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted`
 
 **Cost.** None.
+
+**Review.** A reviewer tried five orderings. In each, both machines stayed and committed.

@@ -13,3 +13,5 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_contradictions.py::test_so_is_one_in_daily_files_other_than_those_of_u`
 
 **Cost.** Those masks are read before the job starts. One that lacks a time axis, while u has one, still says that it is constant.
+
+**Review.** A reviewer found that a changing mask still passes, as it did before, if its daily file has an extra variable or lists its variables in another order.

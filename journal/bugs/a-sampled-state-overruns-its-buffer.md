@@ -13,3 +13,6 @@ Group: identity. Kind: crash. Rank: 2. State: fixed.
 **Test.** `test_census_joining.py::test_a_dated_mask_file_is_no_missing_snapshot` and 13 others of that file, under the address sanitizer.
 
 **Cost.** None.
+
+**Review.** A reviewer read every other place that measures with a `Writer` and then writes: saved blocks, frames, messages, `to_bytes`, sorted containers, split floats, the trace of `--check` and the end of a sample. Each measures from the offset at which it writes, so none has this fault.
+The reviewer did not run the sanitizer, without which no test shows the bug.

@@ -16,3 +16,6 @@ But a reviewer showed that lost land which was clipped and then smoothed looks t
 **Test.** `test_contradictions.py::test_jets_that_were_clipped_are_not_taken_for_land`, which is expected to fail. `test_but_land_is_if_it_was_clipped_or_blurred` has what must be refused.
 
 **Cost.** None.
+
+**Review.** A reviewer found the check of patches to be exactly as it was before the attempt. With a mask of water, the clipped jets of the test gave 66 eddies from a Dataset, from a file, with the mask in a file of its own, and by `blockwork census --mask`. A mask with some land was accepted too.
+Without a mask, the Dataset and the command were refused, with a message that names `--mask`. The real altimetry was not tried again.

@@ -708,3 +708,12 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 
 `test_it_ends_well_though_the_job_ends_as_soon_as_it_stands_by` now starts the full machine only once etcd answers. A second reader found it as strict for its bug: the machine is still stopped as soon as it stands by, the job still ends without it, and no assertion or limit has changed.
 It no longer meets, by chance, a machine that gets no answer from the ledger until the job has ended. That one still exits with 2, as [the bug's page](../bugs/a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) says, and this test does not show it.
+
+## A result without its notes, and clipped jets (2027-01-07)
+
+| test | a second reader's verdict |
+| --- | --- |
+| `test_the_user_can_vouch_for_such_a_result` | Sound. The old test was wrong to demand a plain resume after `--unchanged`, since without notes that cannot be told from a resume after a change. It still demands the first refusal, and the same answer twice. With `test_but_that_does_not_cover_a_later_change` it is stricter. |
+| `test_jets_that_were_clipped_are_not_taken_for_land` | Sound, and as strict in what it demands: the data and the comparison are the same. It is now a strict expected failure, since its fix was undone, and turns a refusal into the `AssertionError` that the mark needs. The refusal that it meets is that of the patch. |
+
+The new expected failure, `test_so_it_does_although_its_reader_had_no_room_for_the_note`, failed in all of 98 runs, many of them on two busy cores. In the 93 that were examined, it failed at its last assertion. In 16 of those the resumed machine did not print the old answer, but ended with status 0 and named the machine that has the output.
