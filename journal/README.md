@@ -179,8 +179,8 @@ These pages record what reviewers found. They are not decisions.
 | [findings-of-output](reviews/findings-of-output.md) | What became of the findings about output that had no reproducer. |
 | [third-search-of-input](reviews/third-search-of-input.md) | A third search: checks in Python passed input that they did not recognise. |
 | findings of [identity](reviews/findings-of-identity.md), [input](reviews/findings-of-input.md), [progress](reviews/findings-of-progress.md) | Likewise, for those groups of bugs. |
-| fixes of [base](reviews/fixes-of-base.md), [commits](reviews/fixes-of-commits.md), [identity](reviews/fixes-of-identity.md), [input](reviews/fixes-of-input.md), [library](reviews/fixes-of-library.md), [output](reviews/fixes-of-output.md), [progress](reviews/fixes-of-progress.md), [scripts](reviews/fixes-of-scripts.md), [security](reviews/fixes-of-security.md) | What a tester tried against each group of fixes, and found. |
-| mends of [commits-progress-and-output](reviews/mends-of-commits-progress-and-output.md), [input-identity-and-security](reviews/mends-of-input-identity-and-security.md) | The same, for the fixes of what those testers had found. |
+| fixes of [base](reviews/fixes-of-base.md), [commits](reviews/fixes-of-commits.md), [identity](reviews/fixes-of-identity.md), [input](reviews/fixes-of-input.md), [library](reviews/fixes-of-library.md), [output](reviews/fixes-of-output.md), [progress](reviews/fixes-of-progress.md), [scripts](reviews/fixes-of-scripts.md), [security](reviews/fixes-of-security.md) | What a reviewer tried against each group of fixes, and found. |
+| mends of [commits-progress-and-output](reviews/mends-of-commits-progress-and-output.md), [input-identity-and-security](reviews/mends-of-input-identity-and-security.md) | The same, for the fixes of what those reviewers had found. |
 | [third-search-of-identity](reviews/third-search-of-identity.md) | A counterexample for each guess in what a resume compares. 13 were wrong answers. |
 | [third-search-of-library](reviews/third-search-of-library.md) | A third search of the library: four wrong answers, and three refusals of sound input. |
 | [third-search-of-security](reviews/third-search-of-security.md) | A short third search of security: new notes in the ledger were not encrypted. |

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that repeats requests](503s-fail-a-job-that-fsspec-reads.md).
+**Found by.** A reviewer of [the fix that repeats requests](503s-fail-a-job-that-fsspec-reads.md).
 
 **How it showed.** A server answered 503 while h5netcdf read a file for the census's copy, or for the mean in an anomaly. The call failed at once.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for other coordinates](bare-variables-are-matched-upside-down.md).
+**Found by.** A reviewer of [the fix for other coordinates](bare-variables-are-matched-upside-down.md).
 
 **How it showed.** `bw.map_overlap(np.add, sst[::-1], nc["sst"], ...)` added the first day to the last.
 

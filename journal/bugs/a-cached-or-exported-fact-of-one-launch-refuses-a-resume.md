@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester of [the fix for caches and exported variables](resume-misses-what-a-script-has-cached-or-exported.md), which brought it. That fix stays, since it ended wrong answers.
+**Found by.** A reviewer of [the fix for caches and exported variables](resume-misses-what-a-script-has-cached-or-exported.md), which brought it. That fix stays, since it ended wrong answers.
 
 **How it showed.** An unchanged job needed `--unchanged` if its script had exported a random `RUN_ID`. So it did if a cached function that callbacks name held a new folder, the name of the scratch folder, the allocation's count of cores, an array from `np.empty`,
 or a lazy Dataset of a file that the script writes anew.
@@ -17,6 +17,6 @@ For the other cached values no fix is possible: a count of cores may size a pool
 
 **Test.** `test_resuming.py::test_what_the_script_caches_or_exports_about_one_launch_does_not_count`, which is expected to fail for the variable. For the folder, also `test_what_the_script_puts_into_a_cached_folder_counts` and the one after it.
 
-**Review.** A tester changed what a cached folder holds in a subfolder, a hidden file, a link and a file of 2 MB, and then its parent and its suffix. All six were refused.
+**Review.** A reviewer changed what a cached folder holds in a subfolder, a hidden file, a link and a file of 2 MB, and then its parent and its suffix. All six were refused.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_a_callback_cannot_run_a_job`
 
-**Review.** A tester ran a job in a process that a callback had forked. It was refused too; at c3405da it had not ended after 20 s.
+**Review.** A reviewer ran a job in a process that a callback had forked. It was refused too; at c3405da it had not ended after 20 s.
 
 **Cost.** A new refusal.

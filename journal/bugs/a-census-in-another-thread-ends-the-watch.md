@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md).
+**Found by.** A reviewer of [the fix that watches the copy](census-does-not-watch-what-it-copies.md).
 
 **How it showed.** Two threads each took the census of a slice. Once the first had ended, the second's store was renamed for a while. Its catalog had 0 eddies for 46. The first's guard then stayed on Zarr for good.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix for exported variables](resume-misses-what-a-script-has-cached-or-exported.md), which brought it.
+**Found by.** A reviewer of [the fix for exported variables](resume-misses-what-a-script-has-cached-or-exported.md), which brought it.
 
 **How it showed.** A script prepared something with `distributed.Client()` before its job. The resume was refused for `__DASK_PARENT_PID`. Others were for `DASK_NUM_WORKERS` or `DASK_TEMPORARY_DIRECTORY`, which the script had set from its allocation, or for a new `CDSAPI_KEY`.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** A Dataset of MOM5 has nominal 1-D axes beside its true maps. After `ds.u * 2` or `ds.rename(geolon_c="lon", geolat_c="lat")` it was read as rectilinear: 125 eddies for 118, with status 0. With `ULONG` renamed, POP's got `TLONG`.
 

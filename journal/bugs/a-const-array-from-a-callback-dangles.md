@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, by reading.
+**Found by.** A reviewer of the clients, by reading.
 
 **How it showed.** The `Values` of a temporary `const bw::Array<float>` changed with the memory that the array had held. A callback that gives the library its cells makes such a temporary if its return type is `const`.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester.
+**Found by.** A reviewer.
 
 **How it showed.** With u and v in cm/s on 1-D axes, in a store each, the paths gave 59 eddies and the loaded Dataset 154. For snapshots without an axis of time it was the other way round.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_census_datasets.py::test_centimetres_are_converted_as_in_the_files_or_refused`
 
-**Review.** A tester made 17 kinds of Dataset from each of one store, a series of stores, and a store for each velocity. The last were all refused, as they should be. But [so were 26 of the other 34](centimetres-from-whole-stores-are-refused.md), which is fixed.
+**Review.** A reviewer made 17 kinds of Dataset from each of one store, a series of stores, and a store for each velocity. The last were all refused, as they should be. But [so were 26 of the other 34](centimetres-from-whole-stores-are-refused.md), which is fixed.
 
 **Cost.** A Dataset in cm/s on 1-D axes needs `stagger=` if [its store cannot be found again](centimetres-from-whole-stores-are-refused.md).

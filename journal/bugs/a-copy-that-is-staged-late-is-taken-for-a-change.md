@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md), which brought it.
+**Found by.** A reviewer of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md), which brought it.
 
 **How it showed.** Two nodes had their own disks under one path. The second was given its files after the first had started, and they were over 1 MB, or had other bytes. Resumed alone, it refused the finished job for a file that only the first had read.
 The first gave the answer. So did both together, while a later job was still to run.

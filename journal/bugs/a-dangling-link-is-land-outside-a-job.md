@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_link_that_leads_nowhere_is_not_the_fill_value_outside_a_job`
 
-**Review.** A tester read a sparse array whose folder of chunks was a sound link. The values were right.
+**Review.** A reviewer read a sparse array whose folder of chunks was a sound link. The values were right.
 
 **Cost.** A few calls of `lstat` for each unwritten chunk that is read outside a job.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** A recent grid store had a `time` of its own, as NEMO's mesh does. Its cell areas were assigned to one day of a run, and `bw.reduce` of them was refused.
 

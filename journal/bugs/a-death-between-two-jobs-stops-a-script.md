@@ -2,7 +2,7 @@
 
 Group: commits. Kind: hang. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which brought it.
+**Found by.** A reviewer of [the wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which brought it.
 
 **How it showed.** One of two machines was killed after a script's first job. The second job, whose `load` was not declared re-readable, stayed paused until that machine was started again. Before the wait was added, the script ended well.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md).
+**Found by.** A reviewer of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md).
 
 **How it showed.** Two merges opened a store that `load` had been told of by its path. It was rewritten between them, and the job gave old and new cells with status 0.
 
@@ -13,7 +13,7 @@ A file that no callback opens again may still change, as may one that the job it
 
 **Test.** `test_changed_input.py::test_nor_may_a_declared_path_that_a_later_callback_opens` and `test_but_only_if_it_is_opened_and_the_job_has_not_written_it`; `test_a_job_may_fill_a_map_beneath_a_declared_path_and_read_it`
 
-**Review.** On local machines, a tester had a job rewrite a declared file and then read it: by `shutil.copy2`, `os.replace`, an append, `cp`, and xarray's writers of NetCDF and Zarr. None was refused, and each answer was right.
+**Review.** On local machines, a reviewer had a job rewrite a declared file and then read it: by `shutil.copy2`, `os.replace`, an append, `cp`, and xarray's writers of NetCDF and Zarr. None was refused, and each answer was right.
 
 **Cost.** For a job that declares a local path: three more merges and a condition, a `stat` of each file beneath it in the script, and one for each that a callback opens.
 A static program writes unseen. So a job is refused in which one rewrites a declared file that a callback then reads.

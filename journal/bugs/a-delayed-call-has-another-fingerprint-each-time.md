@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes.
+**Found by.** A reviewer of the fingerprint's fixes.
 
 **How it showed.** The fingerprint was another in each process, so resumes and other machines were refused.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_fingerprint.py::test_a_delayed_call_counts_by_what_it_computes`
 
-**Review.** A tester tried eight kinds of delayed call, such as methods, items and chunks of arrays. Each had the same digest twice, and another for another value.
+**Review.** A reviewer tried eight kinds of delayed call, such as methods, items and chunks of arrays. Each had the same digest twice, and another for another value.
 
 **Cost.** None.

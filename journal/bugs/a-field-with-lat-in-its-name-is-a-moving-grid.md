@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** A sliced or computed Dataset with such a field was refused: "relative_vorticity has other values in snapshot 1 than in the first". Its file was accepted.
 
@@ -12,6 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_census_datasets.py::test_a_field_with_lat_or_lon_in_its_name_is_no_moving_grid`
 
-**Review.** A tester added `relative_vorticity` and `along` to a Dataset on a bent grid, which kept its catalog.
+**Review.** A reviewer added `relative_vorticity` and `along` to a Dataset on a bent grid, which kept its catalog.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `FieldTest.AnOutputRefusesThePackingOfAnInputForItsUnpackedValues`
 
-**Review.** A tester read the change. At first it also refused [a scale of the program's own](a-scale-of-a-programs-own-is-refused.md).
+**Review.** A reviewer read the change. At first it also refused [a scale of the program's own](a-scale-of-a-programs-own-is-refused.md).
 
 **Cost.** Coordinates and the columns of tables are not checked.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md). It is older than that fix.
+**Found by.** A reviewer of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md). It is older than that fix.
 
 **How it showed.** A callback of a re-readable job handed a Zarr array to a function that wrote to it. A worker was killed before the first commit, and the job ended in "an input file has changed". Without the kill it finished.
 

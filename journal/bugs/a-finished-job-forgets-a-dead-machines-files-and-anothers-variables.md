@@ -15,7 +15,7 @@ Each launch also notes short hashes of its own environment, but for the variable
 
 **Test.** `test_resuming_scripts.py::test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_variable`, and the three after it.
 
-**Review.** A tester ran a job that reads a new file in each round. It outlived an etcd that was paused five times, and a bucket that reset or stalled requests. With etcd paused or dead, SIGTERM ended it within 19 s.
+**Review.** A reviewer ran a job that reads a new file in each round. It outlived an etcd that was paused five times, and a bucket that reset or stalled requests. With etcd paused or dead, SIGTERM ended it within 19 s.
 Five variables of which each machine had its own value, such as `SLURMD_NODENAME` and `LOCAL_RANK`, refused no resume under `--jobs-dir`; Slurm itself was not run.
 On a slow bucket, [a resumed launcher was late to stop](sharing-notes-keeps-a-launcher-from-stopping.md), which is fixed. A ledger's directory that others may write to for a moment while the job runs can end it with status 2, and the remedy.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
-**Found by.** A tester, on three nodes and under Slurm.
+**Found by.** A reviewer, on three nodes and under Slurm.
 
 **How it showed.** A program of one job ended well. A file that one block had read was corrected, and the same commands were given again. One machine refused, but another printed the old answer with status 0. Under Slurm the refusal was not shown.
 

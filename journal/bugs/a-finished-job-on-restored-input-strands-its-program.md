@@ -12,6 +12,6 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_so_is_a_script_on_a_node_whose_finished_job_has_read_that_input`
 
-**Review.** A tester changed a small input's cells after a script's first job had read it on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. A script that replaced its input between two equal jobs, under the old size and time, got the new answer.
+**Review.** A reviewer changed a small input's cells after a script's first job had read it on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. A script that replaced its input between two equal jobs, under the old size and time, got the new answer.
 
 **Cost.** One more synced file in the program's directory for each job that reads files. A resume that also skips an earlier job, or writes an output again that this job has read, is still refused, and keeps its commits.

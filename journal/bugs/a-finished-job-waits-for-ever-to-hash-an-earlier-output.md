@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that hashes such outputs](a-script-that-tidies-its-outputs-cannot-be-resumed.md), which brought it.
+**Found by.** A reviewer of [the fix that hashes such outputs](a-script-that-tidies-its-outputs-cannot-be-resumed.md), which brought it.
 
 **How it showed.** Reads of the first job's output hung once the second job was done. That job never delivered its result, whatever `BLOCKWORK_INPUT_TIMEOUT` said. A signal still ended it.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester, on three nodes and under Slurm.
+**Found by.** A reviewer, on three nodes and under Slurm.
 
 **How it showed.** Each block of a Python job read its own file. The job ended, one file was corrected, and all machines were resumed. One refused. Another printed the old answer with status 0, and `blockwork slurm` did not show the refusal.
 

@@ -2,7 +2,7 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
-**Found by.** A tester of the fixes for security, as a second account.
+**Found by.** A reviewer of the fixes for security, as a second account.
 
 **How it showed.** On a file system without extended attributes, he renamed a folder of mode 700 in the project's folder to `.seal-...`. The next job deleted all
 that was in it, and ended with status 0.

@@ -2,7 +2,7 @@
 
 Group: security. Kind: security. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes for security, as a second account.
+**Found by.** A reviewer of the fixes for security, as a second account.
 
 **How it showed.** He renamed a folder of mode 700 in the project's folder to the area's name. `blockwork synth` deleted the files in its subfolder `markers`.
 
@@ -12,6 +12,6 @@ Group: security. Kind: security. Rank: 2. State: fixed.
 
 **Test.** `staging_area_test.cpp`: `SwappedArea.AFolderOfOursThatIsGivenItsNameLosesNothing`
 
-**Review.** A tester showed that [subfolders named `attempt-...`](a-folder-named-as-the-staging-area-loses-its-attempts.md) were still lost.
+**Review.** A reviewer showed that [subfolders named `attempt-...`](a-folder-named-as-the-staging-area-loses-its-attempts.md) were still lost.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: security. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes for security, by reading.
+**Found by.** A reviewer of the fixes for security, by reading.
 
 **How it showed.** `attempt-0` and `attempt-final`, put into a job's area, were deleted with their files. So was `attempt-2` by the writer of a whole file.
 

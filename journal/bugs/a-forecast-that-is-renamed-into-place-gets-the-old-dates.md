@@ -13,6 +13,6 @@ So did a NetCDF file whose folder was exchanged, once xarray had closed it.
 
 **Test.** `test_changed_input.py::test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_refused`
 
-**Review.** A tester read the code and ran its tests, and tried no other trigger.
+**Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 
 **Cost.** One `stat` for each file or array that xarray opens. What was [opened before the import](a-store-opened-before-the-import-is-judged-by-its-dates.md) has no note.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** NEMO's files, merged by xarray with a mesh of another date, had NaN for `glamt`, `gphit` and `tmask`. After `ds - ds.mean("time")`, maps that were data variables were 0. Each gave no eddies, with status 0.
 

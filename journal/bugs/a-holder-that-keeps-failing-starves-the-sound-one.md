@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `Lease.IsNotKeptForEverByAMachineWhoseLaunchersFailAtOnce`
 
-**Review.** A tester only read it, and found nothing.
+**Review.** A reviewer only read it, and found nothing.
 
 **Cost.** The third launch in a row that finds its machine's unfinished claim waits 2 s, or 10 s between the jobs of a program.

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
+**Found by.** A reviewer of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
 
 **How it showed.** The only holder stalled in `finish`. A resume on the other machine went back to the commit, and gave its answer. The holder woke, and printed its own. Both exited with 0.
 The callbacks were not deterministic, so the two answers differed. That breaks promise 71.
@@ -13,6 +13,6 @@ The callbacks were not deterministic, so the two answers differed. That breaks p
 
 **Test.** `test_node.py::test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer`
 
-**Review.** A tester took the withdrawal out, and the case of `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` whose `finish` returns then failed.
+**Review.** A reviewer took the withdrawal out, and the case of `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` whose `finish` returns then failed.
 
 **Cost.** That machine exits with 1 even if both results are the same. If it has replicas that the job needs, it must be resumed. What its `finish` has written by itself is not taken back.

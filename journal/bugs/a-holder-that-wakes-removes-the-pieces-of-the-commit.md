@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
+**Found by.** A reviewer of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
 
 **How it showed.** The only holder of a result stalled. A resume on the other machine went back to the commit, finished, and died as it wrote the output. Then the holder woke.
 The next resume failed, since a piece was missing, and advised `--from-start`. The input was not re-readable.

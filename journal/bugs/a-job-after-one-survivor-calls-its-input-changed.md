@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the promises, under faults.
+**Found by.** A reviewer of the promises, under faults.
 
 **How it showed.** Two of three machines died in the first job, and came back in the second. All ended with status 2 and "changed while it was being read".
 
@@ -12,6 +12,6 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_several_jobs.py::test_a_job_that_one_survivor_begins_still_stamps_files_by_their_contents`
 
-**Review.** A tester read it, and ran its test and the script that first showed it.
+**Review.** A reviewer read it, and ran its test and the script that first showed it.
 
 **Cost.** A lone survivor goes on hashing input that may be a copy.

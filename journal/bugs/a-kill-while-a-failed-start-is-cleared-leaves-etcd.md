@@ -12,7 +12,7 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_operator.py::test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`
 
-**Review.** A tester killed a start just before `job.json`, and then the next at each of the 40 calls by which it removes what was left. The same command ran after each.
+**Review.** A reviewer killed a start just before `job.json`, and then the next at each of the 40 calls by which it removes what was left. The same command ran after each.
 A user's file that was put in after the kill was always kept: in the job's directory, in `etcd` or `ledger`, as `secret`, or as `etcd/ca.key` once the mark had gone.
 But one inside `etcd/e0` was deleted while the mark was there, as it was before this fix. [That is fixed too](failed-start-removes-files-in-a-members-folder.md).
 The test [is a little less strict than it was](../reviews/changed-tests.md).

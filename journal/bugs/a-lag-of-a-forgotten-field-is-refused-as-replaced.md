@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A function opened a store that was newer than the process, and returned only `sst[1:].assign_coords(time=sst.time[:-1])`. The call refused that as replaced.
 

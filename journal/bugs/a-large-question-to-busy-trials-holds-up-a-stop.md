@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_identity.py::test_a_machine_heeds_a_signal_while_its_trials_are_too_busy_to_take_a_report`
 
-**Review.** A tester only read the fix, and ran its tests.
+**Review.** A reviewer only read the fix, and ran its tests.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester, with reads slowed to 1 MB/s and shards of 58 MB. At 200 MB/s it takes a shard of 6 GB and a cold cache.
+**Found by.** A reviewer, with reads slowed to 1 MB/s and shards of 58 MB. At 200 MB/s it takes a shard of 6 GB and a cold cache.
 
 **How it showed.** Two nodes were resumed with both stores whole. The job paused for blocks with "no live copy", against promise 56, and advised `blockwork restart`, which dropped the commit.
 
@@ -12,6 +12,6 @@ Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `Story.ADiskThatReadsALargeShardIsNotTakenToHang` in `tests/simulation/stories/replica_manager_test.cpp`
 
-**Review.** A tester read the change, and ran the first case again. The job resumed after 134 s of reading, with no pause.
+**Review.** A reviewer read the change, and ran the first case again. The job resumed after 134 s of reading, with no pause.
 
 **Cost.** The store looks at the status of its packs once for each batch. A disk must still read a batch, or one larger state, in 30 s.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With `lat` along a dimension `y`, a field less its own `sortby("lat", ascending=False)` was not zero, and nothing was said.
 

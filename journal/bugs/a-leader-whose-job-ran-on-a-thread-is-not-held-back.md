@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
+**Found by.** A reviewer of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
 
 **How it showed.** A script ran its job on a thread, and its end on the main one. Its machine was paused there and replaced, and both machines finished the end.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_is_held_back_although_a_thread_ran_its_job`
 
-**Review.** A tester ran the whole script on one thread, and each job on a thread of its own. The leader was replaced between two jobs, and its successor lived or was killed. The end was finished once each time.
+**Review.** A reviewer ran the whole script on one thread, and each job on a thread of its own. The leader was replaced between two jobs, and its successor lived or was killed. The end was finished once each time.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the bound on the notes](notes-grow-with-each-temporary-file.md), which brought it.
+**Found by.** A reviewer of [the bound on the notes](notes-grow-with-each-temporary-file.md), which brought it.
 
 **How it showed.** A callback tried to open a cache in a folder from `tempfile.mkdtemp`, and then wrote it. The folder was still there at the resume, which was refused: "the absent file ... has changed".
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of promise 3.
+**Found by.** A reviewer of promise 3.
 
 **How it showed.** One of two machines rebooted after a commit. The other finished alone, and was lost with its disk before it had delivered the result. The first came back with every block of the commit.
 But each command exited with 1, and the only advice was `--from-start`, which would drop the only copy of input that was not re-readable.
@@ -16,7 +16,7 @@ A result with two holders is not given up. It takes two lost disks to lose it, a
 
 **Test.** `test_node.py::test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit`, and `Publishing.AHolderThatWasGivenUpOnCannotRecordItsResult` and `NorIsAResultGivenUpThatWasRecordedMeanwhile` in the simulator's stories.
 
-**Review.** A tester stalled the only holder of a job with a table, a field and callbacks that are not deterministic, and woke it during and after the other machine's run. It was also killed as its outputs appeared.
+**Review.** A reviewer stalled the only holder of a job with a table, a field and callbacks that are not deterministic, and woke it during and after the other machine's run. It was also killed as its outputs appeared.
 The files were always those of one run. But a holder that woke could [remove pieces of the commit](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) or [give a second answer](a-holder-that-wakes-gives-a-withdrawn-result.md),
 and [a silent ledger counted as a silent holder](a-silent-ledger-makes-a-resume-give-up-a-result.md). All three are fixed. The case that first showed the bug passes.
 

@@ -13,7 +13,7 @@ So a resume gives the result up as it does for a single job. A machine that is n
 
 **Test.** `test_node.py::test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit[jobs-dir]`, and `test_several_jobs.py::test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one`, whose result is random.
 
-**Review.** A tester ran it on a real Slurm, where it had no effect. That is [fixed for a node that is left out](slurm-ends-a-resume-before-it-gives-up-a-result.md), and [for a store in the job's directory](under-slurm-a-lost-shared-store-strands-the-commit.md).
+**Review.** A reviewer ran it on a real Slurm, where it had no effect. That is [fixed for a node that is left out](slurm-ends-a-resume-before-it-gives-up-a-result.md), and [for a store in the job's directory](under-slurm-a-lost-shared-store-strands-the-commit.md).
 A holder that died after its publication [left the others waiting](an-unconfirmed-draft-stops-a-program-for-ever.md), which is fixed.
 A machine whose store was wiped gave the result up too, with and without `--jobs-dir`, and paused. When the holder came back, the job went on from its copy of the commit, and gave the right answer.
 

@@ -17,7 +17,7 @@ A result that has been published is never void. A job whose input is not re-read
 **Test.** In `test_output.py`, `test_a_staged_piece_that_is_lost_is_made_again` and `test_every_machine_takes_part_in_making_a_damaged_piece_again`; `test_output_in_buckets.py::test_a_piece_that_the_store_has_lost_is_made_again`; and `LostPiece` in `publisher_test.cpp`.
 The three tests that expect a failure for a missing piece now have input that is not re-readable.
 
-**Review.** A tester deleted a piece in eight jobs on two to four machines, whose callbacks give other values each time. Up to three kills, pauses or cuts followed, from the end of the first run or the start of the second.
+**Review.** A reviewer deleted a piece in eight jobs on two to four machines, whose callbacks give other values each time. Up to three kills, pauses or cuts followed, from the end of the first run or the start of the second.
 Every machine ended with 0, the output was of one run, and nothing was left over. A script of several jobs was not tried.
 
 **Cost.** The whole job is computed again, also if the piece was only out of both holders' sight. The publisher's entries have one more field.

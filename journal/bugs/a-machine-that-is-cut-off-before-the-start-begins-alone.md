@@ -15,7 +15,7 @@ Machines that are only absent leave no such sign, so that start is as prompt as 
 
 **Test.** `Progress.AMachineThatIsCutOffBeforeTheStartDoesNotDoTheJobAlone` and `NorDoTwoMachinesThatAreCutOffFromThree` in `tests/simulation/stories/progress_test.cpp`. `MachinesThatAreOnlyAbsentDoNotDelayTheStartAnyFurther` guards the ordinary start.
 
-**Review.** A tester cut one and then two machines of five off before the start, the coordinator among them, with `--failure-timeout 10`. The larger side took over after 26 s, and did the job.
+**Review.** A reviewer cut one and then two machines of five off before the start, the coordinator among them, with `--failure-timeout 10`. The larger side took over after 26 s, and did the job.
 With default timeouts and only two of five started, the job began after 10 s, or after 15 s if one of the two died meanwhile.
 
 **Cost.** If most machines are missing, and one of them has been cut off or has died during the wait, the start comes about 11.5 s after that is noticed, and later with a longer `--failure-timeout`. A start at which first contacts take over 4 s may write up to 16 more records.

@@ -14,7 +14,7 @@ A job with no other machine is still refused. So is a launch that was asked to c
 
 **Test.** `test_disks.py::test_a_machine_whose_disk_is_full_as_it_starts_ends_well`, for the lock and for the store, and `test_it_joins_as_soon_as_there_is_room_for_its_lock`. The first [was changed](../reviews/changed-tests.md) for the lock.
 
-**Review.** A tester filled one disk of three: a peer's and another's under `--peers`, with and without room later; before and between two jobs under `--jobs-dir`; and so that it had 1 to 6 or 8 names left, or no blocks.
+**Review.** A reviewer filled one disk of three: a peer's and another's under `--peers`, with and without room later; before and between two jobs under `--jobs-dir`; and so that it had 1 to 6 or 8 names left, or no blocks.
 All machines exited with 0. Under Slurm, with the first or the last node's disk full, the job completed on the other two.
 
 **Cost.** If every machine's disk is that full, they all wait and say why, where they used to exit. A machine that stands by reads the ledger twice a second.

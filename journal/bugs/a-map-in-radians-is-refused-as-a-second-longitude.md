@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for two longitudes](a-field-that-names-two-longitudes-gets-the-first.md), which brought it.
+**Found by.** A reviewer of [the fix for two longitudes](a-field-that-names-two-longitudes-gets-the-first.md), which brought it.
 
 **How it showed.** xarray wrote a file with the coordinates `lon`, `lat` and `lon_rad`. It had given the right catalog, and now gave "'u' names both 'lon' and 'lon_rad' as its longitude".
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes, by writing results to a file that was mapped with `mode="r+"`.
+**Found by.** A reviewer of the fingerprint's fixes, by writing results to a file that was mapped with `mode="r+"`.
 
 **How it showed.** With `put(out)` or `outs["u"][i] = x` in a callback, the job failed with "an input file has changed since the job began", or its resume was refused. It ran before [such maps counted](changed-input-that-is-open-for-writing-is-mixed.md).
 
@@ -13,6 +13,6 @@ Any other use, as through an object's attribute, still makes it input, since tak
 
 **Test.** `test_fingerprint.py::test_a_map_that_is_filled_by_a_helper_or_in_a_table_is_no_input`, and the last case of `test_an_array_whose_cells_are_only_assigned_to_is_no_input`.
 
-**Review.** A tester had a callback read a map in 26 ways beside filling one: by keyword, alias, closure, swapped arguments, and tables. A change to the map was missed in none.
+**Review.** A reviewer had a callback read a map in 26 ways beside filling one: by keyword, alias, closure, swapped arguments, and tables. A change to the map was missed in none.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With a mask that covered half of the sea from the second day on, four daily files gave 212 eddies for 126, with status 0. The same cells in one file, or as a Dataset, were refused.
 

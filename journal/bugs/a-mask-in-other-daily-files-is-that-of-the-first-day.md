@@ -14,4 +14,4 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cost.** Those masks are read before the job starts. One that lacks a time axis, while u has one, still says that it is constant.
 
-**Review.** A reviewer found that a changing mask still passes, as it did before, if its daily file has an extra variable or lists its variables in another order.
+**Review.** A reviewer found that a changing mask still passed if its daily file had an extra variable, or listed them in another order. [That is mended](a-daily-mask-in-unlike-files-is-that-of-the-first-day.md).

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester, from a lead.
+**Found by.** A reviewer, from a lead.
 
 **How it showed.** A `uint8` mask with 255 for the sea gave 0 eddies for 22, with status 0: from a Dataset, from NetCDF and from Zarr.
 

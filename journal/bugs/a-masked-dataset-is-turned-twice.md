@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** Eastward velocities on a curvilinear grid were multiplied by a mask of ones. The census gave 117 eddies for 125, with status 0. For a file in cm/s, `min_w` was 10^4 times too large.
 

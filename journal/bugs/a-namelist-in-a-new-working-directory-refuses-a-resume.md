@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for another directory](a-path-leads-to-another-file-and-resume-misses-it.md), which brought it.
+**Found by.** A reviewer of [the fix for another directory](a-path-leads-to-another-file-and-resume-misses-it.md), which brought it.
 
 **How it showed.** The script changed to a new temporary folder, and wrote there a file with that folder's name in it, which callbacks read. Each resume needed `--unchanged`.
 

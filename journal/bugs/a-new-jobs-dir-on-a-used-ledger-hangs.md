@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: hang. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tasks. It broke promises 53 and 68.
+**Found by.** A reviewer of the operator's tasks. It broke promises 53 and 68.
 
 **How it showed.** A script of two jobs had ended. It was run again with new stores and a new `--jobs-dir`, but the same ledger. All machines said where the output was written, and then waited in silence. So it was with `--job sst-2` after `--job sst`, in etcd or a bucket.
 
@@ -13,7 +13,7 @@ Later jobs have the keys `sst.job-2` and so on, and a `--job` of that form is re
 
 **Test.** `test_resuming_scripts.py::test_a_new_jobs_dir_is_refused_on_the_ledger_of_a_finished_program`, and the one after it.
 
-**Review.** A tester ran both first cases again, and saw the test of `sst-2` hang on the build before the fix. That build's script was stopped in its second job, with the ledger in a bucket: this one refused it, and the old one then went on from the commit.
+**Review.** A reviewer ran both first cases again, and saw the test of `sst-2` hang on the build before the fix. That build's script was stopped in its second job, with the ledger in a bucket: this one refused it, and the old one then went on from the commit.
 A late machine [was refused if the directory had been full](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md), which was mended.
 
 **Cost.** New keys for later jobs. A machine that comes late is refused if the `--jobs-dir` could not even take an empty file at the job's end.

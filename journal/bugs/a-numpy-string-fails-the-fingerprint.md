@@ -2,7 +2,7 @@
 
 Group: identity. Kind: crash. Rank: 2. State: fixed.
 
-**Found by.** A tester, with `for basin in sst.basin.values:`.
+**Found by.** A reviewer, with `for basin in sst.basin.values:`.
 
 **How it showed.** `run` raised `AttributeError: 'numpy.str_' object has no attribute 'ctypes'`.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: crash. Rank: 2. State: fixed.
 
 **Test.** `test_fingerprint.py::test_a_string_from_an_array_counts`
 
-**Review.** A tester tried empty and undecodable strings, bytes, keys and arrays of strings, and the script that first showed the bug. None failed.
+**Review.** A reviewer tried empty and undecodable strings, bytes, keys and arrays of strings, and the script that first showed the bug. None failed.
 
 **Cost.** None.

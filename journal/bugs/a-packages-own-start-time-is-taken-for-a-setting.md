@@ -12,6 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_what_a_package_notes_for_itself_is_no_setting`
 
-**Review.** A tester called the setters of matplotlib, pandas, NumPy, xarray and Dask before a job. It was resumed.
+**Review.** A reviewer called the setters of matplotlib, pandas, NumPy, xarray and Dask before a job. It was resumed.
 
 **Cost.** None.

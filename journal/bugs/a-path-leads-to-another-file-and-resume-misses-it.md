@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer of the fixes of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** The script changed to the directory that its settings named, and callbacks opened a relative path. Or a link was turned to a file of the same size that was written in the same tick of the clock. The resume used both files, with status 0.
 
@@ -13,6 +13,6 @@ Folders and absent files are still compared only where they were.
 
 **Test.** In `test_resuming.py`: `test_a_relative_path_counts_by_what_it_finds_in_the_directory_to_which_the_script_changes`, `test_a_link_counts_that_now_leads_to_a_file_of_the_same_size_and_times`
 
-**Review.** A tester resumed from other directories, under an empty environment, and after `python -c` and IPython's `%run`: all went on. Two nodes ran in two directories. [A namelist in a new directory](a-namelist-in-a-new-working-directory-refuses-a-resume.md) was refused.
+**Review.** A reviewer resumed from other directories, under an empty environment, and after `python -c` and IPython's `%run`: all went on. Two nodes ran in two directories. [A namelist in a new directory](a-namelist-in-a-new-working-directory-refuses-a-resume.md) was refused.
 
 **Cost.** In another directory, a namesake that differs refuses the resume even if the callback used the absolute path.

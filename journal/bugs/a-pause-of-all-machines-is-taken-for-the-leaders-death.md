@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, with SIGSTOP and with `scontrol suspend`.
+**Found by.** A reviewer, with SIGSTOP and with `scontrol suspend`.
 
 **How it showed.** All machines were paused for 12 s while one ran the script's own code. Another took over and began that code again. After the third pause all exited with status 1.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_several_jobs.py::test_a_pause_of_all_machines_between_jobs_is_not_taken_for_the_leaders_death`
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** If one look at the shared directory takes over 2 s, a dead leader is replaced after five looks, which is later than 10 s.

@@ -2,7 +2,7 @@
 
 Group: security. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes for security.
+**Found by.** A reviewer of the fixes for security.
 
 **How it showed.** With a named pipe as `.ncrc`, `.daprc` or `.dodsrc` in the working directory, the writer never returned. A colleague can make one in a shared folder.
 
@@ -12,6 +12,6 @@ Group: security. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_security.py::test_a_pipe_in_place_of_netcdfs_settings_hangs_nothing`
 
-**Review.** A tester read the change, and saw no fault in it.
+**Review.** A reviewer read the change, and saw no fault in it.
 
 **Cost.** None. A pipe that is made between the check and the library's first use still hangs it.

@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_program_is_not_resumed_while_it_runs_between_two_jobs`
 
-**Review.** A tester gave jobs temporary directories on a FUSE mount, [which could no longer be removed](program-lock-keeps-a-directory-from-being-removed.md). That was mended.
+**Review.** A reviewer gave jobs temporary directories on a FUSE mount, [which could no longer be removed](program-lock-keeps-a-directory-from-being-removed.md). That was mended.
 
 **Cost.** A new file, `program-lock`. A file system without locks has no such protection.

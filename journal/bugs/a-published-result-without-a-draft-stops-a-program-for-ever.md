@@ -14,6 +14,6 @@ It cannot go on by itself: all copies of the result are gone, and so may be the 
 
 **Test.** `test_several_jobs.py::test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft`. It also resumes a holder, and sees the program end.
 
-**Review.** A tester read the fix, and saw its test fail on an earlier build and pass on two busy cores. The test is stricter than it was.
+**Review.** A reviewer read the fix, and saw its test fail on an earlier build and pass on two busy cores. The test is stricter than it was.
 
 **Cost.** None. The notice also comes if a holder takes over 20 s to read its catalog back.

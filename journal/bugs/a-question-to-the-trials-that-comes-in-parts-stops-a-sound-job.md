@@ -13,6 +13,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 **Test.** `test_identity.py::test_a_machine_that_returns_with_other_captured_values_does_not_stop_the_rest`, six at a time on two cores: 7 and 12 of 48 runs failed before, and none of 48 after. It does not force the race.
 `test_nor_does_one_whose_report_reaches_the_trials_in_parts` does, by a question that no socket's buffer holds.
 
-**Review.** A tester only read the fix. Its wait does not look for a request to stop, so a long question to trials that are stuck in a callback [held up a SIGTERM](a-large-question-to-busy-trials-holds-up-a-stop.md), which was mended.
+**Review.** A reviewer only read the fix. Its wait does not look for a request to stop, so a long question to trials that are stuck in a callback [held up a SIGTERM](a-large-question-to-busy-trials-holds-up-a-stop.md), which was mended.
 
 **Cost.** None.

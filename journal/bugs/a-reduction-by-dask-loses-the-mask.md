@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester.
+**Found by.** A reviewer.
 
 **How it showed.** A field was stacked from delayed reads of netCDF4, which give masked arrays. `bw.reduce(field.mean("time"), "mean")` was 14.99 where xarray had 19.99.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_a_mask_survives_what_is_computed_before_the_job`, and the one after it.
 
-**Review.** A tester counted and added arrays of netCDF4, NumPy, Zarr, Dask and xarray in about 90 mixes, and compared 15 formulas over delayed masked reads with xarray. No mask was lost. A bare array of Zarr has none, so its fill value counts, as it did.
+**Review.** A reviewer counted and added arrays of netCDF4, NumPy, Zarr, Dask and xarray in about 90 mixes, and compared 15 formulas over delayed masked reads with xarray. No mask was lost. A bare array of Zarr has none, so its fill value counts, as it did.
 
 **Cost.** Dask, and not the engine, evaluates a formula over a masked result.

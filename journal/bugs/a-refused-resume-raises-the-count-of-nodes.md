@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A job on two nodes of Slurm was stopped. A resume on three was refused. From then on a resume on two was refused as well: "this job has 3 stores".
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_slurm.py::test_a_refused_resume_on_more_nodes_does_not_raise_the_count_that_is_needed`
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** None.

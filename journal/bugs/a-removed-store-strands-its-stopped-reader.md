@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The second job read the first one's Zarr store, and was stopped. The store was removed. The resume wrote the same bytes again, and refused the second job, also with `--unchanged`.
 
@@ -13,6 +13,6 @@ One that was killed or failed, or whose input had lost its stamp, [may have read
 
 **Test.** `test_resuming_scripts.py::test_a_store_that_is_removed_while_its_reader_is_stopped_is_the_same_input`, and the one after it.
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** The output is read before the job, and not after it. `noted-input` has a new format, and is synced once more.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, on two nodes.
+**Found by.** A reviewer, on two nodes.
 
 **How it showed.** A script renamed its first job's output, on whichever machine came first, and was killed in the job that read it. In four of eight resumes, one machine exited with 2 for "another program, plan, arguments, input", where the other asked for `--unchanged`.
 
@@ -13,6 +13,6 @@ The first launch does so too, so that all machines number the outputs alike. An 
 
 **Test.** `test_resuming_scripts.py::test_a_machine_knows_an_output_that_another_has_written_again_and_renamed`
 
-**Review.** A tester gave two machines disks of their own, so that an input of the second job had, on one, the inode of the other's output. The job was killed and resumed, and gave the right answer.
+**Review.** A reviewer gave two machines disks of their own, so that an input of the second job had, on one, the inode of the other's output. The job was killed and resumed, and gave the right answer.
 
 **Cost.** One small file for each job that has outputs, `inodes`.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that repeats requests](503s-fail-a-job-that-fsspec-reads.md), which brought the hang.
+**Found by.** A reviewer of [the fix that repeats requests](503s-fail-a-job-that-fsspec-reads.md), which brought the hang.
 
 **How it showed.** A server answered 503 for 3 s as a job began on a file that h5netcdf read through fsspec. The job failed after twice the timeout for input.
 

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: hang. Rank: 2. State: fixed.
 
-**Found by.** A tester of promises 7, 20 and 22.
+**Found by.** A reviewer of promises 7, 20 and 22.
 
 **How it showed.** The root had decided to go on, and had sent its envelopes of the next iteration, when its machine died. The replayed root decided to stop, and all blocks finished. The job stayed "recovering" for ever.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Test.** `RootRunsAgain.AReplayThatEndsSoonerIsInvalid` in `tests/simulation/stories/worker_test.cpp`
 
-**Review.** A tester ran the first case again, and then with a merge and with another exchange after the loop, so that the stale envelope met a round of another step. Each time all blocks rolled back, and the answer was that of one history.
+**Review.** A reviewer ran the first case again, and then with a merge and with another exchange after the loop, so that the stale envelope met a round of another step. Each time all blocks rolled back, and the answer was that of one history.
 
 **Cost.** None.

@@ -16,6 +16,6 @@ It is left for larger ones. Hashing runs at about 2 GB/s from memory, but a work
 
 **Test.** `test_resuming_scripts.py::test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file`, which is expected to fail for files of 2 GB, and passes for 8 MB.
 
-**Review.** A tester turned the hashing of copies off. The case of 8 MB then fails, as does `test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change`. Their sleep only makes the files old enough, so a slow host does no harm.
+**Review.** A reviewer turned the hashing of copies off. The case of 8 MB then fails, as does `test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change`. Their sleep only makes the files old enough, so a slow host does no harm.
 
 **Cost.** On separate machines, each worker reads up to 256 MB more in each launch of a job: 0.1 s from memory.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fix by which [one machine's refusal stops the others](one-machine-refuses-and-the-rest-mix-old-and-new.md), which brought it. That fix stays, since its bug was a wrong answer.
+**Found by.** A reviewer of the fix by which [one machine's refusal stops the others](one-machine-refuses-and-the-rest-mix-old-and-new.md), which brought it. That fix stays, since its bug was a wrong answer.
 
 **How it showed.** A machine returned to a running C++ job with other captured values. It was rightly refused, but the other machine, which had the old values, stopped with status 2 too. The saved work is kept.
 

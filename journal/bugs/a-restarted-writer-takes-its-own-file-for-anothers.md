@@ -15,6 +15,6 @@ It is still refused, and rightly, if the other holder's `finish` has added to th
 
 **Test.** `test_resuming_scripts.py::test_so_does_one_that_is_killed_and_started_again`, and the next for the files that must be refused.
 
-**Review.** A tester killed a writer of two outputs after the first rename, and after the second, and started it again, alone or with the other machine. All four scripts ended rightly. The killed writer's disk kept its staging areas, and after the first rename it had only that output.
+**Review.** A reviewer killed a writer of two outputs after the first rename, and after the second, and started it again, alone or with the other machine. All four scripts ended rightly. The killed writer's disk kept its staging areas, and after the first rename it had only that output.
 
 **Cost.** Under `--jobs-dir` and Slurm, a job that writes to a folder syncs one more small file, `noted-drafts`.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** While a script was stopped in its third job, another run replaced the file in which `bw.reduce` had put a total. The resume read that run's total, with status 0. A file that was removed stayed away, as did the census's map.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_resume_on_separate_machines_sees_to_files_that_are_written_whole`
 
-**Review.** A tester ran the first case again, and it passed. No other trigger was tried.
+**Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 
 **Cost.** As with other outputs, a script that edits such a file, or gives two jobs one path for it, must move it away before a resume. Files in buckets, and those that `finish` writes by its own means, are not noted.

@@ -16,6 +16,6 @@ On a resume a trial may use the network if the job's declared input is remote.
 
 **Test.** `test_identity.py::test_a_resume_runs_no_callback_of_a_committed_round`, `test_trying_the_callbacks_appends_to_no_file`
 
-**Review.** A tester read the guard and ran its tests, and tried nothing else against it.
+**Review.** A reviewer read the guard and ran its tests, and tried nothing else against it.
 
 **Cost.** A step that talks to a server, in a job without remote input, is no longer compared, like one that overwrites a file. Nor is one that opens a file to both read and append.

@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_nor_does_a_machine_that_returns_while_the_script_ends_elsewhere`
 
-**Review.** A tester read the change and ran the first case again, which passed.
+**Review.** A reviewer read the change and ran the first case again, which passed.
 
 **Cost.** None.

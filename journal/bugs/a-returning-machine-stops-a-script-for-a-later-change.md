@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer of the fixes of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** A script ran on two nodes. In its second job, a file was changed that the first had read, and the node that had read it was started again. The other node did not give the answer, although it had it from the file as it was at the launch.
 
@@ -13,6 +13,6 @@ The machine that returns is still refused. A census, which runs in a process of 
 
 **Test.** `test_resuming_scripts.py::test_but_a_machine_that_returns_does_not_stop_a_script_that_has_run_since_before_the_change`
 
-**Review.** A tester only read the change.
+**Review.** A reviewer only read the change.
 
 **Cost.** A report has one more field.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The first job's output was removed while the second was stopped. The resume wrote the same bytes again, and refused the second job with status 2, also with `--unchanged` and under Slurm.
 
@@ -13,7 +13,7 @@ The machines agree in the shared directory on the fingerprint that such a job ha
 
 **Test.** `test_resuming_scripts.py::test_on_separate_machines_an_output_that_is_written_again_is_the_same_input`. The one after it guards against accepting too much.
 
-**Review.** A tester edited a Zarr chunk under its old time, swapped two outputs of one name, and edited an output while it was read. The first two were refused.
+**Review.** A reviewer edited a Zarr chunk under its old time, swapped two outputs of one name, and edited an output while it was read. The first two were refused.
 But the edit passed [beside an output that was written again](an-edited-output-passes-beside-one-that-is-written-again.md), and so did [the third](a-commit-of-an-edited-output-passes-for-one-of-the-new.md). Both were mended, and an unfinished reader now needs `--unchanged`.
 
 **Cost.** Before such a job, each machine reads the earlier job's ledger and lists the output twice, and a script's digest is made twice. `job-sequence` has a new folder, `fingerprints`.

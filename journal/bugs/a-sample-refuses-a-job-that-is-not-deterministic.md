@@ -17,7 +17,7 @@ This ends the refusal of a callback that depends on its earlier calls. For one t
 
 **Test.** `test_identity.py::test_an_unchanged_job_that_is_not_deterministic_is_not_refused`. So that chance plays no part, its callback counts its calls.
 
-**Review.** A tester read the change and timed a short job, which [waited 10 s for its trials](a-short-cpp-job-waits-for-needless-trials.md). That is fixed.
+**Review.** A reviewer read the change and timed a short job, which [waited 10 s for its trials](a-short-cpp-job-waits-for-needless-trials.md). That is fixed.
 
 **Second review.** Since samples whose trials disagree are skipped, the job that draws in half of its calls was resumed four times out of four. The test of that failed without the change.
 

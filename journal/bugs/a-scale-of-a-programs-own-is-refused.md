@@ -2,7 +2,7 @@
 
 Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a field that is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md), which brought it. No whole program was run.
+**Found by.** A reviewer of [the fix for a field that is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md), which brought it. No whole program was run.
 
 **How it showed.** `output.variable<float>` refused any `scale_factor` or `add_offset`, though CF allows them, and such a file had been right.
 

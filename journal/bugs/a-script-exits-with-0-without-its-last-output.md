@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tasks. It broke promises 70, 71 and 79.
+**Found by.** A reviewer of the operator's tasks. It broke promises 70, 71 and 79.
 
 **How it showed.** A script had ended on three nodes with `--jobs-dir`. Its stores and its last output were deleted, and the same commands given. All exited with 0, and nothing was written.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_new_stores_do_not_call_a_program_done_whose_last_output_is_gone`
 
-**Review.** A tester ran the first case again, and it passed. The cost below is real: where the last job only printed its answer, a machine that had come after the end exited with 2 on the repeat, and with 0 before the fix. The holders printed the answer again. Where the job had an output that it could see, it exited with 0.
+**Review.** A reviewer ran the first case again, and it passed. The cost below is real: where the last job only printed its answer, a machine that had come after the end exited with 2 on the repeat, and with 0 before the fix. The holders printed the answer again. Where the job had an output that it could see, it exited with 0.
 
 **Cost.** A machine that took no part in the last job, and is given the same command again, can exit with 2, as it does without `--jobs-dir`.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, as a lead of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer, as a lead of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** `blockwork resume` said that the job was not started from a command line. Libraries of plots and widgets may import that module unasked.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_a_script_that_imports_the_kernel_of_notebooks_is_no_notebook`.
 
-**Review.** A tester saw the test fail with the old condition, and the tests that use a real kernel pass with the new.
+**Review.** A reviewer saw the test fail with the old condition, and the tests that use a real kernel pass with the new.
 
 **Cost.** None.

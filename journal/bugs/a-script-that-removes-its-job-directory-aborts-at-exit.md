@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: crash. Rank: 2. State: fixed.
 
-**Found by.** The developer of the fixes for the library, by rerunning a tester's scripts.
+**Found by.** The developer of the fixes for the library, by rerunning a reviewer's scripts.
 
 **How it showed.** Scripts that ran several jobs in a scratch folder and then removed it ended with status 134 and "double free or corruption".
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix by which a stalled leader starts over](a-stall-while-a-script-writes-netcdf-fails-it.md), which brought it.
+**Found by.** A reviewer of [the fix by which a stalled leader starts over](a-stall-while-a-script-writes-netcdf-fails-it.md), which brought it.
 
 **How it showed.** A script read its cases from standard input, and was paused while it wrote their summary to NetCDF. It was executed again, read no cases, wrote a summary of none, and exited with 0.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_it_is_not_run_again_unasked_if_it_may_have_used_up_its_standard_input`
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** A node that is given a pipe, as by `ssh`, exits with 1 after such a stall and must be resumed, as before that fix. `< /dev/null` avoids it.

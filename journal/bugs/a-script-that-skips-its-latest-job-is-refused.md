@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester, on local machines and on nodes.
+**Found by.** A reviewer, on local machines and on nodes.
 
 **How it showed.** A script runs its first job only if that job's output is absent. It was killed between that job and the next. The resume exited with 2, for "another program, plan, arguments" or input. Nothing was damaged.
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The first job writes a scratch file, the second reads it, the script removes it, and the third is stopped. The resume writes the file again, and refuses the finished second job as having other input. The third one's commit is kept, but cannot be reached.
 
@@ -18,7 +18,7 @@ A file that was opened by `bw.open` or xarray had its time in the script's own d
 **Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed`, `test_so_is_one_that_had_opened_the_output_that_it_removes` and `test_an_output_of_many_chunks_is_the_same_input_when_written_again`.
 `test_an_output_that_is_written_again_with_another_cell_is_other_input` and `test_inputs_of_one_name_and_size_may_not_change_places` guard against accepting too much.
 
-**Review.** A tester ran the first case again, and all its scripts were resumed. Then the second writing was made to differ: in one cell, also with the old size and time, in a scale factor, and by swapped or missing chunks of Zarr.
+**Review.** A reviewer ran the first case again, and all its scripts were resumed. Then the second writing was made to differ: in one cell, also with the old size and time, in a scale factor, and by swapped or missing chunks of Zarr.
 The reader took a path, or a variable of `bw.open`, xarray, netCDF4 or Zarr. Each was refused, also with `--unchanged`, and was resumed once the old bytes were back. A file of the same name and size in another folder was refused too.
 [The hash had no deadline](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md), which was mended.
 

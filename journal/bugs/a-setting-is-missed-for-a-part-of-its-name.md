@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_a_packages_variable_counts_though_its_name_is_like_one_of_the_login`, `test_a_setting_counts_though_its_name_is_like_one_about_the_machine`
 
-**Review.** A tester resumed under the variables of another login and allocation. [`NCPUS` was refused](what-decides-nothing-refuses-a-resume.md), which is fixed.
+**Review.** A reviewer resumed under the variables of another login and allocation. [`NCPUS` was refused](what-decides-nothing-refuses-a-resume.md), which is fixed.
 
 **Cost.** A package's own `*_TEMP_DIR` that is another in each launch has to be named in `leave_out_of_fingerprint`.

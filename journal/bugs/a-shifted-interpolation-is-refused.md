@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** `bw.reduce(sst.interp(x=...).shift(time=1), "max")` raised BadInput about `output_dtypes`. That came with [an earlier fix](interp-in-the-graph-moves-a-threshold.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_an_interpolation_whose_first_chunk_is_of_floats_is_rounded_as_dask_does`
 
-**Review.** A tester shifted the other way, and followed the shift with a product, `where`, `fillna`, `chunk` and `astype`. Each maximum was xarray's.
+**Review.** A reviewer shifted the other way, and followed the shift with a product, `where`, `fillna`, `chunk` and `astype`. Each maximum was xarray's.
 
 **Cost.** None.

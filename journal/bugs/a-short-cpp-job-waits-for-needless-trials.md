@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the trials that each launch makes](a-sample-refuses-a-job-that-is-not-deterministic.md), which brought it.
+**Found by.** A reviewer of [the trials that each launch makes](a-sample-refuses-a-job-that-is-not-deterministic.md), which brought it.
 
 **How it showed.** A job with one step of 0.5 s on eight local machines took 10.6 s. The answer was right.
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
+**Found by.** A reviewer of [the resume after a lost result](a-lost-result-strands-a-whole-commit.md), which brought it.
 
 **How it showed.** The only holder was writing the output, and the other machine had been resumed. Both were cut off from the ledger for 30 s, and the holder came back 6 s later than the other.
 The result was declared void, and all work since the commit was done again. The answer was right. By promise 64 the job should only have waited.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a surface slice](census-of-a-surface-slice-takes-time-for-depth.md), which brought it.
+**Found by.** A reviewer of [the fix for a surface slice](census-of-a-surface-slice-takes-time-for-depth.md), which brought it.
 
 **How it showed.** `isel(time=0)` of velocities that are stored as `(Z, time, y, x)` gave another catalog than `isel(time=[0])`, with status 0. Before that fix it had one snapshot.
 

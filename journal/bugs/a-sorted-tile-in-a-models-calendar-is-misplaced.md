@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** A callback reversed its tile along a `noleap` time. `write_field` and `reduce` took it by position, although [other coordinates are put back](a-sorted-tile-is-written-upside-down.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_dimensions.py::test_a_sorted_tile_is_known_by_its_dates_in_a_models_calendar`
 
-**Review.** A tester reversed tiles in the years 0 and 1, in `360_day` and `julian`, and in the standard calendar before 1582. All were put back. [Dates between whole seconds](a-sorted-tile-with-dates-between-seconds-is-misplaced.md) were not, which was mended.
+**Review.** A reviewer reversed tiles in the years 0 and 1, in `360_day` and `julian`, and in the standard calendar before 1582. All were put back. [Dates between whole seconds](a-sorted-tile-with-dates-between-seconds-is-misplaced.md) were not, which was mended.
 
 **Cost.** A tile's dates are formatted for each step that reads it.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that compares a tile's dates as text](a-sorted-tile-in-a-models-calendar-is-misplaced.md).
+**Found by.** A reviewer of [the fix that compares a tile's dates as text](a-sorted-tile-in-a-models-calendar-is-misplaced.md).
 
 **How it showed.** On a grid from `bw.open` with dates 1.5 s apart, a callback reversed its tile, and `write_field` took it by position. So it did with dates 0.25 s apart.
 

@@ -2,7 +2,7 @@
 
 Group: security. Kind: crash. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes for security, by making each file of a job 1 TB long.
+**Found by.** A reviewer of the fixes for security, by making each file of a job 1 TB long.
 
 **How it showed.** `blockwork report` read `job.json`, a log or a profile until it had no more memory.
 

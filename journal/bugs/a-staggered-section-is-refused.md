@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes.
+**Found by.** A reviewer of the fixes.
 
 **How it showed.** u and v were joined along time with their 2-D `nav_lat`, and then cut to one row, or transposed so that time came last. `bw.label(u, measure={"v": v})` said that they had different coordinates. This came with [the comparison of maps](maps-of-coordinates-are-not-compared.md).
 

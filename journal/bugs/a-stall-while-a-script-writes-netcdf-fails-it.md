@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
+**Found by.** A reviewer of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
 
 **How it showed.** The leader was paused for 14 s with a file of netCDF4 open for writing. Its successor emptied that file, and got `PermissionError`. Both exited with 1, and a resume gave the right file.
 Before that fix the first machine wrote on and exited with 0: with a right file if it had written nothing yet, and with a damaged one otherwise.
@@ -19,4 +19,4 @@ Starting the steps again was not built. The lock lasts for as long as the machin
 
 **Test.** `test_resuming_scripts.py::test_a_script_outlives_a_stall_while_it_writes_netcdf_itself`, which is expected to fail with `--by-slurm`.
 
-**Review.** A tester gave such a script its cases on standard input, and [got a wrong answer](a-script-that-resumes-itself-finds-its-input-used-up.md), which was mended. By the code it cannot loop, since each new start takes another stall. A notebook was not tried.
+**Review.** A reviewer gave such a script its cases on standard input, and [got a wrong answer](a-script-that-resumes-itself-finds-its-input-used-up.md), which was mended. By the code it cannot loop, since each new start takes another stall. A notebook was not tried.

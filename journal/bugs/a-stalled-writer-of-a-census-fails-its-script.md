@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_several_jobs.py::test_a_census_whose_writer_stalls_just_after_it_has_published_fails_no_script`
 
-**Review.** A tester ran the first script again in its four forms, and all pass.
+**Review.** A reviewer ran the first script again in its four forms, and all pass.
 
 **Cost.** None.

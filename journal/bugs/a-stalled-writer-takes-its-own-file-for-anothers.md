@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the promises.
+**Found by.** A reviewer of the promises.
 
 **How it showed.** The writer was paused after it had published on its own disk. The second holder published on its disk, and went on for two jobs. The first woke, and exited with 1: the file was "no longer what this call wrote".
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_writer_that_stalls_with_a_folder_of_its_own_catches_up`
 
-**Review.** A tester ran the first case again, and it passed. No other trigger was tried.
+**Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 
 **Cost.** None.

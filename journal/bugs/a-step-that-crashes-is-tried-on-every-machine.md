@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Test.** `Progress.AStepThatFailsEverywhereCostsAFewRecoveriesHoweverManyMachinesThereAre`
 
-**Review.** A tester let eight of nine machines throw once each, which [failed a sound job](exceptions-one-after-another-fail-a-sound-job.md).
+**Review.** A reviewer let eight of nine machines throw once each, which [failed a sound job](exceptions-one-after-another-fail-a-sound-job.md).
 
 **Cost.** Such a recovery comes a second or more later. A sound job fails if over seven eighths of its machines are bad in one round.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for machines that outlived such a stop](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md), which brought it.
+**Found by.** A reviewer of [the fix for machines that outlived such a stop](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md), which brought it.
 
 **How it showed.** A script had 900 children that it had not waited for, and got SIGTERM in `finish`. Two programs that callbacks had started ran on to their end.
 

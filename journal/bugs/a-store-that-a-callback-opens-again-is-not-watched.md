@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that judges a store by what is read from it](an-output-store-that-a-callback-names-is-taken-for-input.md), which brought it.
+**Found by.** A reviewer of [the fix that judges a store by what is read from it](an-output-store-that-a-callback-names-is-taken-for-input.md), which brought it.
 
 **How it showed.** A merge named a Dataset, and also opened its store for itself. If it did so with Zarr's default mode, rewritten cells met old ones with status 0; so did cells under a new `scale_factor`.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_nor_may_it_if_the_callback_opens_that_store_again`
 
-**Review.** A tester's callbacks read such a store, and through a second handle read it, filled regions, set attributes and added a variable. None was refused, except a job that read with xarray what it had filled, as an earlier build did too.
+**Review.** A reviewer's callbacks read such a store, and through a second handle read it, filled regions, set attributes and added a variable. None was refused, except a job that read with xarray what it had filled, as an earlier build did too.
 
 **Cost.** Three more merges and a condition for a re-readable job whose later callbacks name a local store that xarray has opened, and that `load` was not told of.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a store that is gone](census-copies-a-remote-store-that-is-gone-as-land.md), which brought it.
+**Found by.** A reviewer of [the fix for a store that is gone](census-copies-a-remote-store-that-is-gone-as-land.md), which brought it.
 
 **How it showed.** A store behind a token had all its chunks, but no document for each array. Its census had given 30 eddies, and was now refused, for Zarr 2 and 3.
 

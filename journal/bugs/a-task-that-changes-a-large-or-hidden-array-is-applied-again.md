@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** A tester of [the fix for chunks in memory](a-task-that-changes-its-argument-is-applied-again.md).
+**Found by.** A reviewer of [the fix for chunks in memory](a-task-that-changes-its-argument-is-applied-again.md).
 
 **How it showed.** `dask.delayed(lambda: doubled(half))()` doubles an array of the script in place. Dask's first result was twice the array, but later blocks of a job got four and eight times.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A function that did `cells -= 273.15` went through `apply_ufunc`, over a field that was loaded and then chunked. xarray's mean was 16.8, and that of `bw.reduce` was -119.7. The census of such a Dataset had 141 eddies for 104. A persisted field was affected too, and so was a mean that had been computed before the job.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the bound on the notes](notes-grow-with-each-temporary-file.md), which brought it.
+**Found by.** A reviewer of [the bound on the notes](notes-grow-with-each-temporary-file.md), which brought it.
 
 **How it showed.** A callback made a temporary file in the folder `years`, and looked whether `years/2020` was there. That was added after a stop. The resume gave 10 with status 0, where the old input gives 0 and the new 11. A listing of the folder was passed too.
 

@@ -15,7 +15,7 @@ A trial that fails is not compared, and one that gives something else counts as 
 
 **Test.** `test_identity.py::test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link` and `test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused`.
 
-**Review.** A tester found `file_guard.cpp` to be exactly as it was before the change that is undone. Both tests fail on a build without the fix, and pass with it.
+**Review.** A reviewer found `file_guard.cpp` to be exactly as it was before the change that is undone. Both tests fail on a build without the fix, and pass with it.
 The tests of appends and of trials that disagree still pass, and that of folders, links and modes fails as expected. No other callbacks were tried.
 
 **Cost.** A trial repeats those side effects, which is [an open bug](trials-run-callbacks-of-committed-rounds.md).

@@ -13,6 +13,6 @@ It waits for the workers' mark in the same way, since a worker whose id was not 
 
 **Test.** `test_identity.py::test_no_trial_outlives_its_launcher`, in which a trial does not follow its parent at all. The test that showed the bug is unchanged.
 
-**Review.** A tester adopted what 671 launchers of the cluster tests left behind, and looked at it as each exited: only trials, all dead already. One path that those tests do not take [did leave processes](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md), and was mended.
+**Review.** A reviewer adopted what 671 launchers of the cluster tests left behind, and looked at it as each exited: only trials, all dead already. One path that those tests do not take [did leave processes](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md), and was mended.
 
 **Cost.** Two more scans of `/proc` at the end of a job.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** Four blocks kept a row that a function of numba had returned, and added 1. They held 1, 2, 3 and 4.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too`
 
-**Review.** The tester's first case passes. A writable `np.memmap` in a state behaved as it did before.
+**Review.** The reviewer's first case passes. A writable `np.memmap` in a state behaved as it did before.
 
 **Cost.** A state is also copied after a callback that has put a new array of numba's into it, since that cannot be told from a view.

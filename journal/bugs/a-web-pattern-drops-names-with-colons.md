@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester, from a lead.
+**Found by.** A reviewer, from a lead.
 
 **How it showed.** One of four days was named `day1:00.nc`. The census of a pattern that matches it gave another catalog than the four files, with status 0. So it did if the page wrote the colon as `%3A`.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: crash. Rank: 2. State: fixed.
 
-**Found by.** A tester, who gave 4,880 functions of installed packages to [the search for settings](resume-misses-a-setting-inside-a-package.md), which brought it.
+**Found by.** A reviewer, who gave 4,880 functions of installed packages to [the search for settings](resume-misses-a-setting-inside-a-package.md), which brought it.
 
 **How it showed.** `job.run` raised a TypeError if the analyst's code called such a function as a statement. `scipy.linalg.qr_update` is one.
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the promises, with seed 490108 of `tests/soak/promises.sh`.
+**Found by.** A reviewer of the promises, with seed 490108 of `tests/soak/promises.sh`.
 
 **How it showed.** The writer of a `bw.map_overlap` was paused for 4 s, and the second holder published again. Then the first, and a machine that was never touched, exited with 1: the output was "no longer what this call wrote".
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_writer_that_stalls_just_after_publishing_takes_part_in_the_next_job`
 
-**Review.** A tester ran the first case again, and it passed. No other trigger was tried.
+**Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 
 **Cost.** Each machine reads the ledger once more after a job that has outputs, and waits for it if it is silent.

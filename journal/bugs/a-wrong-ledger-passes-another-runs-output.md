@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A script was killed between two jobs, and another run replaced the first one's output. If the ledger had been restored from a backup, or its path used by that run, the resume exited with 0 and the other run's sum.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_another_ledger_vouches_for_no_finished_jobs_output`
 
-**Review.** A tester ran the first case again, and it no longer shows the bug. No sound ledger was refused in [113 runs of scripts under faults](stalled-leader-runs-the-scripts-end-too.md), all with a directory ledger.
+**Review.** A reviewer ran the first case again, and it no longer shows the bug. No sound ledger was refused in [113 runs of scripts under faults](stalled-leader-runs-the-scripts-end-too.md), all with a directory ledger.
 
 **Cost.** A saved result has a new field. It is empty if the ledger was silent as the result was saved, and then only the publication is asked for.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md).
+**Found by.** A reviewer of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md).
 
 **How it showed.** A job wrote one row of an array and read the other twice. That was rewritten in between, and the job gave old and new cells with status 0.
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 1. State: fixed.
 
-**Found by.** A tester of the core, by resuming a job whose output could not be written while the ledger's file system was not mounted.
+**Found by.** A reviewer of the core, by resuming a job whose output could not be written while the ledger's file system was not mounted.
 
 **How it showed.** The machines began a new run without a word, and deleted the result and the commit. With input that could be read only once,
 the script printed 0 for 42, with status 0.

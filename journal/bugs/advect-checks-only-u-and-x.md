@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With y in km beside x in m, or v in cm/s beside u in m/s, particles went 1,000 or 100 times too far along y. A flow stored as (rlon, rlat) had its axes swapped.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** A grid from 5 S to 5 N and from 120 to 280 E, whose attributes were left over from `np.degrees`, was refused. That came with [an earlier fix](advect-takes-radians-for-degrees.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_particles.py::test_a_band_at_the_equator_is_in_degrees_if_its_longitudes_are`
 
-**Review.** A tester only read the change, and ran its test.
+**Review.** A reviewer only read the change, and ran its test.
 
 **Cost.** A script that has converted only one of two such axes is not refused.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** In a flow with dates, particles in km/day went 86,400 times too far. In one with `decode_times=False` and times in days, those in m/s went that much too little.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, by reading.
+**Found by.** A reviewer of the clients, by reading.
 
 **How it showed.** With `lon` and `lat` whose `units` were "radians", a particle moved 57 times too far.
 

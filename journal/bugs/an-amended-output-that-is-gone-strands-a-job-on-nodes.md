@@ -13,7 +13,7 @@ If it is written again with the same bytes, the job keeps its first fingerprint.
 
 **Test.** `test_resuming_scripts.py::test_on_separate_machines_an_output_that_is_written_again_is_the_same_input`, `test_on_separate_machines_too_other_attributes_take_the_users_word` and the one after it.
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** Before such a job the leader reads the whole output, and decodes an amended NetCDF file on one thread. After it has been written again, every machine may do so at once. Outputs in buckets are not covered.
 If a script renames its output, a machine that looks only after another has done so does not know the file, and may be refused. That was seen once, and the other machine finished the job from its commit.

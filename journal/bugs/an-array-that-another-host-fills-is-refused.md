@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md), which brought it.
+**Found by.** A reviewer of [the fix for writable arrays](an-array-that-is-open-for-writing-can-change-after-loading.md), which brought it.
 
 **How it showed.** On two separate machines, one block wrote an array twice, and all read it after each time. The job ended with status 2, where it had given the right answer.
 

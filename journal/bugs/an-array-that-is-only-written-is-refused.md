@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes, by writing results in other ways than `out[i] = x`.
+**Found by.** A reviewer of the fingerprint's fixes, by writing results in other ways than `out[i] = x`.
 
 **How it showed.** `out[i][:] = x`, or `out[i] = x` beside `len(out)`, `out.fill_value` or `out.attrs`, was refused: "the job both reads and assigns to". After `np.add(a, b, out=out[i])` the resume was refused. All had worked before the fix for [input that is open for writing](changed-input-that-is-open-for-writing-is-mixed.md).
 

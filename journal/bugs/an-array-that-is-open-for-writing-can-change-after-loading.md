@@ -22,6 +22,6 @@ To compare all declared files after any program would refuse a job that never re
 **Test.** `test_changed_input.py::test_nor_may_a_writable_map_that_callbacks_index[a function]` and `test_nor_may_one_that_a_program_without_the_hooks_reads[not named]`, which are expected to fail;
 `test_a_writable_array_may_be_filled_in_parts_and_then_read`
 
-**Review.** A tester showed those two, and that the fix for Zarr [refused an array that one host fills and another reads](an-array-that-another-host-fills-is-refused.md).
+**Review.** A reviewer showed those two, and that the fix for Zarr [refused an array that one host fills and another reads](an-array-that-another-host-fills-is-refused.md).
 
 **Cost.** Four more merges and a condition for a re-readable job whose later callbacks may read such an array of Zarr.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** With a space in the array's name, the job waited 45 s and blamed the server. With `#` or `%20`, `bw.open` says "No such file or directory". A reviewer also saw `a%20b` give the cells of an array `a b` beside it.
 

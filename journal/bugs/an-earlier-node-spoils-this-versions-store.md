@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The `blockwork node` of c3405da was given a stopped job by mistake, and waited in vain for the ledger. This version then refused the store as that of an earlier one.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer of the fixes of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** A file was edited before the job, and the package was installed again before the resume; or an older file was moved into its place. The resume used both, with status 0. And an unchanged job was refused after a file had been patched again in the same way, as conda does.
 

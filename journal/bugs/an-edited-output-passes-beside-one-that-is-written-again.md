@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that knows an output by its seal](a-rewritten-output-strands-a-job-on-nodes.md), which brought it.
+**Found by.** A reviewer of [the fix that knows an output by its seal](a-rewritten-output-strands-a-job-on-nodes.md), which brought it.
 
 **How it showed.** A job that read two earlier outputs was killed. A chunk of one was changed and given its old time, and the other was removed. The resume went on from the commit, with status 0. With the other left in place, it was refused.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_nor_if_another_of_the_jobs_inputs_is_written_again_meanwhile`
 
-**Review.** A tester read the fix, and found no fault. No other trigger was tried.
+**Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 
 **Cost.** One small file is synced for each output that a job reads, and not one for all.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester, by giving `--from-start` first to a machine that had been away, after a file had changed.
+**Found by.** A reviewer, by giving `--from-start` first to a machine that had been away, after a file had changed.
 
 **How it showed.** That machine ignored the option, and set the stopped job going on its old commit. The others then found it running, and ignored the option too. The answer had both versions, with status 0.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_from_start_that_is_ignored_does_not_pass_over_a_change`
 
-**Review.** A tester read the change, and ran the script that first showed the bug, which passes.
+**Review.** A reviewer read the change, and ran the script that first showed the bug, which passes.
 
 **Cost.** Such a machine waits once more to see whether the job is running.

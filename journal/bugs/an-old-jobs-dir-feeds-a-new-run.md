@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tasks. It broke promises 6, 70 and 92.
+**Found by.** A reviewer of the operator's tasks. It broke promises 6, 70 and 92.
 
 **How it showed.** A script of two jobs ended on three nodes. Its stores and ledger were deleted, a file that its callbacks read was changed, and the same commands were given. The first job was not run, and had the earlier run's result. With a directory ledger nothing ran, and all exited with 0.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_new_run_is_not_given_the_results_in_an_old_jobs_dir`
 
-**Review.** A tester ran the first case again, and it passed. Machines that joined a script between its jobs, in its second job, after its end and after a `--from-start` all exited with 0, with the ledger in a directory and in a bucket.
+**Review.** A reviewer ran the first case again, and it passed. Machines that joined a script between its jobs, in its second job, after its end and after a `--from-start` all exited with 0, with the ledger in a directory and in a bucket.
 
 **Cost.** One read of the ledger for each finished job that a machine passes, and a wait if it is silent.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that notes a store's coordinates](moved-dates-escape-a-graph-that-dask-computes.md), with xarray 2025.1.1 and Zarr 3.0.8, the oldest that can be installed with Blockwork.
+**Found by.** A reviewer of [the fix that notes a store's coordinates](moved-dates-escape-a-graph-that-dask-computes.md), with xarray 2025.1.1 and Zarr 3.0.8, the oldest that can be installed with Blockwork.
 
 **How it showed.** A rolling forecast moved on after it was opened. The job gave the new cells under the old dates, with status 0.
 

@@ -13,6 +13,6 @@ their values by the old scale, with status 0. A mean that was computed before th
 
 **Test.** `test_changed_input.py::test_a_replaced_store_is_refused_whatever_the_form_of_the_graph` and `test_so_is_a_mean_before_the_job_of_another_version`
 
-**Review.** A tester ran sound input of four models and of altimetry, optimized or inlined, and graphs that were persisted, stored, delayed, mapped by xarray or 300 layers deep. Every answer and refusal was that of 5b6c6f27. No other replacement was tried.
+**Review.** A reviewer ran sound input of four models and of altimetry, optimized or inlined, and graphs that were persisted, stored, delayed, mapped by xarray or 300 layers deep. Every answer and refusal was that of 5b6c6f27. No other replacement was tried.
 
 **Cost.** Several passes over the tasks of an optimized graph before the job. A short job on one of 40,000 chunks took 10 s, and 3.5 s at c3405da, on a busy host.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that compares what xarray reads after loading](input-that-its-library-reads-after-loading-is-mixed.md), which brought it. That fix stays, since its bug was a wrong answer.
+**Found by.** A reviewer of [the fix that compares what xarray reads after loading](input-that-its-library-reads-after-loading-is-mixed.md), which brought it. That fix stays, since its bug was a wrong answer.
 
 **How it showed.** A script made an empty store and opened it with `out = xr.open_zarr(...)`. A callback after `load` named `out`, and wrote its region of that store. With `rereadable=True` the job ended in "an input file has changed", where it had given the right answer.
 So does a job whose callback names a variable of a NetCDF group, and removes that file after loading.
@@ -14,7 +14,7 @@ So the job gets only the cells of its launch, and a store that it only writes to
 
 **Test.** `test_changed_input.py::test_or_fill_a_store_that_xarray_has_opened` and the two that follow it
 
-**Review.** A tester changed a store that was reached by a link, had shards, was of Zarr 2 or was opened without chunks, and removed its chunks: no job mixed two versions. One did if the callback [opened the store again](a-store-that-a-callback-opens-again-is-not-watched.md).
+**Review.** A reviewer changed a store that was reached by a link, had shards, was of Zarr 2 or was opened without chunks, and removed its chunks: no job mixed two versions. One did if the callback [opened the store again](a-store-that-a-callback-opens-again-is-not-watched.md).
 Scripts were stopped and resumed that read an earlier job's Zarr output only in a merge, through xarray, a group and a writable array: all went on. One whose store xarray writes anew in each launch is refused, as it was before.
 
 **Cost.** A `stat` of each chunk in the script, which keeps the stamps, and one for each chunk that Zarr reads. To remove a NetCDF file that a later callback names is still refused, as is any change to input.

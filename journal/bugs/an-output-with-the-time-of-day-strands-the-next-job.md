@@ -17,7 +17,7 @@ The same bytes were refused too wherever the file's time was still in the script
 
 **Test.** `test_resuming_scripts.py::test_an_output_with_the_time_of_day_in_it_is_the_same_input`, and the three after it.
 
-**Review.** A tester swapped two outputs of one name and had both written again. The resume was refused, also with `--unchanged`.
+**Review.** A reviewer swapped two outputs of one name and had both written again. The resume was refused, also with `--unchanged`.
 
 **Cost.** A job that reads an amended NetCDF output decodes it once more when it ends, on one thread, and a resume does so again. Its script's digest is made twice. `noted-input` has a new format.
 Each resume needs `--unchanged` again. A file with compound or other types of its own is known only by its bytes. An attribute that xarray has loaded, and whose name does not mark it as a remark, is part of the script's values as before.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester, from a lead.
+**Found by.** A reviewer, from a lead.
 
 **How it showed.** The chunks of a lazy DataArray masked the value -999. Its least value was 1; but with xarray's version taken for an untested one, it was -999.
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Nodes of f235e2e4 were stopped with a commit, and started again after an upgrade. They exited with 1, and had replaced their `job.json`. After a rollback the old version refused its own job.
 

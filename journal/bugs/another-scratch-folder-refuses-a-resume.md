@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
+**Found by.** A reviewer of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
 
 **How it showed.** Unchanged jobs were refused with status 2, and had been resumed before. One drew figures, with a new `MPLCONFIGDIR` in each launch. One checked that `$TMPDIR` exists, and one had
 another program read a file that was copied there, where the batch system gives each launch its own. One wrote a namelist into a `TemporaryDirectory`, with that folder's name in it.

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of promise 33, with no fault.
+**Found by.** A reviewer of promise 33, with no fault.
 
 **How it showed.** Six blocks on three workers ran a long loop of `each`. After 80 s status showed round 0 and no commit, though three blocks were thousands of rounds on. A loss of power would have lost it all.
 
@@ -12,6 +12,6 @@ Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `Story.ABlockThatNeverWaitsDoesNotKeepTheOthersFromBeingLoaded` in `tests/simulation/stories/worker_test.cpp`
 
-**Review.** A tester ran such a loop with more state than memory. The first fix made it [spill in every round](a-loop-without-messages-spills-in-every-round.md), which is fixed. The case that first showed the bug still passes.
+**Review.** A reviewer ran such a loop with more state than memory. The first fix made it [spill in every round](a-loop-without-messages-spills-in-every-round.md), which is fixed. The case that first showed the bug still passes.
 
 **Cost.** If the states of such a loop do not fit in memory, they now go through the disk once in 16 rounds, and not just once.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the command line.
+**Found by.** A reviewer of the command line.
 
 **How it showed.** `run\1.nc` gave status 2, and "truncated, damaged or not NetCDF".
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester.
+**Found by.** A reviewer.
 
 **How it showed.** In a square basin, `bw.map_overlap(np.divide, nc["sst"], nc["dx"], depth=0)` applied `dx(x)` along y.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_coordinates.py::test_arrays_that_are_not_of_xarray_are_broadcast_along_the_right_axes`
 
-**Review.** A tester paired 14 kinds of array, before and after the fix. It let [a reversed variable pass, and refused a DataArray without names](bare-variables-are-matched-upside-down.md). Both are fixed.
+**Review.** A reviewer paired 14 kinds of array, before and after the fix. It let [a reversed variable pass, and refused a DataArray without names](bare-variables-are-matched-upside-down.md). Both are fixed.
 
 **Cost.** A script that called the dimensions of a variable of netCDF4 `dim_0`, or relied on the leading axes, must be changed.

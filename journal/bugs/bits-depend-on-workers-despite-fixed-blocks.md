@@ -13,6 +13,6 @@ That holds for the default order of the blocks. One that is given to `job.order`
 
 **Test.** `test_windows.py::test_for_given_blocks_no_bit_of_a_reduction_depends_on_the_workers`, `test_nor_on_the_length_of_the_windows`
 
-**Review.** A tester ran nine reductions on each of 14 random grids, with windows along any axis, ghosts and groups. All equalled xarray's, and no bit changed with the length of the windows.
+**Review.** A reviewer ran nine reductions on each of 14 random grids, with windows along any axis, ghosts and groups. All equalled xarray's, and no bit changed with the length of the windows.
 
 **Cost.** Up to half of the blocks get no share in such a step, and a block holds one partial result for each level of its branch. The time was not measured.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** Four blocks took `np.frombuffer(numbers)` and added 1. They held 1, 2, 3 and 4.
 

@@ -12,6 +12,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_s3_ledger.py::test_a_place_that_the_server_knows_by_another_name_is_refused`
 
-**Review.** A tester tried 15 places with this build and an earlier one. The twelve that had worked still do, among them names with a space, an accent, `+`, `%20`, `&`, `?` and `#`. The three that had failed or hung are refused.
+**Review.** A reviewer tried 15 places with this build and an earlier one. The twelve that had worked still do, among them names with a space, an accent, `+`, `%20`, `&`, `?` and `#`. The three that had failed or hung are refused.
 
 **Cost.** Under `blockwork node`, the trial's object now lies in the job's own folder.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md).
+**Found by.** A reviewer of [the fix that watches the copy](census-does-not-watch-what-it-copies.md).
 
 **How it showed.** A script had a `distributed.Client`, or `scheduler="processes"`. Its store was renamed during the copy, and renamed back. The catalog had 0 eddies for 46, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_it_is_watched_beside_a_cluster_of_dask_too`
 
-**Review.** A tester used Dask's scheduler of processes. The count was right, and a day that was rewritten during the copy was refused.
+**Review.** A reviewer used Dask's scheduler of processes. The count was right, and a day that was rewritten during the copy was refused.
 
 **Cost.** A cluster no longer speeds up the copy of a computed field, unless the script persists that first. What a cluster reads for a partly persisted variable has only the listings.

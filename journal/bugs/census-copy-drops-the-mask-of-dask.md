@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** The velocities were stacked from delayed reads of netCDF4, which gives masked arrays. The census had 137 eddies for 148, and none below the first level, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_census_datasets.py::test_land_that_dask_has_as_a_mask_stays_land`
 
-**Review.** A tester read the change, and found the same loss [in a job with an untested xarray](an-untested-xarray-drops-the-mask-of-dask.md).
+**Review.** A reviewer read the change, and found the same loss [in a job with an untested xarray](an-untested-xarray-drops-the-mask-of-dask.md).
 
 **Cost.** None. A field of masked integers is still read without its mask.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A store was renamed while `bw.census` copied a slice of it. The catalog had 0 eddies for 61,460, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_dataset_is_watched_while_the_census_copies_it`, `test_nor_is_a_store_copied_that_is_away_all_along`, `test_a_remote_dataset_is_watched_while_the_census_copies_it`
 
-**Review.** A tester reran the case, which passed. The watch was blind [beside a cluster of Dask](census-beside-a-dask-cluster-copies-land.md) and [after another thread's census](a-census-in-another-thread-ends-the-watch.md), and it refused [a store that only grew](census-of-a-slice-of-a-growing-store-is-refused.md). Those are fixed. New hard links to the chunks during the copy are refused as a change.
+**Review.** A reviewer reran the case, which passed. The watch was blind [beside a cluster of Dask](census-beside-a-dask-cluster-copies-land.md) and [after another thread's census](a-census-in-another-thread-ends-the-watch.md), and it refused [a store that only grew](census-of-a-slice-of-a-growing-store-is-refused.md). Those are fixed. New hard links to the chunks during the copy are refused as a change.
 
 **Cost.** Two listings of each local array, or two more requests for each remote chunk. A remote store may not be appended to during the copy.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes for output.
+**Found by.** A reviewer of the fixes for output.
 
 **How it showed.** With `check=True`, or in a script that was run with `--check`, it was refused: its directory "already holds a job".
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_census_that_passes_the_check_gives_its_catalog`
 
-**Review.** A tester read the change and ran the first script again, which passes.
+**Review.** A reviewer read the change and ran the first script again, which passes.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ One that was not finished, or whose outputs are in a bucket, is still run from t
 
 **Test.** `test_examples.py::test_an_unchanged_example_is_the_same_job_in_another_process[eddy_composites.py]`, `test_resuming_scripts.py::test_a_census_of_a_copy_is_run_again_only_for_other_cells`
 
-**Review.** A tester resumed a finished census of a copy. It kept its labels, made them again once they were removed, and refused to replace them once they were edited.
+**Review.** A reviewer resumed a finished census of a copy. It kept its labels, made them again once they were removed, and refused to replace them once they were edited.
 
 **Cost.** The copy is read once more, to hash it. The job's directory has a new file, `.blockwork-census.json`.

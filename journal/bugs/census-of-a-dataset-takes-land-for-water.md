@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** It found 0 to 10 eddies of some 200 after `.where(region)`, `rename`, `coarsen` or `copy(data=...)` on a Dataset whose land xarray does not mask.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_one_route.py::test_unmasked_land_is_refused_after_any_change`
 
-**Review.** A tester looked only for wrong refusals: real altimetry, POP and MITgcm, each plain and changed in five ways, gave the same counts and refusals as at c3405da.
+**Review.** A reviewer looked only for wrong refusals: real altimetry, POP and MITgcm, each plain and changed in five ways, gave the same counts and refusals as at c3405da.
 
 **Cost.** The first plane of a field's file is read whenever a Dataset is copied. A Dataset whose land was filled on purpose needs `.load().drop_encoding()`.

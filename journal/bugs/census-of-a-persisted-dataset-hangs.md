@@ -2,7 +2,7 @@
 
 Group: input. Kind: hang. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md). It is older than that fix.
+**Found by.** A reviewer of [the fix that watches the copy](census-does-not-watch-what-it-copies.md). It is older than that fix.
 
 **How it showed.** `bw.census(ds.persist())` beside a `distributed.Client` spun for ever, before it printed anything.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A curvilinear Dataset that was reversed along y gave 134 eddies for 102, once its longitudes were taken modulo 360.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_one_route.py::test_a_reversed_grid_is_refused_also_if_its_longitudes_were_changed`
 
-**Review.** A tester looked only for wrong refusals: real altimetry, POP and MITgcm, each plain and changed in five ways, gave the same counts and refusals as at c3405da.
+**Review.** A reviewer looked only for wrong refusals: real altimetry, POP and MITgcm, each plain and changed in five ways, gave the same counts and refusals as at c3405da.
 
 **Cost.** None.

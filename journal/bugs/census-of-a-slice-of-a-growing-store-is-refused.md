@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md), which brought it.
+**Found by.** A reviewer of [the fix that watches the copy](census-does-not-watch-what-it-copies.md), which brought it.
 
 **How it showed.** A day was appended to a local store while the census copied its first week. It was refused as changed, though it had given the right catalog before. So was a slice of a series whose last file was touched.
 
@@ -12,6 +12,6 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_what_lies_outside_the_slice_that_it_copies_may_grow`
 
-**Review.** A tester rewrote a day within the slice during the copy: in formats 2 and 3, in shards, without Dask, and beneath rechunking, a rolling mean, a list of indices and `map_blocks`. Each was refused, and each gave the right count when left alone. [An optimized graph](census-of-an-optimized-graph-is-not-watched.md) was not watched, before this fix either.
+**Review.** A reviewer rewrote a day within the slice during the copy: in formats 2 and 3, in shards, without Dask, and beneath rechunking, a rolling mean, a list of indices and `map_blocks`. Each was refused, and each gave the right count when left alone. [An optimized graph](census-of-an-optimized-graph-is-not-watched.md) was not watched, before this fix either.
 
 **Cost.** The listing of each local array is kept in memory during the copy. A remote array [may grow too](census-refuses-a-store-that-grows-or-gains-a-link.md).

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** MITgcm's `U(T, Z, Y, X)` counts `T` in seconds from no date. The census of `isel(Z=0)` gave 51 eddies in one snapshot, for 137 in four.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_census_datasets.py::test_a_level_or_a_snapshot_that_is_picked_keeps_the_meaning_of_the_other_axis`
 
-**Review.** A tester picked a level and a snapshot of MITgcm's files, and a snapshot of NEMO's and of altimetry, with the answers of 5b6c6f27. But [a store with depth first](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) had become wrong.
+**Review.** A reviewer picked a level and a snapshot of MITgcm's files, and a snapshot of NEMO's and of altimetry, with the answers of 5b6c6f27. But [a store with depth first](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) had become wrong.
 
 **Cost.** None. An axis with no coordinate, or with none of these signs, was [still taken for depth](one-level-of-a-dataset-takes-records-for-depth.md).

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the watch on what the census copies](census-does-not-watch-what-it-copies.md), which had always missed it.
+**Found by.** A reviewer of [the watch on what the census copies](census-does-not-watch-what-it-copies.md), which had always missed it.
 
 **How it showed.** A slice of a store had been through `dask.optimize`, or was opened with `inline_array=True`. The store was out of sight during the copy, and the census raised no error. With one day of the optimized one rewritten, it gave another number of eddies.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients, with [the outer join](census-of-interleaved-axes-is-empty.md).
+**Found by.** A reviewer of the clients, with [the outer join](census-of-interleaved-axes-is-empty.md).
 
 **How it showed.** The loaded Dataset gave 137 eddies where its stores have 127, with status 0.
 

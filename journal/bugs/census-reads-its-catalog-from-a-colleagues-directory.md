@@ -2,7 +2,7 @@
 
 Group: security. Kind: security. Rank: 1. State: fixed.
 
-**Found by.** A tester of the fixes for security, as a second account.
+**Found by.** A reviewer of the fixes for security, as a second account.
 
 **How it showed.** In a project's folder he put his own directory in the place of the job's, just as the census ended. A script without `output=` got his 666 eddies.
 

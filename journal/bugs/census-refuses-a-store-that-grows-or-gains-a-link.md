@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that watches the copy](census-does-not-watch-what-it-copies.md), which brought it. [An earlier mend](census-of-a-slice-of-a-growing-store-is-refused.md) covered only local stores with whole chunks.
+**Found by.** A reviewer of [the fix that watches the copy](census-does-not-watch-what-it-copies.md), which brought it. [An earlier mend](census-of-a-slice-of-a-growing-store-is-refused.md) covered only local stores with whole chunks.
 
 **How it showed.** A day was appended to a store on a web server while the census copied it; or to a local one whose last chunk had room for that day; or a backup made a hard link to a file. Each was refused as changed.
 
@@ -13,6 +13,6 @@ being written anew also lacks chunks. No stamp can tell an append to a chunk, or
 
 **Test.** `test_changed_input.py::test_a_store_may_grow_while_the_census_copies_it` and `test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time`
 
-**Review.** On an S3 server, through s3fs and obstore, a tester appended a day at the end of the copy, to whole chunks and to open ones: the catalog was right. A region that was rewritten, and a longer store that was written anew, were refused.
+**Review.** On an S3 server, through s3fs and obstore, a reviewer appended a day at the end of the copy, to whole chunks and to open ones: the catalog was right. A region that was rewritten, and a longer store that was written anew, were refused.
 
 **Cost.** Up to 32 requests for each remote array, and a second copy in the cases of doubt. Still refused: a NetCDF file that grows within the slice, and a growing remote array in which land was read and none of the 32 was found.

@@ -2,7 +2,7 @@
 
 Group: security. Kind: security. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes for security, by reading.
+**Found by.** A reviewer of the fixes for security, by reading.
 
 **How it showed.** A file that is renamed to the name of `output=` between the end of the census and its reading is returned as the answer. Only the test shows it, which
 makes the swap itself. By reading, the same holds without `output=` on separate machines, where the catalog passes through the working directory.
@@ -14,6 +14,6 @@ In a bucket it compares the ETags. Otherwise it raises `JobFailed`.
 
 **Test.** `test_working_directory.py::test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output`, and the two after it
 
-**Review.** A tester ran the census twice to each format, through links, to odd names and to a bucket, and resumed scripts that had ended. Nothing was refused that had worked before.
+**Review.** A reviewer ran the census twice to each format, through links, to odd names and to a bucket, and resumed scripts that had ended. Nothing was refused that had worked before.
 
 **Cost.** A catalog in Zarr is listed twice more. Whoever may write into the store itself, or to the bucket, can still change it and change it back during the reading.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes.
+**Found by.** A reviewer of the fixes.
 
 **How it showed.** `bw.census(xr.open_mfdataset(stores, engine="zarr").load())` asked for `stagger=`, and so did one store after `where`, `fillna` or `merge`. Of 34 such Datasets, 26 were refused. All had been answered before [the copy was compared with its files](a-copy-converts-centimetres-unlike-its-files.md).
 

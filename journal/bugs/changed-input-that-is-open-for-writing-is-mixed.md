@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_fingerprint.py::test_an_array_that_is_open_for_writing_counts_unless_it_is_assigned_to`, `test_resuming.py::test_the_rows_that_are_read_of_an_array_that_is_also_written_count`
 
-**Review.** A tester wrote results in seven ways that had worked, and all failed. [Five are mended](an-array-that-is-only-written-is-refused.md), and [so are the other two](a-map-that-a-helper-fills-is-taken-for-input.md).
+**Review.** A reviewer wrote results in seven ways that had worked, and all failed. [Five are mended](an-array-that-is-only-written-is-refused.md), and [so are the other two](a-map-that-a-helper-fills-is-taken-for-input.md).
 
 **Cost.** Any other array that is both read and assigned to is refused before the job starts, since a replay would read what it had written. The message names the remedy.

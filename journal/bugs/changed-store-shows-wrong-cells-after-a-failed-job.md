@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that lends a store in a bucket](finish-that-adds-to-a-store-in-a-bucket.md), which brought it.
+**Found by.** A reviewer of [the fix that lends a store in a bucket](finish-that-adds-to-a-store-in-a-bucket.md), which brought it.
 
 **How it showed.** The bucket refused the new root twice, and both jobs exited with 1. xarray then opened the earlier store. The array that `finish` had added had lost its chunks, without an error, or the job's own array had the failed job's cells.
 

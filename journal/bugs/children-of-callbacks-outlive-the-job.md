@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Test.** `test_child_processes.py::test_what_a_callback_starts_obeys_sigterm_and_ends_with_the_job`, `test_no_callback_goes_on_whose_child_a_batch_system_has_ended`, `test_a_job_that_reads_remote_data_still_saves_when_every_process_gets_sigterm`
 
-**Review.** A tester sent SIGTERM to all of a job whose callbacks run programs. It lost its rounds since the last commit, and [said that it had saved](sigterm-sets-a-job-back-and-says-that-it-saved.md). Another killed the launcher, and [the programs ran on](program-of-a-callback-outlives-a-killed-launcher.md).
+**Review.** A reviewer sent SIGTERM to all of a job whose callbacks run programs. It lost its rounds since the last commit, and [said that it had saved](sigterm-sets-a-job-back-and-says-that-it-saved.md). Another killed the launcher, and [the programs ran on](program-of-a-callback-outlives-a-killed-launcher.md).
 
 **Cost.** A worker that is itself sent SIGTERM ends if a child of its does, so a batch system's last commit may be lost. The reader of remote data ignores the signal.

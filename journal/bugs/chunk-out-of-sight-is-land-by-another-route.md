@@ -13,6 +13,6 @@ and for `block.read` of a variable of xarray that was not named as `rereadable`.
 
 **Test.** `test_changed_input.py::test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route`, `test_a_chunk_that_was_never_written_is_the_fill_value_for_zarr_itself`
 
-**Review.** A tester moved only a folder of chunks, and imported Zarr late. [Both gave land](chunks-that-only-zarr-reads-are-land-while-away.md), and [another version of a remote chunk](values-of-declared-remote-input-are-of-another-version.md) was taken too.
+**Review.** A reviewer moved only a folder of chunks, and imported Zarr late. [Both gave land](chunks-that-only-zarr-reads-are-land-while-away.md), and [another version of a remote chunk](values-of-declared-remote-input-are-of-another-version.md) was taken too.
 
 **Cost.** An undeclared array is listed twice. Zarr looks twice for an absent local chunk, and reads its array's metadata between. A sparse local store with only consolidated metadata is refused.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** A tester of the fixes for input, by moving a folder of chunks away and back.
+**Found by.** A reviewer of the fixes for input, by moving a folder of chunks away and back.
 
 **How it showed.** A callback opened a local store that was not declared as `rereadable`, and read it while the folder was away. The job ended with status 0.
 
@@ -19,4 +19,4 @@ So one can change unseen that a package has another open, or that is opened by a
 
 **Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job` and `test_nor_may_one_change_that_a_package_opens[portal]`, which are expected to fail.
 
-**Review.** A tester had three workers fill a sparse store, while each also read the whole of it. That was not refused.
+**Review.** A reviewer had three workers fill a sparse store, while each also read the whole of it. That was not refused.

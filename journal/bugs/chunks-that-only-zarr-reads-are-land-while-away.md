@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [an earlier fix](chunk-out-of-sight-is-land-by-another-route.md), whose page named both cases.
+**Found by.** A reviewer of [an earlier fix](chunk-out-of-sight-is-land-by-another-route.md), whose page named both cases.
 
 **How it showed.** A folder of chunks was moved away while a block read it, and then back. The job ended with status 0. If a callback was the first to import Zarr, as by `xr.open_zarr`, so it did when the whole store was moved.
 

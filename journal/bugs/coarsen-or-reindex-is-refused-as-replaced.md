@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** If its file was newer than the process, 27 of 246 expressions were refused, though nothing had been replaced. It came with the fix for [new cells under old dates](new-cells-get-the-old-dates.md).
 
@@ -13,6 +13,6 @@ It is also excused if cells were picked or computed, and its new values are fine
 
 **Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, `test_nor_is_a_lag_of_a_field_that_it_still_holds`
 
-**Review.** A tester moved stores on by a month, a day and half a day. [A part of the old run passed](part-of-a-forecast-gets-the-old-dates.md), which is fixed.
+**Review.** A reviewer moved stores on by a month, a day and half a day. [A part of the old run passed](part-of-a-forecast-gets-the-old-dates.md), which is fixed.
 
 **Cost.** Before it refuses, it looks through the process's objects once. A replaced file whose coordinate has moved by less than a cell now passes under picked or computed cells, unless those are dates, and are a whole axis or begin before the file's.

@@ -15,7 +15,7 @@ file. The local draft of an output for a bucket is held likewise.
 
 **Test.** `staging_area_test.cpp`: `SwappedArea.NothingIsDeletedBehindTheLinksInIt`
 
-**Review.** A tester gave a private folder the names that a job cleans up, and lost files in two ways:
+**Review.** A reviewer gave a private folder the names that a job cleans up, and lost files in two ways:
 [as a seal](a-folder-named-as-a-seal-is-deleted.md) and [as the area](a-folder-named-as-the-staging-area-loses-files.md).
 
 **Cost.** None.

@@ -16,7 +16,7 @@ launcher unpickled that result, and printed 666 for 4 with status 0. A script's 
 `test_working_directory.py::test_a_job_removes_its_own_stores_and_not_those_behind_a_link_that_took_its_name`,
 `test_security.py::test_a_node_keeps_to_its_directories_when_others_take_their_names`
 
-**Review.** A tester read the calls by path that later changes added, and swapped the directory of `bw.census`. That was still
+**Review.** A reviewer read the calls by path that later changes added, and swapped the directory of `bw.census`. That was still
 [read by name](census-reads-its-catalog-from-a-colleagues-directory.md).
 
 **Cost.** A few descriptors, and one `fstat` for each call by path. `/proc` must be mounted. A running job follows a directory that is renamed.

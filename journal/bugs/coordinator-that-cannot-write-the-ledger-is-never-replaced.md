@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 1. State: fixed.
 
 **Test.** `Progress.ACoordinatorThatCannotWriteTheLedgerIsReplacedAndNobodyIsEvicted`. The reviewer's reproducer matches the ledger's path, which a job that holds its folders open no longer uses. A copy that resolves each path first had its writes refused, and passed.
 
-**Review.** A tester read the copy of the reproducer, which differs only in resolving the path. It fails at c3405da, and passes with the fix.
+**Review.** A reviewer read the copy of the reproducer, which differs only in resolving the path. It fails at c3405da, and passes with the fix.
 
 **Cost.** The status has one more field. A ledger that is full for all may cause a needless takeover when it recovers.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A count by month of a field that lacked February gave 0 for it. That is the true number of cells, but `reduce` is promised to equal xarray.
 
@@ -13,6 +13,6 @@ A first attempt put the NaN in afterwards, in the script. That needed the whole 
 
 **Test.** In `test_statistics.py`: `test_the_count_of_a_group_without_cells_is_xarrays`, `test_a_group_without_cells_counts_nan_and_one_without_values_zero` and `test_counts_by_lazy_groups_are_integers_unless_one_has_no_cells`.
 
-**Review.** A tester compared 27 counts with xarray's, by months, bins, labels and two groupers, lazy or not, in memory and in outputs. Values and types were equal.
+**Review.** A reviewer compared 27 counts with xarray's, by months, bins, labels and two groupers, lazy or not, in memory and in outputs. Values and types were equal.
 
 **Cost.** A script that wants 0 needs `fillna(0)`, as with xarray. With lazy groups whose labels or bins are given, an output and `receive` get counts as doubles even if no group is empty.

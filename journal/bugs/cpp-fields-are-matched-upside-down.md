@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, by reading.
+**Found by.** A reviewer of the clients, by reading.
 
 **How it showed.** `map_overlap`, `label`, `reduce` and `advect` all took one variable whose latitude rose and another whose latitude fell, and on a square grid `u(y, x)` with `v(x, y)`.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** Matching them threw "'x' does not hold integers, float32 or float64", as it would for named members or basins. That came with [an earlier fix](cpp-fields-are-matched-upside-down.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `FieldTest.ACoordinateOfTextIsMatchedByPosition`
 
-**Review.** A tester only read the change, and ran its test.
+**Review.** A reviewer only read the change, and ran its test.
 
 **Cost.** None.

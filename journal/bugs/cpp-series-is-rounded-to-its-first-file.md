@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** `bw::quantile` of a file of floats and one of doubles differed from NumPy's, with status 0.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `field_test.cpp`: `ASeriesIsOfDoublesIfAnyOfItsFilesIs`
 
-**Review.** The tester's first case passes. Otherwise it was only read.
+**Review.** The reviewer's first case passes. Otherwise it was only read.
 
 **Cost.** Such a series is read as doubles.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** `weight * tile` has its dimensions in another order than `tile * weight`. With square blocks, each was written and reduced transposed.
 

@@ -14,6 +14,6 @@ That also covers a writer that is fenced, and a file that was saved in the last 
 
 **Test.** `test_publishing.py::test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version`
 
-**Review.** A tester killed and paused a writer that had the earlier output in its attempt, and nothing was kept needlessly. But a resume [deleted that output too early](death-while-the-name-is-vacant-loses-the-earlier-output.md), and [the name of a kept version](kept-version-matches-the-pattern-of-the-outputs.md) misled later jobs. Both were mended.
+**Review.** A reviewer killed and paused a writer that had the earlier output in its attempt, and nothing was kept needlessly. But a resume [deleted that output too early](death-while-the-name-is-vacant-loses-the-earlier-output.md), and [the name of a kept version](kept-version-matches-the-pattern-of-the-outputs.md) misled later jobs. Both were mended.
 
 **Cost.** One more sync of a folder for each output. After a death in that instant, the edited version lies in the staging area until the job is resumed.

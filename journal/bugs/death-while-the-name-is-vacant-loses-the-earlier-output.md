@@ -2,7 +2,7 @@
 
 Group: output. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that vacates a file's name](file-saved-on-nfs-just-before-the-rename.md), which brought it for single files. A Zarr store had it before.
+**Found by.** A reviewer of [the fix that vacates a file's name](file-saved-on-nfs-just-before-the-rename.md), which brought it for single files. A Zarr store had it before.
 
 **How it showed.** The writer was killed just after it had moved the earlier catalog away, and the resume found the disk full. Neither catalog was left, even in the staging area.
 

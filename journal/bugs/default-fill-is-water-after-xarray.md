@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** A file without `_FillValue` was written again by xarray, as NetCDF or Zarr, or joined to one that has such a value and loaded. The census gave 469 eddies for 465, with status 0.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** `scipy.signal.fftconvolve` of a float64 salinity of 35 ± 0.1 with a float32 kernel of 3 × 3 is refused at a depth of 1. With a float64 kernel it runs.
 
@@ -13,7 +13,7 @@ A first attempt had only the first of those conditions, and passed a filter of f
 
 **Test.** `test_likely_mistakes.py::test_nor_is_the_rounding_of_a_kernel_of_floats_on_doubles_with_an_offset`. `test_but_a_seam_in_deep_water_that_is_no_larger_is_refused` guards the other conditions.
 
-**Review.** A tester tried 25 mixes of three filters, their depths and five fields with offsets, some with land. Five passed, and none of those was wrong by more than about 0.01% of the result's standard deviation.
+**Review.** A reviewer tried 25 mixes of three filters, their depths and five fields with offsets, some with land. Five passed, and none of those was wrong by more than about 0.01% of the result's standard deviation.
 
 **Cost.** Two more calls of the function where the blocks differ. A true seam that meets all three conditions passes, such as the far tail of a Gaussian that pads with zeros.
 Of 196 mixes of fields, filters, depths and blocks, none that passes only now was wrong by more than 0.15% of the result's standard deviation. On density the kernel is still refused, and rightly: it makes seams of 1% to 140% of that.

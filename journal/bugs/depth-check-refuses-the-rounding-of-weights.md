@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** On float64, `np.gradient` with coordinates from `linspace` was refused at a depth of 1, for an error of 3e-13 of the result's standard deviation. So were weights in float32, and a spline at a depth of 16.
 

@@ -12,7 +12,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_node.py::test_so_is_its_ledger_in_etcd_or_a_bucket`
 
-**Review.** A tester had a build of c3405da leave a finished drill, a finished census and a stopped drill in a real etcd. Each was refused with status 2.
+**Review.** A reviewer had a build of c3405da leave a finished drill, a finished census and a stopped drill in a real etcd. Each was refused with status 2.
 New jobs ran in the same etcd, one of them though it was paused for the first 8 s. A bucket was not tried with that build.
 
 **Cost.** One more connection and up to two small reads for each new machine that no peer serves. A ledger that is down at that moment may still be waited for.

@@ -2,7 +2,7 @@
 
 Group: output. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the mends for output, by adding a variable to a published NetCDF file while the job's `finish` waited. [Lending outputs to `finish`](finish-that-adds-to-the-output-fails-the-job.md) brought it.
+**Found by.** A reviewer of the mends for output, by adding a variable to a published NetCDF file while the job's `finish` waited. [Lending outputs to `finish`](finish-that-adds-to-the-output-fails-the-job.md) brought it.
 
 **How it showed.** The next run of the script replaced the file, and no copy of the variable was left. Promise 82 says that a job never replaces an output that the user has added to.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** A job of 500 blocks took 11 s for 0.3 s, and the time grew with the square of the blocks. That came with [an earlier fix](generators-of-members-repeat.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_sharing.py::test_a_block_that_takes_its_own_generator_does_not_wait_for_all_to_be_seeded`
 
-**Review.** A tester read the change, and ran its test seven times on two busy cores. It counts seedings, not time.
+**Review.** A reviewer read the change, and ran its test seven times on two busy cores. It counts seedings, not time.
 
 **Cost.** Such jobs are refused, as others are, if a block is seen to draw from another's generator. One that names neither, and picks by `block.bounds`, still seeds all of up to 1,024: 12 s for three steps of 500 blocks.

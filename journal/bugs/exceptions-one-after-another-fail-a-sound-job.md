@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes for progress, with a callback that throws once on each of eight machines, 6 s apart, in one long round.
+**Found by.** A reviewer of the fixes for progress, with a callback that throws once on each of eight machines, 6 s apart, in one long round.
 
 **How it showed.** The job on nine machines failed, though no block had failed twice and two of the eight were out of quarantine. At c3405da it gave the right answer.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `Quarantine.MachinesThatFailedOneAfterAnotherAndWereReleasedDoNotFailTheJob`
 
-**Review.** A tester let every block throw, and then crash, on twelve machines. The job still failed within seconds.
+**Review.** A reviewer let every block throw, and then crash, on twelve machines. The job still failed within seconds.
 
 **Cost.** A step that fails everywhere, but at times that are more than a quarantine apart, may take more recoveries to fail the job. One that threw after 5 to 45 s on each of 32 machines took five.

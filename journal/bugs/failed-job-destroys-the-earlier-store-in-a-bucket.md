@@ -12,6 +12,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `test_publishing.py::test_the_earlier_store_outlasts_a_job_that_the_bucket_refuses`. The reviewer's reproducer waits for keys that begin with `c`, and so no longer fires. A copy that takes any chunk's key does, and passes.
 
-**Review.** A tester found the copy as strict as the reproducer, and replaced stores three times each whose variables are named like chunks (`0`, `c0`, `c.1`): all read back right. But [a store that xarray has open](open-store-in-a-bucket-turns-to-nan.md) does not.
+**Review.** A reviewer found the copy as strict as the reproducer, and replaced stores three times each whose variables are named like chunks (`0`, `c0`, `c.1`): all read back right. But [a store that xarray has open](open-store-in-a-bucket-turns-to-nan.md) does not.
 
 **Cost.** Every second store has Zarr's `v2` keys, and the bucket holds both stores for a while.

@@ -12,6 +12,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `test_publishing.py::test_a_job_that_cannot_write_one_output_replaces_none`, `Planted.publishing-one-output-before-the-next-is-sealed`
 
-**Review.** A tester ran several jobs at once to the same paths, which [mixed their outputs](two-jobs-mix-their-outputs.md).
+**Review.** A reviewer ran several jobs at once to the same paths, which [mixed their outputs](two-jobs-mix-their-outputs.md).
 
 **Cost.** None.

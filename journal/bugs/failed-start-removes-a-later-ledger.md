@@ -2,7 +2,7 @@
 
 Group: progress. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that brought it](killed-before-job-json-is-written.md).
+**Found by.** A reviewer of [the fix that brought it](killed-before-job-json-is-written.md).
 
 **How it showed.** A start failed, since its `--ledger` did not answer. A folder `ledger` with a file in it, and a `secret`, were then put into its `--dir`. The next start there deleted both without a word.
 

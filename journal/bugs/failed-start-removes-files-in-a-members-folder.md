@@ -2,7 +2,7 @@
 
 Group: progress. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the removal of a failed start's etcd](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md).
+**Found by.** A reviewer of [the removal of a failed start's etcd](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md).
 
 **How it showed.** A start with `--ledger etcd` was killed before it had written `job.json`. A file was then put inside `etcd/e0`. The same command deleted it without a word.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_operator.py::test_nor_is_a_file_removed_that_was_added_inside_a_members_folder`
 
-**Review.** A tester killed 24 starts, from 0 to 0.26 s after `etcd/e0` had appeared and before `job.json` had. The same command ran after each, so nothing that etcd had left was taken for a user's file.
+**Review.** A reviewer killed 24 starts, from 0 to 0.26 s after `etcd/e0` had appeared and before `job.json` had. The same command ran after each, so nothing that etcd had left was taken for a user's file.
 
 **Cost.** The names are those of etcd 3.4. If another version makes others, what its failed start has left must be removed by hand.

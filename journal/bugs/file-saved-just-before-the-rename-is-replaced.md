@@ -2,7 +2,7 @@
 
 Group: output. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes of output, by renaming a file to the output's name from inside the writer's own call.
+**Found by.** A reviewer of the fixes of output, by renaming a file to the output's name from inside the writer's own call.
 
 **How it showed.** The census exited with 0, and the file was gone.
 

@@ -2,7 +2,7 @@
 
 Group: output. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes of output, with a library that takes the flags of a rename away.
+**Found by.** A reviewer of the fixes of output, with a library that takes the flags of a rename away.
 
 **How it showed.** The census exited with 0, and the file was gone.
 
@@ -12,7 +12,7 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_so_is_a_file_that_is_saved_in_that_moment[last-0]` and `[last-1]`. No real NFS was tried.
 
-**Review.** A tester killed the writer while the name was vacant. If the resume then failed, [the earlier file was lost](death-while-the-name-is-vacant-loses-the-earlier-output.md), which was mended. After that, on two machines, the other took over from a writer that was killed or paused there, and the late one changed nothing.
+**Review.** A reviewer killed the writer while the name was vacant. If the resume then failed, [the earlier file was lost](death-while-the-name-is-vacant-loses-the-earlier-output.md), which was mended. After that, on two machines, the other took over from a writer that was killed or paused there, and the late one changed nothing.
 
 **Cost.** On such a file system the name has no file between two calls, as was already so for a Zarr store. After a death there, the other replica or a resume writes it.
 A file system that has no hard links either still has the gap, if the name was vacant a call earlier.

@@ -2,7 +2,7 @@
 
 Group: output. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes of output, by uploading it from a proxy just before the writer's last request.
+**Found by.** A reviewer of the fixes of output, by uploading it from a proxy just before the writer's last request.
 
 **How it showed.** The key had the census's catalog, and the file was gone.
 

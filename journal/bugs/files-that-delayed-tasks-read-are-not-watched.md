@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** A field was stacked from delayed reads of a file, which was corrected during `bw.map_overlap`. The output had old and new cells, with status 0.
 
@@ -14,7 +14,7 @@ All hosts learn of the change before one raises it: at first only the finder did
 
 **Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route` and the five that follow it; `test_resuming_scripts.py::test_a_file_that_tasks_have_read_on_one_machine_may_not_change`
 
-**Review.** A tester had tasks write logs, caches and scratch files in 13 ways, each in a job, for a mean and for the census's copy. [Eight ways were refused](scratch-files-of-tasks-are-refused-as-changed.md) in at least one of those,
+**Review.** A reviewer had tasks write logs, caches and scratch files in 13 ways, each in a job, for a mean and for the census's copy. [Eight ways were refused](scratch-files-of-tasks-are-refused-as-changed.md) in at least one of those,
 and [what programs read for a mean](the-script-does-not-see-what-its-tasks-programs-read.md) was not watched. On two separate machines, a job with a log, a cache and a scratch file outlived either one, and a change to one machine's own copy was refused on both.
 
 **Cost.** Three more merges and a condition for such a job, and a `stat` of each file by each worker. A file that grows is refused as one that changes is; so is a shared cache that one host only reads while tasks on another rewrite it.

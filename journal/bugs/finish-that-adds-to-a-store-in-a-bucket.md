@@ -2,7 +2,7 @@
 
 Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes of output, as a sibling of [the same in a folder](finish-that-adds-to-the-output-fails-the-job.md).
+**Found by.** A reviewer of the fixes of output, as a sibling of [the same in a folder](finish-that-adds-to-the-output-fails-the-job.md).
 
 **How it showed.** `finish` set an attribute of the job's Zarr store. The second run was refused with status 2. By reading, a second holder refuses it too. Nothing is lost.
 
@@ -13,7 +13,7 @@ Such a store may have keys of both kinds, so the new chunks are placed only once
 
 **Test.** `test_publishing.py::test_so_can_one_that_writes_to_a_bucket`, and the two after it
 
-**Review.** A tester had `finish` add an array, and the bucket refuse the next root. [Later runs failed](tombstones-spoil-an-array-that-finish-adds.md), and [the earlier store showed wrong cells](changed-store-shows-wrong-cells-after-a-failed-job.md). Both were mended.
+**Review.** A reviewer had `finish` add an array, and the bucket refuse the next root. [Later runs failed](tombstones-spoil-an-array-that-finish-adds.md), and [the earlier store showed wrong cells](changed-store-shows-wrong-cells-after-a-failed-job.md). Both were mended.
 
 **Cost.** Two small writes and a listing for each output of a job with a `finish`, and one more read for each look at an output. While a changed store is replaced, only its copy can be read.
 A resume of such a job that has already ended well has no staged pieces left from which to write the store again.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that brought it](program-of-a-callback-outlives-a-killed-launcher.md).
+**Found by.** A reviewer of [the fix that brought it](program-of-a-callback-outlives-a-killed-launcher.md).
 
 **How it showed.** On local machines, a `finish` that called `wait` until no child was left hung for ever.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_finish_can_wait_for_all_children`
 
-**Review.** A tester read the change, and ran its test on two busy cores. Nothing else was tried.
+**Review.** A reviewer read the change, and ran its test on two busy cores. Nothing else was tried.
 
 **Cost.** Such a `finish` waits a second or so. Under `blockwork node` it still waits for the node, which is a child too.

@@ -14,6 +14,6 @@ Workers compare each file with the index, but none runs for a job that is done.
 
 **Test.** `test_peers.py::test_a_machine_that_a_peer_had_served_takes_no_index_from_before_the_job_ended`
 
-**Review.** A tester read the change, and ran the story `reused_ledger` again with its seed. Every promise was kept.
+**Review.** A reviewer read the change, and ran the story `reused_ledger` again with its seed. Every promise was kept.
 
 **Cost.** One more read of the ledger for each machine that no peer serves. Without `--peers`, every machine opens every file if a finished job is launched again, or a script is resumed after its first job.

@@ -12,6 +12,6 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_publishing.py::test_a_folder_that_takes_a_stores_name_at_the_last_moment_is_kept`
 
-**Review.** A tester did the same with [a single file](file-saved-just-before-the-rename-is-replaced.md), which was lost.
+**Review.** A reviewer did the same with [a single file](file-saved-just-before-the-rename-is-replaced.md), which was lost.
 
 **Cost.** One more look at each file of the earlier store.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools, by reading.
+**Found by.** A reviewer of the operator's tools, by reading.
 
 **How it showed.** One machine ran the code between jobs. Another, given `resume --from-start`, began the first job again.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester, on three nodes, of which one had a new disk or had been away. It is the rest of [an earlier bug](an-ignored-from-start-mixes-old-and-new.md).
+**Found by.** A reviewer, on three nodes, of which one had a new disk or had been away. It is the rest of [an earlier bug](an-ignored-from-start-mixes-old-and-new.md).
 
 **How it showed.** A file was changed. That machine went on with the old commit. The others were given `--from-start`, found the job running, ignored the option, and served their replicas. The answer had both versions, with status 0.
 
@@ -13,7 +13,7 @@ Once all have stopped, `--from-start` acts.
 
 **Test.** `test_resuming_scripts.py::test_nor_does_one_that_is_ignored_because_a_machine_without_that_note_is_running`, and the one after it.
 
-**Review.** A tester ran both cases again. With a new disk all three machines are refused; with one that had been away the answer is right.
+**Review.** A reviewer ran both cases again. With a new disk all three machines are refused; with one that had been away the answer is right.
 But `from-start-*` [proved too little](from-start-mixes-old-and-new-if-the-first-launcher-dies.md), so the machine now reads `started-over-*`.
 
 **Cost.** A late machine reads those registers. If it has lost its copies of the record, it cannot tell what it has missed, and is refused for a change although the others have started again.

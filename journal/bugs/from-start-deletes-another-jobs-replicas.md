@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Its `--store` had been used by another program since. It was refused for that, but the other's commit was gone.
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the core.
+**Found by.** A reviewer of the core.
 
 **How it showed.** Each said that others had gone on with the job, which went on from the old commit.
 

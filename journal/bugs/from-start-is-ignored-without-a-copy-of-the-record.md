@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** The reviewer who checked the promises (seed 460287). A tester repeated it by pausing the launchers as their nodes started, and killing them after some commits.
+**Found by.** The reviewer who checked the promises (seed 460287). Another repeated it by pausing the launchers as their nodes started, and killing them after some commits.
 
 **How it showed.** Each machine said that others had gone on with the job, and the commit was not dropped.
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_operator.py::test_from_start_acts_on_machines_that_died_before_they_had_copied_the_record`
 
-**Review.** A tester gave `--from-start` to a machine without a copy, after the others had gone on, made commits and been killed. It was rightly ignored, and the answer was right.
+**Review.** A reviewer gave `--from-start` to a machine without a copy, after the others had gone on, made commits and been killed. It was rightly ignored, and the answer was right.
 
 **Cost.** None.

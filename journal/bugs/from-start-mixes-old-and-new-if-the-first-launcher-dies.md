@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester, in the code of [an earlier fix](from-start-beside-a-machine-without-notes-mixes-old-and-new.md).
+**Found by.** A reviewer, in the code of [an earlier fix](from-start-beside-a-machine-without-notes-mixes-old-and-new.md).
 
 **How it showed.** One machine was away, and a file that only it had read was changed. Another was given `--from-start`, and died after writing `from-start-*`, but before changing the record; the test puts that state together from copies.
 The first was then given `--from-start` too. It ignored the option, dropped its notes, and finished from the old commit with status 0.
@@ -13,6 +13,6 @@ The first was then given `--from-start` too. It ignored the option, dropped its 
 
 **Test.** `test_resuming_scripts.py::test_nor_if_another_has_died_before_it_could_obey_the_option`.
 
-**Review.** A tester started a job over twice on one machine, and killed it. The machine that had been away was then given `--from-start`: it was not refused for its old notes, and gave the right answer.
+**Review.** A reviewer started a job over twice on one machine, and killed it. The machine that had been away was then given `--from-start`: it was not refused for its old notes, and gave the right answer.
 
 **Cost.** If the launcher dies just after it has changed the record, a late machine can be refused for a change that no longer matters.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools, by reading.
+**Found by.** A reviewer of the operator's tools, by reading.
 
 **How it showed.** A script's second job has `dir="own"`, where another program had run since. The resume removed that job and exited 0.
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the core, by filling a machine's disk before its first start.
+**Found by.** A reviewer of the core, by filling a machine's disk before its first start.
 
 **How it showed.** `cannot use DIR: No such file or directory`, where c3405da said `No space left on device`.
 

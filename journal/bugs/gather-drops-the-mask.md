@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_plan.py::test_a_gather_keeps_masks_and_keys`
 
-**Review.** A tester mixed masked and plain parts, and the mask was kept.
+**Review.** A reviewer mixed masked and plain parts, and the mask was kept.
 
 **Cost.** None.

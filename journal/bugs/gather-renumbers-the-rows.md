@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_plan.py::test_a_gather_keeps_masks_and_keys`
 
-**Review.** A tester gathered empty and filtered tables. Filtered ones now keep their row numbers, which repeat, as with `pandas.concat`.
+**Review.** A reviewer gathered empty and filtered tables. Filtered ones now keep their row numbers, which repeat, as with `pandas.concat`.
 
 **Cost.** Rows that were filtered keep their labels, as in `pandas.concat`.

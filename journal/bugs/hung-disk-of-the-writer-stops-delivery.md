@@ -2,7 +2,7 @@
 
 Group: output. Kind: hang. Rank: 2. State: fixed.
 
-**Found by.** A tester of the core, by freezing the file system of the writer's store. The fix for a slow `finish` had brought it.
+**Found by.** A reviewer of the core, by freezing the file system of the writer's store. The fix for a slow `finish` had brought it.
 
 **How it showed.** After 90 s the second holder was still waiting, and nobody had the answer.
 

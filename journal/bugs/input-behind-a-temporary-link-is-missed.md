@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_input_that_a_callback_puts_into_a_temporary_folder_counts`, `test_a_folder_that_is_listed_by_a_temporary_link_counts`
 
-**Review.** A tester turned a lasting link to another file. [That was missed if their times were equal](a-path-leads-to-another-file-and-resume-misses-it.md), which is fixed.
+**Review.** A reviewer turned a lasting link to another file. [That was missed if their times were equal](a-path-leads-to-another-file-and-resume-misses-it.md), which is fixed.
 
 **Cost.** One `readlink` for each file that compiled code opens for reading, and an `lstat` of each folder on the way to a noted file.

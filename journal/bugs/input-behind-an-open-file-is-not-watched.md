@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** `xr.open_dataset(open("sst.nc", "rb"))` was corrected in place during a job, or before its resume. The output had old and new cells, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route`
 
-**Review.** A tester ran the change during a job that first showed it, which is refused.
+**Review.** A reviewer ran the change during a job that first showed it, which is refused.
 
-**Cost.** None. netCDF4's `file://...#mode=bytes`, which the tester saw mix once, was not tried.
+**Cost.** None. netCDF4's `file://...#mode=bytes`, which the reviewer saw mix once, was not tried.

@@ -13,6 +13,6 @@ under the old dates, with status 0. The local ones were also unpacked by their o
 
 **Test.** `test_changed_input.py::test_moved_dates_are_noticed_where_the_engine_cannot_read`, `test_so_is_local_input_that_the_engine_does_not_read` and `test_so_is_a_remote_file_that_the_census_copies`
 
-**Review.** A tester read the code and ran its tests, and tried no other trigger.
+**Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 
 **Cost.** The coordinates of each such store or file are read once more before a job, and the census starts a reading process for such files. Coordinates of text are not compared.

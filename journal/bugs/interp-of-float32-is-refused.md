@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** `bw.reduce(sst.interp(x=...), "mean")` raised BadInput about `output_dtypes`, and so did `resample(...).interpolate()`. Both had been right before [casts were checked](lazy-cells-are-cast-to-the-declared-type.md).
 

@@ -16,7 +16,7 @@ A job that loses all disks but one while it is loading still goes on, and saves 
 
 **Test.** `test_node.py::test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input`. The simulator's `pauses.cpp` allows this pause to last only while no two machines with working stores reach each other and the ledger.
 
-**Review.** A tester found two jobs that now waited without end, and mended both: [a script after a death between its jobs](a-death-between-two-jobs-stops-a-script.md), and [two machines that are cut off from a third](waiting-coordinator-keeps-out-two-that-could-begin.md).
+**Review.** A reviewer found two jobs that now waited without end, and mended both: [a script after a death between its jobs](a-death-between-two-jobs-stops-a-script.md), and [two machines that are cut off from a third](waiting-coordinator-keeps-out-two-that-could-begin.md).
 [Two ways around the wait](input-is-still-loaded-where-it-cannot-be-saved.md) were fixed later. Two local machines finished after `--kill` or `--freeze` in round 0.
 
 **Cost.** Such a job no longer runs if only one of its machines ever comes. The coordinator's status has one more field.

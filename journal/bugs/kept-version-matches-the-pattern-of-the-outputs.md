@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes of output, from a lead. [Keeping what `finish` has changed](edit-during-finish-is-replaced-later.md) brought it.
+**Found by.** A reviewer of the fixes of output, from a lead. [Keeping what `finish` has changed](edit-during-finish-is-replaced-later.md) brought it.
 
 **How it showed.** A job whose `finish` adds an attribute was run twice. `bw.open("*.nc")` then joined the earlier version to the output, as one more snapshot.
 

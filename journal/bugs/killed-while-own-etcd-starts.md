@@ -12,7 +12,7 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_host_limits.py::test_a_job_that_is_killed_while_etcd_starts_can_be_started_again`
 
-**Review.** A tester killed a launcher with a real etcd after 0.1, 0.4 and 0.8 s, and the job went on rightly each time. The first script passes.
+**Review.** A reviewer killed a launcher with a real etcd after 0.1, 0.4 and 0.8 s, and the job went on rightly each time. The first script passes.
 With the default ledger [the same bug was still there](killed-before-job-json-is-written.md), and is fixed.
 
 **Cost.** One synced file at the start of a job with `--ledger etcd`.

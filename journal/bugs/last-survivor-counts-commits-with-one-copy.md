@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** The tester's reproducer for [a survivor that said it was saving](last-survivor-says-that-it-is-saving.md), which still failed after that fix.
+**Found by.** The reviewer's reproducer for [a survivor that said it was saving](last-survivor-says-that-it-is-saving.md), which still failed after that fix.
 
 **How it showed.** In the script's next job, status said `saving: false`, but `commits` rose and `unsaved_rounds` stayed small. Promise 31 says that with one disk nothing counts as saved.
 
@@ -12,6 +12,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_several_jobs.py::test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving`
 
-**Review.** A tester read the change, and ran the first reproducer again. It passes.
+**Review.** A reviewer read the change, and ran the first reproducer again. It passes.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, who killed two of three machines in a script's first job.
+**Found by.** A reviewer, who killed two of three machines in a script's first job.
 
 **How it showed.** In the second job, status said `saving: true`, with one disk. `committed_round` did stay null.
 
@@ -15,8 +15,8 @@ The one replica is still written. It replaces no commit with two, and it keeps i
 
 **Test.** `test_several_jobs.py::test_the_last_survivor_says_in_its_next_job_that_it_is_not_saving`
 
-**Review.** A tester read it, and ran its test. A death just after the first job, and not within it, [still stopped the script](a-death-between-two-jobs-stops-a-script.md).
+**Review.** A reviewer read it, and ran its test. A death just after the first job, and not within it, [still stopped the script](a-death-between-two-jobs-stops-a-script.md).
 
-**Review.** A tester read the change, and saw its test fail without it.
+**Review.** A reviewer read the change, and saw its test fail without it.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With `output_dtypes=[x.dtype]` and a function that returns float64, a mean was 0.0 for xarray's 0.399.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares`
 
-**Review.** A tester compared the declared and computed types of some 45 operations of xarray, on float32 and int16. Only [interpolation](interp-of-float32-is-refused.md) differs, and was wrongly refused.
+**Review.** A reviewer compared the declared and computed types of some 45 operations of xarray, on float32 and int16. Only [interpolation](interp-of-float32-is-refused.md) differs, and was wrongly refused.
 
 **Cost.** Such a field needs its true type, or `.astype("float64")`. The refusal comes when the first such chunk is read.

@@ -19,7 +19,7 @@ a TLS handshake with itself before anything else, and is watched until then. Its
 `test_threads.py::test_a_job_runs_though_a_thread_held_a_lock_of_openssl_at_the_forks`, and
 `Forked.AChildThatInheritedAHeldLockIsReplacedAndEachResultComesOnce`.
 
-**Review.** A tester looked over 250,000 times at sound children whose threads hand work on, start and end, wait for a pipe, or are stopped and continued. None was taken for deadlocked, and one with a held lock was, without root too.
+**Review.** A reviewer looked over 250,000 times at sound children whose threads hand work on, start and end, wait for a pipe, or are stopped and continued. None was taken for deadlocked, and one with a held lock was, without root too.
 The address sanitizer gave the same, and there a drill replaced each of its three nodes and gave the right answer. Under the thread sanitizer no deadlock is seen. Eight jobs of eight machines ran rightly beside threads that kept signing and ending.
 
 **Cost.** A launcher that has other threads waits for each node's handshake before it forks the next. Where a parent may not read its

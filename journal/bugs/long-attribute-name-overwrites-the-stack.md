@@ -15,7 +15,7 @@ Its parent fetches remote bytes for it, and checks the index that it returns.
 
 **Test.** `test_headers.py::test_an_attribute_with_a_very_long_name_is_passed_over`, `confined_inspection_test.cpp`
 
-**Review.** A tester's censuses of NEMO, MITgcm and satellite files were the same as before, and files with 10,000 variables, 500,000 labels or zstd were opened.
+**Review.** A reviewer's censuses of NEMO, MITgcm and satellite files were the same as before, and files with 10,000 variables, 500,000 labels or zstd were opened.
 One with 13,000 variables was called damaged, probably for the limit on memory.
 
 **Cost.** A fork for each file. Opening 600 small files from Python took 1.4 s in place of 0.2 s on a busy host, or 10 ms of processor time for each.

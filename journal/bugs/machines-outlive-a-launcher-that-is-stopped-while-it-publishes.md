@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for trials that outlived their launcher](a-trial-outlives-its-launcher.md).
+**Found by.** A reviewer of [the fix for trials that outlived their launcher](a-trial-outlives-its-launcher.md).
 
 **How it showed.** A launcher got SIGTERM inside `finish`, and exited with 1. Its parent then inherited six processes, which died by themselves. By reading, the same happened to a second holder that waited for the first to publish.
 
@@ -13,7 +13,7 @@ A local etcd, and the process that draws a census's map, are still ended by the 
 
 **Test.** `test_child_processes.py::test_nothing_outlives_a_launcher_that_is_stopped_in_finish`
 
-**Review.** A tester stopped scripts that ran the job on another thread, that had busy threads which forked, that sent the signal without pause, or that had children of their own.
+**Review.** A reviewer stopped scripts that ran the job on another thread, that had busy threads which forked, that sent the signal without pause, or that had children of their own.
 Each exited with 1, and left only its own children, alive. With 900 of those, [what callbacks had started lived on](a-stop-in-finish-misses-programs-behind-many-children.md), which is fixed.
 A signal that was handled only after `finish` had returned killed the launcher, as it did before, and the kernel ended the rest.
 By reading, the handler allocates nothing and takes no lock. It keeps the ids of nodes that ended during the job, so it would kill a child of the script that had since been given one of them; 79 children with chosen ids did not bring that about.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A Gaussian filter that reaches 8 cells was given `depth={"lon": 2}` and `periodic="lon"`. Twelve columns at the seam were wrong, by up to a third of the input's deviation, and nothing was said. The default blocks left `lon` whole. With `lon` divided the call was refused, and advised to leave it whole.
 

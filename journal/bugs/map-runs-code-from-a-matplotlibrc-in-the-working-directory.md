@@ -12,6 +12,6 @@ Group: security. Kind: security. Rank: 1. State: fixed.
 
 **Test.** `test_census_map.py::test_no_settings_are_taken_from_the_working_directory`
 
-**Review.** A tester traced a census with a map and NetCDF outputs. It ran nothing from the working directory, but the writer of NetCDF still reads `.ncrc` there.
+**Review.** A reviewer traced a census with a map and NetCDF outputs. It ran nothing from the working directory, but the writer of NetCDF still reads `.ncrc` there.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester.
+**Found by.** A reviewer.
 
 **How it showed.** `bw.label(a, measure={"other": b})` took a `b` that was upside down, or another region of the same size, though its `nav_lat` said so.
 
@@ -12,6 +12,6 @@ Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_coordinates.py::test_fields_whose_maps_of_coordinates_differ_are_refused`, and the one after it.
 
-**Review.** A tester tried the staggered points of NEMO's GYRE and of MITgcm's curvilinear grid; and POP's grid in float32, rounded, 360 apart, staggered near its pole, and with tiles of land. [Some fill values](maps-with-a-fill-value-are-refused.md) were refused, and so was [a staggered section](a-staggered-section-is-refused.md). [The map of `by`](reduce-takes-curvilinear-groups-upside-down.md) was not compared. All three are fixed.
+**Review.** A reviewer tried the staggered points of NEMO's GYRE and of MITgcm's curvilinear grid; and POP's grid in float32, rounded, 360 apart, staggered near its pole, and with tiles of land. [Some fill values](maps-with-a-fill-value-are-refused.md) were refused, and so was [a staggered section](a-staggered-section-is-refused.md). [The map of `by`](reduce-takes-curvilinear-groups-upside-down.md) was not compared. All three are fixed.
 
 **Cost.** Eight rows of each map are read. A field that is shifted on purpose must drop its coordinates, as one with an index must.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes.
+**Found by.** A reviewer of the fixes.
 
 **How it showed.** On POP's grid, one field had -999 or 9999 in most of its longitudes, and the other had them all. The call said that they differed. This came with [the comparison of maps](maps-of-coordinates-are-not-compared.md).
 

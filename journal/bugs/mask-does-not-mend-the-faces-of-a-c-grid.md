@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** Packed ROMS output that xarray had written again had 0.3 m/s on land. With the mask that the refusal advised, its eddies had 1,290 cells for 1,311, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_census_datasets.py::test_a_mask_does_not_excuse_land_that_has_become_a_value_on_the_faces_of_a_c_grid`
 
-**Review.** A tester gave a mask with a C-grid whose land was 0, NaN, or a value within the range of the sea's, as a Dataset and as a file. None was refused, and each kept the catalog of an earlier build.
+**Review.** A reviewer gave a mask with a C-grid whose land was 0, NaN, or a value within the range of the sea's, as a Dataset and as a file. None was refused, and each kept the catalog of an earlier build.
 
 **Cost.** Each machine reads up to a million cells of such a field before the job.

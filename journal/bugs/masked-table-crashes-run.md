@@ -2,7 +2,7 @@
 
 Group: identity. Kind: crash. Rank: 3. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** A callback that named such a table, as `np.genfromtxt(names=True, usemask=True)` gives, made `run` raise a TypeError. So it did at c3405da.
 

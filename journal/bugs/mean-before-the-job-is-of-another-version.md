@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** Ten was added to all cells of a store between `Job.like(sst - sst.mean("time"))` and `run()`. The largest anomaly was 10.63 for 0.63, with status 0.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_a_mean_that_is_computed_before_the_job_is_of_the_jobs_own_input`
 
-**Review.** A tester reran the case, which passed. A store that was appended to between `Job.like` and `run` was refused, as it was before the fix.
+**Review.** A reviewer reran the case, which passed. A store that was appended to between `Job.like` and `run` was refused, as it was before the fix.
 
 **Cost.** Two more listings of those arrays. If one has changed in any chunk, the job must be made again.

@@ -13,6 +13,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_gather.py::test_a_member_that_died_before_it_had_copied_the_record_is_no_stranger`
 
-**Review.** A tester read it. The instance with which a launcher [runs its job again](a-lost-staged-piece-is-not-made-again.md) is not listed, so that launch relies on the other two traces. No machine was refused in eight such jobs with faults.
+**Review.** A reviewer read it. The instance with which a launcher [runs its job again](a-lost-staged-piece-is-not-made-again.md) is not listed, so that launch relies on the other two traces. No machine was refused in eight such jobs with faults.
 
 **Cost.** `job.json` has a new field, which grows by one number with each launch.

@@ -15,7 +15,7 @@ So it no longer matters what the script has done to the cells or to its own coor
 **Test.** `test_changed_input.py::test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`, `test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own`,
 `test_a_store_is_watched_whatever_the_order_of_the_imports`, and for what must pass, `test_a_store_that_has_only_grown_is_not_taken_for_another`
 
-**Review.** A tester opened unchanged files in 1,866 ways, with odd types, packings and calendars of their coordinates. Only [coarsely decoded dates](coarsely-decoded-dates-are-refused-as-replaced.md) were refused.
+**Review.** A reviewer opened unchanged files in 1,866 ways, with odd types, packings and calendars of their coordinates. Only [coarsely decoded dates](coarsely-decoded-dates-are-refused-as-replaced.md) were refused.
 A change was missed [after `Job.like`](dates-that-move-after-job-like-are-missed.md), and [with xarray 2025.1.1](an-older-xarray-gets-the-old-dates.md). All three are fixed. A warning that xarray gives as it decodes a coordinate now names Blockwork's wrapper, and not the script's line.
 
 **Cost.** Importing Blockwork wraps one private function of xarray. A script that rewrites a store's coordinates must open the store again, even if it has given its own array the same ones.

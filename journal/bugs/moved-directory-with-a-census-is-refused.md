@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The resume was refused as another program's.
 

@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_remote.py::test_another_version_of_a_file_that_a_library_reads_is_not_taken_for_data[netCDF4]`
 
-**Review.** A tester read 600 single cells of a remote file in a callback. The answer was the same, with 631 requests for 30 before the fix. Read such a variable by slabs.
+**Review.** A reviewer read 600 single cells of a remote file in a callback. The answer was the same, with 631 requests for 30 before the fix. Read such a variable by slabs.
 
 **Cost.** One more request for each read.

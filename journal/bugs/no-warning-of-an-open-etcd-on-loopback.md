@@ -12,6 +12,6 @@ Group: security. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_security.py::test_an_etcd_without_tls_is_warned_of_even_on_loopback`
 
-**Review.** A tester found that [an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) still got no warning.
+**Review.** A reviewer found that [an object store without TLS](no-warning-of-a-ledger-in-a-store-without-tls.md) still got no warning.
 
 **Cost.** None.

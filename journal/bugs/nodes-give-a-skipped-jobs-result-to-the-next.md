@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A sweep in C++ that skips the cases whose file is there was stopped in its second job, on two nodes. The resume wrote the first case's answer for the second, with status 0. A Python script that skipped a job was refused.
 
@@ -13,7 +13,7 @@ If no later job had begun, one machine takes the leader's role and goes on. A pr
 
 **Test.** `test_sweeps.py::test_the_command_that_nodes_print_resumes_all_their_jobs` and the one after it; `test_resuming_scripts.py::test_a_script_on_separate_machines_may_skip_a_finished_job` and the one after it.
 
-**Review.** A tester ran the first case again, and tried a late machine, `Job`s made in `finish`, one skipped of three equal jobs, and a skipped last job under Slurm. All gave the right answer.
+**Review.** A reviewer ran the first case again, and tried a late machine, `Job`s made in `finish`, one skipped of three equal jobs, and a skipped last job under Slurm. All gave the right answer.
 A sweep in C++ that took up a case that it had skipped at first was refused, and so was a directory of 5b6c6f27, which that version then resumed. [A refused launch misled later ones](a-refused-skip-misleads-later-resumes-on-nodes.md), which was mended.
 A script that does not even make its finished job is refused, as if it had changed, if no later job had begun.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
+**Found by.** A reviewer of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
 
 **How it showed.** After 20,480 temporary files, `noted-dependencies` had 3.5 MB, and not 2 KB as before. It had no bound, and each resume reads all of it.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_the_notes_do_not_grow_with_the_temporary_files_of_callbacks`
 
-**Review.** A tester put input beside temporary files, and left some behind. The fix [hid a change to numbered input](a-temporary-file-hides-a-change-to-numbered-input.md), and [refused a resume for a leftover](a-leftover-temporary-folder-refuses-a-resume.md). Both are fixed.
+**Review.** A reviewer put input beside temporary files, and left some behind. The fix [hid a change to numbered input](a-temporary-file-hides-a-change-to-numbered-input.md), and [refused a resume for a leftover](a-leftover-temporary-folder-refuses-a-resume.md). Both are fixed.
 
 **Cost.** None. A program that draws names in a way of its own still leaves a note for each.

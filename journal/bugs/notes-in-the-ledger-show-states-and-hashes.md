@@ -13,6 +13,6 @@ That was seen in a directory, whose registers are private. An etcd or a bucket g
 
 **Test.** `test_resuming_scripts.py::test_the_notes_in_the_ledger_mean_nothing_without_the_secret`, `test_identity.py::test_its_report_shows_no_blocks_state_to_those_who_can_read_the_ledger`, `Secret.DecryptsOnlyWhatItHasEncrypted`
 
-**Review.** A tester ran two nodes with an etcd, and with a bucket. On both, the machine that had not read a file resumed the finished job, refused it once the file had changed, and gave the result with `--unchanged` and again without. Reports of a running job were not tried there.
+**Review.** A reviewer ran two nodes with an etcd, and with a bucket. On both, the machine that had not read a file resumed the finished job, refused it once the file had changed, and gave the result with `--unchanged` and again without. Reports of a running job were not tried there.
 
 **Cost.** Those registers have a new format. A report still names what has changed in the clear.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A file was changed, and two of three machines were given `--from-start` while the third was down. At the next plain resume the third was refused for that change, and had the others refused too.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, with a server that answered 503 now and then.
+**Found by.** A reviewer of the clients, with a server that answered 503 now and then.
 
 **How it showed.** `bw.reduce` of a store on the web raised aiohttp's own error. A reset while a NetCDF file was compared made it "replaced".
 

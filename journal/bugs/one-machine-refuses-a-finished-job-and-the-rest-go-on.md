@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester, on three nodes and under Slurm.
+**Found by.** A reviewer, on three nodes and under Slurm.
 
 **How it showed.** Each block of job 1 read its own file. The script was stopped in job 2, and one file was corrected. Only the machine that had read it refused the resume. The others finished on the old result, with status 0.
 
@@ -13,6 +13,6 @@ That needs a Python job, and a later one that has begun. [The rest is open](a-fi
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_one_machine_sees_in_a_finished_job_stops_the_next`
 
-**Review.** A tester brought a machine back to a script that had never stopped. [That stopped it](a-returning-machine-stops-a-script-for-a-later-change.md), which is fixed.
+**Review.** A reviewer brought a machine back to a script that had never stopped. [That stopped it](a-returning-machine-stops-a-script-for-a-later-change.md), which is fixed.
 
 **Cost.** A machine that returns to a resumed script stops it, if it and the others find a file changed that a job of an earlier launch had read. The saved work is kept.

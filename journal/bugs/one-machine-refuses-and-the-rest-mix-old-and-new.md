@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester, by correcting one block's own file between a stop and a resume on separate machines.
+**Found by.** A reviewer, by correcting one block's own file between a stop and a resume on separate machines.
 
 **How it showed.** Only the machine that had that block refused. The others took it for dead, moved its blocks, read the new file, and gave an answer from both versions with status 0.
 
@@ -15,6 +15,6 @@ committed work on the new file. They then refuse the restored one, and the job m
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_only_one_machine_can_see_stops_them_all`, and `test_so_it_does_if_they_are_resumed_together_or_that_one_is_late`. `test_no_block_runs_after_another_machine_has_reported_a_change` shows that a report is read before the start.
 
-**Review.** The script that first showed the bug passes. A tester brought a machine back to a running job with another environment. [That stopped the sound job](one-machines-view-stops-a-sound-job.md), which is fixed for Python, and [for C++](a-report-that-cannot-be-examined-stops-a-sound-job.md).
+**Review.** The script that first showed the bug passes. A reviewer brought a machine back to a running job with another environment. [That stopped the sound job](one-machines-view-stops-a-sound-job.md), which is fixed for Python, and [for C++](a-report-that-cannot-be-examined-stops-a-sound-job.md).
 
 **Cost.** The ledger has new registers, `change-N`. Up to 32 launchers read one twice a second at those times. A resume waits up to 10 s for a report to be withdrawn. A machine that returns to a running job and finds such a file changed now stops the job.

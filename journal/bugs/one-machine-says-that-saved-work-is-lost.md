@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the mends for progress, by reading.
+**Found by.** A reviewer of the mends for progress, by reading.
 
 **How it showed.** "round 7 is saved, and the work up to round 3 will be done again".
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_child_processes.py::test_one_machine_that_has_caught_up_after_sigterm_says_that_it_has_saved`
 
-**Review.** A tester read it, and ran its test.
+**Review.** A reviewer read it, and ran its test.
 
 **Cost.** None.

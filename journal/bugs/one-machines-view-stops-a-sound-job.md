@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fix by which [one machine's refusal stops the others](one-machine-refuses-and-the-rest-mix-old-and-new.md), which brought it.
+**Found by.** A reviewer of the fix by which [one machine's refusal stops the others](one-machine-refuses-and-the-rest-mix-old-and-new.md), which brought it.
 
 **How it showed.** A machine returned to a running job with another value of a variable in its environment. It was rightly refused. But the other machine, where nothing had changed, stopped with status 2 too.
 A disk that is not mounted yet after a reboot looks the same to the machine.
@@ -16,6 +16,6 @@ So a file that has been restored no longer needs the machine that reported it ei
 
 **Test.** `test_resuming_scripts.py::test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
 
-**Review.** A tester resumed two machines together after a file of one was removed, or edited with its size and time kept, and after a variable that one had read was set on both. Both were refused each time.
+**Review.** A reviewer resumed two machines together after a file of one was removed, or edited with its size and time kept, and after a variable that one had read was set on both. Both were refused each time.
 
 **Cost.** A register `change-N` holds up to 1 MB. Each launcher that reads one looks at the files that it names.

@@ -12,6 +12,6 @@ Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_node.py::test_a_job_says_so_if_it_loads_one_off_input_again`
 
-**Review.** A tester killed a machine after the first commit, and then killed and resumed the whole job. Neither gave the warning, and the answer was right.
+**Review.** A reviewer killed a machine after the first commit, and then killed and resumed the whole job. Neither gave the warning, and the answer was right.
 
 **Cost.** One more line on standard error. It says "may", since the commit may have come just before the loss.

@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients by reading, and a tester of the fixes of output by trying it.
+**Found by.** A reviewer of the clients by reading, and a reviewer of the fixes of output by trying it.
 
 **How it showed.** `xr.open_zarr` was called, a job replaced the store, and `.values` then had cells of neither store, with no error. `bw.open` and the lazy results of the library raise an error.
 

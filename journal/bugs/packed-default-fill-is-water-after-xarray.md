@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** An int16 field had a `scale_factor`, no `_FillValue`, and -32767 on land. xarray wrote it again as real numbers, and the census took -32.767 m/s for water, with status 0.
 
@@ -13,6 +13,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Test.** `test_census_datasets.py::test_nor_is_the_default_fill_of_packed_integers_water_once_xarray_has_written_it_unpacked`, `test_nor_once_it_has_written_it_unpacked_as_zarr`
 
 **Review.** A reviewer had xarray write files whose velocities were clipped, rounded, or 0 on land. None was refused, and each kept its catalog.
-The fix first left out Zarr, where a tester got no eddies for 21. That is now refused too.
+The fix first left out Zarr, where a reviewer got no eddies for 21. That is now refused too.
 
 **Cost.** Each machine looks at up to a million cells of the first plane of such a file. Land that is only in later planes was [found only by a later fix](lost-land-of-later-planes-is-not-looked-for.md).

@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** Quantiles, the top cell and regions differed from NumPy's.
 

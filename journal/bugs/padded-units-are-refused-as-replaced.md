@@ -12,6 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_units_that_fortran_has_padded_are_not_taken_for_others`
 
-**Review.** A tester read the code and ran its tests, and tried no other trigger.
+**Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the library's fixes.
+**Found by.** A reviewer of the library's fixes.
 
 **How it showed.** After `(sst - 273.15)[:3]` was opened, its store was replaced by a run that began 12 hours later, or on 1 March in place of 1 February. `bw.reduce` returned the new cells under the old dates.
 

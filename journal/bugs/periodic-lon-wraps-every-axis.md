@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_dimensions.py::test_only_the_dimensions_that_periodic_names_wrap_around`, `test_periodic_is_refused_unless_it_is_flags_or_names`
 
-**Review.** A tester gave an array, a set, a mapping, an iterator, a lone flag and a short list. Each was taken rightly or refused.
+**Review.** A reviewer gave an array, a set, a mapping, an iterator, a lone flag and a short list. Each was taken rightly or refused.
 
 **Cost.** A new refusal.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A machine could not write `job.json` as the new start began. Its next resume began at round 0, without a word.
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: crash. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the program's lock](a-program-is-resumed-while-it-runs-between-jobs.md), which brought it.
+**Found by.** A reviewer of [the program's lock](a-program-is-resumed-while-it-runs-between-jobs.md), which brought it.
 
 **How it showed.** `job.run(dir=...)` within `with TemporaryDirectory()` on a FUSE mount ended in "Directory not empty".
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: crash. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_directory_that_the_code_names_is_locked_without_a_file_in_it_being_open`
 
-**Review.** A tester ran two jobs in temporary directories on a local disk, with a forked pool and a subprocess after each, and then a third job. Nothing failed. No network file system was tried.
+**Review.** A reviewer ran two jobs in temporary directories on a local disk, with a forked pool and a subprocess after each, and then a third job. Nothing failed. No network file system was tried.
 
 **Cost.** On a network file system, another host may not see that lock. A directory from `--dir` or of Blockwork's choice still has the file, so remove it after the program has exited.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes for progress, whose test hung in its teardown, and a second one who read the change to that test.
+**Found by.** A reviewer of the fixes for progress, whose test hung in its teardown, and a second one who read the change to that test.
 
 **How it showed.** After SIGKILL to the launcher, its nodes and workers ended, but both programs that callbacks had started with `subprocess.run` ran on. Promise 72 says that nothing is left running.
 
@@ -13,7 +13,7 @@ A process group for each worker would have hidden it from Ctrl-Z.
 
 **Test.** `test_child_processes.py::test_a_program_that_a_callback_has_started_ends_with_a_launcher_that_is_killed`
 
-**Review.** A tester tried ids that are used again, a `finish` that waits for all children, and a large script under `--memory`. The sweeper
+**Review.** A reviewer tried ids that are used again, a `finish` that waits for all children, and a large script under `--memory`. The sweeper
 [killed another job's worker](sweeper-kills-a-worker-of-another-job.md), [hung that `finish`](finish-waits-for-the-sweeper.md) and [was not counted](sweepers-memory-is-not-counted.md). All three are fixed.
 By reading, it holds no pipe or lock. It was not tried under Slurm.
 

@@ -13,6 +13,6 @@ A holder whose `finish` returns now withdraws its result and exits, but one whos
 
 **Test.** `test_several_jobs.py::test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one`
 
-**Review.** A tester took the fix out, and the case of the test whose `finish` fails then failed.
+**Review.** A reviewer took the fix out, and the case of the test whose `finish` fails then failed.
 
 **Cost.** One comparison of the result, with two passing copies of its merged values.

@@ -13,7 +13,7 @@ a shared generator when it is declared, the arrays go whole through an ordinary 
 
 **Test.** `test_sharing.py::test_so_do_those_in_a_merge_of_arrays`, `test_and_in_its_finish_and_its_shares_whether_split_or_not`, `test_one_that_cannot_be_seeded_and_draws_unseen_is_refused`
 
-**Review.** A tester compared whole merges and scatters with split ones, for dates, booleans, big-endian numbers, pairs, no dimensions and no elements, with a `combine` that works in place, and in a loop with a death. All agreed.
+**Review.** A reviewer compared whole merges and scatters with split ones, for dates, booleans, big-endian numbers, pairs, no dimensions and no elements, with a `combine` that works in place, and in a loop with a death. All agreed.
 Two `finish` functions that drew gave different numbers, the same on one worker, on four and after a death, and left those of the blocks and the script as repeatable.
 
 **Cost.** That refusal, and reading the generators' states around each such function that is not built in. A merge that goes whole is never split, sends its result to every worker, and counts as two merges.

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, by reading.
+**Found by.** A reviewer of the clients, by reading.
 
 **How it showed.** A `combine` that draws, as for a reservoir sample, gave three answers on one worker, on four and on two machines, although the script had seeded NumPy.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** A tester of [the fix for Datasets that remember it](one-level-of-a-dataset-takes-records-for-depth.md).
+**Found by.** A reviewer of [the fix for Datasets that remember it](one-level-of-a-dataset-takes-records-for-depth.md).
 
 **How it showed.** `u(record, Z, y, x)` had no coordinate for `record`, and remembered no file. `isel(Z=0)` gave 33 eddies in one snapshot, where `isel(Z=[0])` gave 28 in four.
 

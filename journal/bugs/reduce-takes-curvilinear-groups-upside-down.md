@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes.
+**Found by.** A reviewer of the fixes.
 
 **How it showed.** On NEMO's GYRE, `bw.reduce(field, "mean", by=basins[::-1])` gave 29.1 and 34.5 for 24.7 and 37.3, although `nav_lat` showed the order.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_coordinates.py::test_groups_whose_maps_of_coordinates_differ_are_refused`
 
-**Review.** A tester grouped by a coordinate's name, by a DataArray, and a variable of `bw.open`. The answers were those of 5b6c6f27.
+**Review.** A reviewer grouped by a coordinate's name, by a DataArray, and a variable of `bw.open`. The answers were those of 5b6c6f27.
 
 **Cost.** Eight rows of each map are read.

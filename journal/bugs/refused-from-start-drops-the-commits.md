@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Under Slurm, the resume was refused for a changed setting. With the setting put back, a plain resume began at round 0.
 

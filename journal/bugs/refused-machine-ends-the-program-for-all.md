@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The machine that went on was started again with another setting. It exited 2, and the others exited 0 without an answer.
 

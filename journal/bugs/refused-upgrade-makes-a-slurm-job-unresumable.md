@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** With the earlier build put back, `job.json` was said to be damaged.
 

@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_input_that_a_callback_puts_into_a_temporary_folder_counts`, `test_a_file_counts_however_it_is_opened`
 
-**Review.** A tester's callbacks copied, walked and removed trees, and ran git, a shell and asyncio's subprocess with their own `env`. They worked, and were resumed. [A class could not hold `os.open`](what-decides-nothing-refuses-a-resume.md), which is fixed.
+**Review.** A reviewer's callbacks copied, walked and removed trees, and ran git, a shell and asyncio's subprocess with their own `env`. They worked, and were resumed. [A class could not hold `os.open`](what-decides-nothing-refuses-a-resume.md), which is fixed.
 
 **Cost.** None.

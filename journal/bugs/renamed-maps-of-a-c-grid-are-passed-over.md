@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients, for ROMS, and a reviewer, for MOM6.
+**Found by.** A reviewer of the clients, for ROMS, and another, for MOM6.
 
 **How it showed.** After `ds.rename(lon_rho="lon", lat_rho="lat")`, a Dataset of ROMS gave 81 eddies for 82, with status 0. MOM6's gave 78 for 80 once `geolon` and `geolat` were renamed.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_census_datasets.py::test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed`
 
-**Review.** A tester gave ROMS a second name for its maps, and renamed NEMO's `nav_lon`: neither was refused. Maps that are dropped, or that remember no file, gave another catalog until [a later fix](dropped-maps-of-a-c-grid-are-passed-over.md).
+**Review.** A reviewer gave ROMS a second name for its maps, and renamed NEMO's `nav_lon`: neither was refused. Maps that are dropped, or that remember no file, gave another catalog until [a later fix](dropped-maps-of-a-c-grid-are-passed-over.md).
 
 **Cost.** That refusal. The census's first line names the coordinates that it used.

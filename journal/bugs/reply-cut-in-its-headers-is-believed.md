@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, with a proxy that closed connections at random bytes.
+**Found by.** A reviewer of the clients, with a proxy that closed connections at random bytes.
 
 **How it showed.** One such reply of an S3 server ended the census with status 1 or 2, and a false reason, for 15 of its 55 requests.
 

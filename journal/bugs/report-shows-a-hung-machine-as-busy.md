@@ -12,6 +12,6 @@ Group: base. Kind: broken promise. Rank: 1. State: fixed.
 
 **Test.** `test_report.py::test_a_frozen_machine_is_not_running_even_if_the_job_ends_soon_after`. The older test is unchanged.
 
-**Review.** A tester killed a machine, and stopped one for 1.5 s and let it go on. Both were shown as not running for that time, and the others were not.
+**Review.** A reviewer killed a machine, and stopped one for 1.5 s and let it go on. Both were shown as not running for that time, and the others were not.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The interrupted call was given the directory of an earlier call with the same words.
 

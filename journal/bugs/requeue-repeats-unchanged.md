@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester, from another's lead.
+**Found by.** A reviewer, from another's lead.
 
 **How it showed.** Under Slurm, `resume --unchanged` was given for a file that does not bear on the answer. Then one that does was changed, and the same command ran with the next `SLURM_RESTART_COUNT`, as after a requeue. It printed the old answer with status 0.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** Daily means at noon, in a store that had just been written, were refused after `resample(time="2D").nearest()`. It came with [an earlier fix](part-of-a-forecast-gets-the-old-dates.md).
 
@@ -12,6 +12,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, its last case
 
-**Review.** A tester reran the case that was found, which passed.
+**Review.** A reviewer reran the case that was found, which passed.
 
 **Cost.** That of the other fix.

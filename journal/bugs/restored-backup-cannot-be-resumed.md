@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A stopped script's folder was copied away and back, with `cp -rp` or `cp -a`. Its second job reads the first one's output, which has the same bytes, size and time. The resume is refused with status 2, as another input. Nothing is deleted, but the commit cannot be used. c3405da resumed it.
 
@@ -15,7 +15,7 @@ A seal was not used: it says what was written, and not what the job has read.
 
 **Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
 
-**Review.** A tester changed the cells, coordinates or scale of NetCDF, Zarr and NumPy input under its old size and time, in 16 cases. Each resume was refused, and went on from the commit once the old contents were back. With the input's storage paused, [a stop took over 45 s](a-stopped-job-waits-to-hash-hung-input.md), which was mended.
+**Review.** A reviewer changed the cells, coordinates or scale of NetCDF, Zarr and NumPy input under its old size and time, in 16 cases. Each resume was refused, and went on from the commit once the old contents were back. With the input's storage paused, [a stop took over 45 s](a-stopped-job-waits-to-hash-hung-input.md), which was mended.
 
 **Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed, a first job that has finished and separate machines need `--unchanged`.
 [A Python job that is not re-readable](some-restored-input-still-strands-a-job.md) was mended later. On separate machines, a script whose finished job has read a small restored file goes on with `--unchanged`

@@ -13,7 +13,7 @@ Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_operator.py::test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll`, and `test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit[True]`.
 
-**Review.** A tester killed three machines four times, asked each for its status, and resumed them with and without `--from-start`. None was refused, and the answer was right.
+**Review.** A reviewer killed three machines four times, asked each for its status, and resumed them with and without `--from-start`. None was refused, and the answer was right.
 The first test needed two commits within 0.4 s, and so a fast disk. It [now stops the launcher's clock](../reviews/changed-tests.md).
 
 **Cost.** A launcher syncs a small file for each commit, up to 40 times a second with `--commit 1`, where it was twice. Nodes do not wait for that.

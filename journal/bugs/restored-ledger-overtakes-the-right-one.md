@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the mends for commits, by restoring the ledger from a backup and starting two new machines on it, which committed more often than the first two.
+**Found by.** A reviewer of the mends for commits, by restoring the ledger from a backup and starting two new machines on it, which committed more often than the first two.
 
 **How it showed.** A machine that had shown round 40 as committed joined them without a word, and showed "committed 6". The later commit was dropped, and its work was done again.
 
@@ -13,7 +13,7 @@ That also covers a job that finished without a commit. A running launcher makes 
 
 **Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_others_have_made_more_commits_on_it`, and `lineage_test.cpp`.
 
-**Review.** A tester looked for a false "the ledger has gone back", and saw none. Six jobs on two to four machines with etcd, which committed in every round, met over 100 faults:
+**Review.** A reviewer looked for a false "the ledger has gone back", and saw none. Six jobs on two to four machines with etcd, which committed in every round, met over 100 faults:
 kills, pauses, cuts, lost answers of the ledger, emptied copies of the record, and `--from-start` on some machines. Machines that had been down during `restart` or `--from-start` joined again.
 A restored ledger was refused, accepted with `--from-start`, and resumed after that. Thirteen trials of the check of the promises, with 139 faults, broke none.
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Under Slurm, a catalog was deleted while the script was stopped. The resume did not write it again.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [an earlier fix](resume-misses-a-file-that-appears-or-is-mapped.md), by opening the database read-only.
+**Found by.** A reviewer of [an earlier fix](resume-misses-a-file-that-appears-or-is-mapped.md), by opening the database read-only.
 
 **How it showed.** A callback used `sqlite3.connect("file:gain.db?mode=ro", uri=True)`. The database was changed, and the resume was not refused.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_resuming.py::test_a_database_that_a_callback_opens_by_a_uri_counts`
 
-**Review.** A tester opened databases in memory, a temporary one, a new one, and one by `file://localhost`. Each job ran. No resume was tried.
+**Review.** A reviewer opened databases in memory, a temporary one, a new one, and one by `file://localhost`. Each job ran. No resume was tried.
 
 **Cost.** None.

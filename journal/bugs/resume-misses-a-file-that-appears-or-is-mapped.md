@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes, by changing files between a stop and a resume.
+**Found by.** A reviewer of the fingerprint's fixes, by changing files between a stop and a resume.
 
 **How it showed.** The resume mixed old and new, with status 0, after a change to a file that a callback reads by `np.memmap(path)` or `sqlite3`. So it did after a file had appeared that a callback had failed to open,
 such as a chunk of Zarr that was all fill, or that matches its `glob` in the working directory.
@@ -13,6 +13,6 @@ such as a chunk of Zarr that was all fill, or that matches its `glob` in the wor
 
 **Test.** `test_resuming.py::test_a_file_that_has_appeared_counts`, `test_a_database_that_a_callback_opens_counts`, and the case "a mapped file" of `test_a_change_is_refused_and_the_commit_is_kept`. Against false refusals, `test_what_callbacks_look_for_and_then_write_is_no_change`.
 
-**Review.** A tester found that [a database's URI](resume-misses-a-database-that-is-opened-by-a-uri.md) was missed, and that a new folder for `glob('days_*/1')` [still is](resume-mixes-what-a-callback-looks-up.md).
+**Review.** A reviewer found that [a database's URI](resume-misses-a-database-that-is-opened-by-a-uri.md) was missed, and that a new folder for `glob('days_*/1')` [still is](resume-mixes-what-a-callback-looks-up.md).
 
 **Cost.** A resume needs `--unchanged` if a worker keeps such a file open, and first writes to it in a later round.

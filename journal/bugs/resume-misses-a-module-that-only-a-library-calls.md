@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_a_module_counts_that_only_a_library_calls`
 
-**Review.** A tester edited a module that no callback uses, and the resume asked for `--unchanged`. That breaks no promise: none allows another program, and the same edit beside the script has always made it another job.
+**Review.** A reviewer edited a module that no callback uses, and the resume asked for `--unchanged`. That breaks no promise: none allows another program, and the same edit beside the script has always made it another job.
 
 **Cost.** An edit to such a module needs `--unchanged` even if no callback uses it. `leave_out_of_fingerprint` takes the name of its file.

@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_a_packages_table_counts`
 
-**Review.** A tester undid an edit, moved an older file into place, and repeated a patch. [All three went wrong](an-edit-to-a-package-is-judged-by-its-time.md), which is fixed.
+**Review.** A reviewer undid an edit, moved an older file into place, and repeated a patch. [All three went wrong](an-edit-to-a-package-is-judged-by-its-time.md), which is fixed.
 
 **Cost.** A resume asks for the time of every file of the loaded packages: 0.1 s for 61 packages on a local disk.

@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`, `test_fingerprint.py::test_another_setting_is_noticed`
 
-**Review.** A tester put the setting into an installed package instead, where [it can still be missed](resume-misses-a-setting-inside-a-package.md).
+**Review.** A reviewer put the setting into an installed package instead, where [it can still be missed](resume-misses-a-setting-inside-a-package.md).
 
 **Cost.** None.

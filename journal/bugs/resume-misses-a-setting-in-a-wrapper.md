@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes, by changing a setting between a stop and a resume.
+**Found by.** A reviewer of the fingerprint's fixes, by changing a setting between a stop and a resume.
 
 **How it showed.** With `update_wrapper(partial(f, gain), f)` as a callback's function, the gain was changed, and the resume used both values, with status 0. The same for the other two.
 

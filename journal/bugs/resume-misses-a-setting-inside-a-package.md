@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
-**Found by.** A tester of the fingerprint's fixes, by changing a setting between a stop and a resume.
+**Found by.** A reviewer of the fingerprint's fixes, by changing a setting between a stop and a resume.
 
 **How it showed.** The script set `physics.GAIN` from a file, and a callback called `physics.gain()`, which reads it. The file was changed, and the resume used both values, with status 0.
 
@@ -23,6 +23,6 @@ Two fixes are left to try: following constructors, and reading back the variable
 
 **Test.** `test_resuming.py::test_a_setting_that_a_compiled_library_keeps_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_a_package_passes_on_counts`, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
 
-**Review.** A tester gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
+**Review.** A reviewer gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
 
 **Cost.** The analyst's modules are parsed once more. A resume is refused for such a setting even if no callback uses it; `leave_out_of_fingerprint` takes its name.

@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_a_change_is_refused_and_the_commit_is_kept`
 
-**Review.** A tester resumed unchanged jobs with four of Numba's decorators and a store for output. [Three other kinds were refused](what-decides-nothing-refuses-a-resume.md), and [a cache's contents were missed](resume-misses-what-a-script-has-cached-or-exported.md). Both are fixed.
+**Review.** A reviewer resumed unchanged jobs with four of Numba's decorators and a store for output. [Three other kinds were refused](what-decides-nothing-refuses-a-resume.md), and [a cache's contents were missed](resume-misses-what-a-script-has-cached-or-exported.md). Both are fixed.
 
 **Cost.** A store in a folder that is another in each launch has to be named in `leave_out_of_fingerprint`, as its path would.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix for exported variables](resume-misses-what-a-script-has-cached-or-exported.md).
+**Found by.** A reviewer of [the fix for exported variables](resume-misses-what-a-script-has-cached-or-exported.md).
 
 **How it showed.** A script exported a variable for a callback's program only under some setting, and that setting was changed. Or it called `os.environ.setdefault`, and the resume inherited another value. The resume used both values, with status 0.
 
@@ -13,6 +13,6 @@ A variable that the first launch had inherited [was fixed later](resume-misses-a
 
 **Test.** In `test_resuming.py`: `test_a_variable_for_a_program_counts_that_only_one_launch_exports`, `test_so_does_one_that_a_resume_inherits_in_place_of_the_scripts_default`
 
-**Review.** A tester killed and resumed scripts whose callbacks start programs, and that had set a variable, used `setdefault`, or imported Matplotlib. All went on. One that exported a variable only in work that the resume skipped was refused, as the cost says.
+**Review.** A reviewer killed and resumed scripts whose callbacks start programs, and that had set a variable, used `setdefault`, or imported Matplotlib. All went on. One that exported a variable only in work that the resume skipped was refused, as the cost says.
 
 **Cost.** One more note. If callbacks start programs, a variable that the script exports only in work that a resume skips needs `--unchanged`.

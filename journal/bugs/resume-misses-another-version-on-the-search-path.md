@@ -12,6 +12,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** In `test_resuming.py`: `test_another_version_that_the_search_path_finds_counts`, `test_a_library_that_a_callback_loads_by_its_name_counts`
 
-**Review.** A tester compiled a library at each launch, and installed one again. A changed one was refused, but [so were unchanged ones](an-unchanged-library-refuses-a-resume.md), which is fixed.
+**Review.** A reviewer compiled a library at each launch, and installed one again. A changed one was refused, but [so were unchanged ones](an-unchanged-library-refuses-a-resume.md), which is fixed.
 
 **Cost.** A library that the script builds in a new folder for each launch must come out the same, or the resume needs `--unchanged`.

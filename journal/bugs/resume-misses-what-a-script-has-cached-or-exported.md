@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer of the fixes of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** A function under `functools.cache` read a file, and the script called it before the callbacks did. Or the script put a setting into `os.environ`, for a program that a callback runs. After a change, the resume used both values, with status 0.
 
@@ -13,7 +13,7 @@ One that a later launch lacks is taken to be for work that it has skipped. [A pa
 
 **Test.** In `test_resuming.py`: `test_what_the_script_leaves_for_a_callback_to_find_counts`
 
-**Review.** A tester resumed 29 unchanged jobs with caches, from another directory and allocation: 24 went on, with datasets, connections, figures and pools among them. [Five were refused](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md).
+**Review.** A reviewer resumed 29 unchanged jobs with caches, from another directory and allocation: 24 went on, with datasets, connections, figures and pools among them. [Five were refused](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md).
 So was [a script with a cluster of Dask](a-cluster-of-dask-in-the-script-refuses-a-resume.md), and [a variable of only one launch](resume-misses-a-variable-that-only-one-launch-exports.md) was missed. Two nodes of a first launch may differ in both.
 
 **Cost.** Those results are hashed at each launch. If one differs by design, as a host name does, the resume needs `--unchanged`, or its name in `leave_out_of_fingerprint`.

@@ -21,7 +21,7 @@ Fixes that are left to try: sampling exchanges and outputs, and trying the old s
 
 **Test.** `test_identity.py::test_a_captured_value_that_no_sample_shows_is_refused`; for what is fixed, `test_another_captured_value_is_refused` and `test_a_captured_value_that_only_a_scan_receives_is_refused`.
 
-**Review.** A tester gave the callbacks a file to write, and [the trial overwrote it](trying-the-callbacks-overwrites-their-files.md).
+**Review.** A reviewer gave the callbacks a file to write, and [the trial overwrote it](trying-the-callbacks-overwrites-their-files.md).
 Another found that [the steps after a loop were never tried](the-step-after-a-loop-is-never-compared.md), which is fixed.
 
 **Cost.** Each host keeps up to about 32 MB of samples. A resume, and a machine that returns, first runs each sampled round again for up to three blocks.

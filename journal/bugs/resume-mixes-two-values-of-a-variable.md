@@ -13,7 +13,7 @@ Zarr lists an unconsolidated store in any order. So the order of a Dataset from 
 
 **Test.** `test_fingerprint.py::test_another_setting_is_noticed`, `test_two_machines_agree`, `test_resuming.py::test_what_cannot_be_compared_is_named_and_needs_the_users_word`
 
-**Review.** A tester hashed 68 objects of SciPy, pandas, xarray, Dask and matplotlib in four processes. Each change showed, except in a `SuperLU`, which is named as uncompared; only a bare `dask.delayed` differed from itself, as it did before. [Three wrappers](resume-misses-a-setting-in-a-wrapper.md) hid their values.
+**Review.** A reviewer hashed 68 objects of SciPy, pandas, xarray, Dask and matplotlib in four processes. Each change showed, except in a `SuperLU`, which is named as uncompared; only a bare `dask.delayed` differed from itself, as it did before. [Three wrappers](resume-misses-a-setting-in-a-wrapper.md) hid their values.
 
 **Cost.** An object of an unknown library that holds a time or an address gets machines and resumes refused, until `leave_out_of_fingerprint` names it.
 A resume whose script passes on such a Dataset, and has a loop, needs `--unchanged` unless the script has sorted it. The message says so.

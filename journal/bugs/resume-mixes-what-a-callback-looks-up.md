@@ -46,8 +46,8 @@ and make a callback wait for the ledger, as above. None of those was built. For 
 **Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` and `test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts`, and `test_resuming_scripts.py::test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent`, which are expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
 `test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
 
-**Review.** A tester changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
-A later tester stopped and resumed 18 unchanged jobs, six of them also without root: matplotlib, numba, xarray with NetCDF and Zarr, SQLite, git, a compiler, Java and shell tools.
+**Review.** A reviewer changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
+A later reviewer stopped and resumed 18 unchanged jobs, six of them also without root: matplotlib, numba, xarray with NetCDF and Zarr, SQLite, git, a compiler, Java and shell tools.
 [Scratch names were refused](another-scratch-folder-refuses-a-resume.md), and [the notes grew](notes-grow-with-each-temporary-file.md); both are fixed. Four that used to resume now need `--unchanged`, since what they use does differ:
 a temporary file with the time in it (`savemat`), a file opened with "w+" that has the time in it, a listing of the working directory after `fig2.png` had joined an old `fig1.png`,
 and a finished job whose callback had looked for a result that the script wrote later. Of eight kinds of call that were timed, `os.path.exists` lost most: a job that does nothing else took 2.6 s, and not 1.0.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** After a restore without extended attributes, the resume refused to write the first job's output, and advised removing it.
 

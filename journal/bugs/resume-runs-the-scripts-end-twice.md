@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Under Slurm, a row was appended twice, or the second machine was killed while it rewrote the user's file. The batch job was COMPLETED.
 

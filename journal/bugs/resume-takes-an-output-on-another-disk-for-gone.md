@@ -14,6 +14,6 @@ One that has no note, since it was killed first or is new, waits 30 s for a hold
 
 **Test.** `test_resuming_scripts.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`
 
-**Review.** A tester removed the first job's output from a disk that three stopped machines shared. The resume wrote it again, and went on from the commit. The test fails without the fix.
+**Review.** A reviewer removed the first job's output from a disk that three stopped machines shared. The resume wrote it again, and went on from the commit. The test fails without the fix.
 
 **Cost.** A small file for each machine and each job with outputs.

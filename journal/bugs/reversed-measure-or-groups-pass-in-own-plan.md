@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A region at 25 to 55 N got a `lat_max` of -25, and the means of the hemispheres were swapped.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix that watches the files of tasks](files-that-delayed-tasks-read-are-not-watched.md), which brought it.
+**Found by.** A reviewer of [the fix that watches the files of tasks](files-that-delayed-tasks-read-are-not-watched.md), which brought it.
 
 **How it showed.** Tasks converted one day after another into a file of one name, and read that. The census of such a Dataset was refused if netCDF4, h5py or a program wrote the file, and so was a job with a mean if a program did.
 Any job was refused if the name was a link or in a renamed folder, or if a task touched a file that it had read. 5b6c6f27 answered all of these.
@@ -14,6 +14,6 @@ Once a task has started a program in the script, which does not see what that wr
 
 **Test.** `test_changed_input.py::test_tasks_may_use_one_name_for_one_file_after_another`, and the one after it
 
-**Review.** A tester took the maximum of an anomaly whose tasks ran gzip in a temporary folder, made copies and hard links, set a time by descriptor, or wrote HDF5 into memory. All answered as 5b6c6f27 does. No changed input was tried.
+**Review.** A reviewer took the maximum of an anomaly whose tasks ran gzip in a temporary folder, made copies and hard links, set a time by descriptor, or wrote HDF5 into memory. All answered as 5b6c6f27 does. No changed input was tried.
 
 **Cost.** [In the script, such a file can change twice unseen](the-script-does-not-see-what-its-tasks-programs-read.md). By reading, one that netCDF4 only appends to there, again and again, is still refused.

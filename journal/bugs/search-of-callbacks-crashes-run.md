@@ -2,7 +2,7 @@
 
 Group: library. Kind: crash. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** Once a Numba function had been defined again, every job with Numba raised ReferenceError. That came with [the search for generators](a-generator-in-an-object-repeats-on-every-worker.md). An unused variable of a closed NetCDF file raised RuntimeError.
 

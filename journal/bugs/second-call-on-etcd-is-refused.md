@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 1. State: fixed.
 
-**Found by.** A tester of the core.
+**Found by.** A reviewer of the core.
 
 **How it showed.** With `--jobs-dir` and no fault, every machine said that the ledger belongs to another program.
 

@@ -2,7 +2,7 @@
 
 Group: security. Kind: security. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** In a project's folder with a default ACL, an account outside the chosen group read `job.json`, the ledger and the logs.
 
@@ -12,6 +12,6 @@ Group: security. Kind: security. Rank: 3. State: fixed.
 
 **Test.** `test_security.py::test_sharing_with_a_group_lets_in_nobody_whom_a_default_acl_names`
 
-**Review.** A tester read the change and ran the first script again, which passes. By reading, an empty directory loses its ACLs even if the group is then refused.
+**Review.** A reviewer read the change and ran the first script again, which passes. By reading, an empty directory loses its ACLs even if the group is then refused.
 
 **Cost.** None. The ACLs of NFS version 4 are not touched.

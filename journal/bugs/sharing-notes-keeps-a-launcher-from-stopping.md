@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that shares notes after each commit](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md), which brought it.
+**Found by.** A reviewer of [the fix that shares notes after each commit](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md), which brought it.
 
 **How it showed.** A Python job on two machines read a new file in each round, and was stopped after about 210 commits. It was resumed on a ledger in a bucket with 0.8 s of latency. It ended 72 s after SIGTERM, and not within 20 s (promise 60).
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_resume_does_not_read_back_all_the_notes_left_at_earlier_commits`. The signal was tried by hand.
 
-**Review.** A tester resumed two nodes on chains padded to eight lengths from 1 to 64 parts. New notes went to the first free place, SIGTERM stopped both, and the next resume gave the right answer. A slow ledger was not tried again.
+**Review.** A reviewer resumed two nodes on chains padded to eight lengths from 1 to 64 parts. New notes went to the first free place, SIGTERM stopped both, and the next resume gave the right answer. A slow ledger was not tried again.
 
 **Cost.** One more read each time that notes are shared.

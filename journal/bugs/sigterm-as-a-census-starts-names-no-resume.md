@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the promises, with seed 490058 of `tests/soak/promises.sh`.
+**Found by.** A reviewer of the promises, with seed 490058 of `tests/soak/promises.sh`.
 
 **How it showed.** The script said only that "the census was ended by a signal", though four finished jobs were there to resume. Nothing was lost.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes`
 
-**Review.** A tester ran the first case again, and it passed. No other trigger was tried.
+**Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's commands.
+**Found by.** A reviewer of the operator's commands.
 
 **How it showed.** With 5 s of latency to a ledger in a bucket, three nodes ended 53 s to 56 s after the signal, and not within 20 s (promise 60).
 

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes for progress, by sending SIGTERM to every process of a job whose callbacks run short programs.
+**Found by.** A reviewer of the fixes for progress, by sending SIGTERM to every process of a job whose callbacks run short programs.
 
 **How it showed.** The job was in round 222. It went back to the start, committed round 1, and ended with "after saving".
 

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: open.
 
-**Found by.** A tester of the fix by which [such programs obey SIGTERM](children-of-callbacks-outlive-the-job.md), which brought it. That fix stays, since without it a pool hangs the job.
+**Found by.** A reviewer of the fix by which [such programs obey SIGTERM](children-of-callbacks-outlive-the-job.md), which brought it. That fix stays, since without it a pool hangs the job.
 
 **How it showed.** `timeout`, `scancel` and a time limit with no warning signal all of a job's processes. The job goes back to its last commit, and [says so](sigterm-sets-a-job-back-and-says-that-it-saved.md).
 

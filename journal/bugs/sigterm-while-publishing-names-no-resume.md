@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A census that got SIGTERM after "done" died of the signal, with no output and no word of how to go on. Nothing was lost.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_sigterm_while_a_job_is_published_names_the_command_that_resumes`
 
-**Review.** A tester read the change and ran the first script again, which passes. By reading, the handler would wait on a standard error that is a full pipe.
+**Review.** A reviewer read the change and ran the first script again, which passes. By reading, the handler would wait on a standard error that is a full pipe.
 
 **Cost.** None. The staging areas stay until the resume, and `--json` prints nothing for such a stop.

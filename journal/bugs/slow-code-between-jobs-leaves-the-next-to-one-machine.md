@@ -2,9 +2,9 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester, from another's report.
+**Found by.** A reviewer, from another's report.
 
-**How it showed.** On three nodes of Slurm, a script slept for 22 s between two short jobs. The second ran on one machine, and said that nothing was being saved, and that its result had only one copy (promise 55). The script ended well. With 12 s, all three took part in both of two runs; the other tester had seen it with 12 s too.
+**How it showed.** On three nodes of Slurm, a script slept for 22 s between two short jobs. The second ran on one machine, and said that nothing was being saved, and that its result had only one copy (promise 55). The script ended well. With 12 s, all three took part in both of two runs; the other reviewer had seen it with 12 s too.
 
 **Cause.** The others begin that code only when the first machine has reached the next job, so they come later by as long as it takes. A coordinator waits 10 s for its members, or the failure timeout if that is longer.
 

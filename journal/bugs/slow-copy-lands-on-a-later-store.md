@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** A tester of the fixes of output, with a proxy that plays such a server. No real server was seen to do it.
+**Found by.** A reviewer of the fixes of output, with a proxy that plays such a server. No real server was seen to do it.
 
 **How it showed.** The proxy read the source of a copy, answered with a timeout, and stored the bytes after two more jobs had published. One chunk then had the first job's cells.
 
@@ -17,6 +17,6 @@ It stays open for a server that ignores or refuses the condition, as the tests' 
 
 **Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`, which is expected to fail only for such a server.
 
-**Review.** A tester had the proxy answer conditions with 304, 403, 404 and 405, and with 412 for `If-Match` alone. Three stores in a row were published each time.
+**Review.** A reviewer had the proxy answer conditions with 304, 403, 404 and 405, and with 412 for `If-Match` alone. Three stores in a row were published each time.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Test.** `test_publishing.py::test_a_slow_finish_keeps_its_role_and_is_not_published_again`, `Publishing.ASlowFinishKeepsItsRole`, `Planted.replace-a-slow-finish`, `Planted.publishing-again-without-finish`
 
-**Review.** A tester killed the writer in `finish`, and froze its disk there. [Both](finish-that-adds-to-the-output-fails-the-job.md) [broke it](hung-disk-of-the-writer-stops-delivery.md), and were mended. Another took `run_unhurried` out of `run.cpp`, and the test of a whole job failed.
+**Review.** A reviewer killed the writer in `finish`, and froze its disk there. [Both](finish-that-adds-to-the-output-fails-the-job.md) [broke it](hung-disk-of-the-writer-stops-delivery.md), and were mended. Another took `run_unhurried` out of `run.cpp`, and the test of a whole job failed.
 
 **Cost.** A `finish` that hangs in a live process is waited for.

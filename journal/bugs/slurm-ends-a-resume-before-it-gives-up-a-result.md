@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a program's lost result](a-lost-result-strands-the-commit-of-a-program.md), on a real Slurm.
+**Found by.** A reviewer of [the fix for a program's lost result](a-lost-result-strands-the-commit-of-a-program.md), on a real Slurm.
 
 **How it showed.** With `--store`, one of two nodes finished a job alone, and was lost before it had delivered the result. A resume on the other failed at once: "the job is done, but its result is on n0: resume it there".
 

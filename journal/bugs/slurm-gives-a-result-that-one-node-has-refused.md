@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md), on a real Slurm.
+**Found by.** A reviewer of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md), on a real Slurm.
 
 **How it showed.** Each block had read its own file. One was removed, or their folder was swapped for an older one, and the finished job was resumed. Three of six resumes printed the old answer with status 0. One of those warned of a node's refusal.
 
@@ -13,6 +13,6 @@ A node that has not got that far when the answer comes is not waited for, which 
 
 **Test.** `test_several_jobs.py::test_under_slurm_any_node_refuses_a_finished_job_whose_file_is_gone`, and the one after it.
 
-**Review.** A tester resumed finished jobs on three nodes of Slurm, whose callbacks had listed a folder and looked for an absent file, or had made, read and removed a scratch file, themselves or by a program. None was refused.
+**Review.** A reviewer resumed finished jobs on three nodes of Slurm, whose callbacks had listed a folder and looked for an absent file, or had made, read and removed a scratch file, themselves or by a program. None was refused.
 
 **Cost.** Such a call now needs `--unchanged` if one node cannot see a file that it had read, as when a disk is not mounted there. In that second case the script's own writing has already been done.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The first call had been stopped in a later job, or could not write its output. The resume exited 0, and the answer was in neither output nor in the logs.
 

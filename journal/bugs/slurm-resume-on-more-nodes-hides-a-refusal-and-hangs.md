@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** Both earlier machines refused a changed job. The new one had nothing to compare, and waited. Slurm's output said only "paused", until the time limit.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_slurm.py::test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused`
 
-**Review.** A tester ran the first case again, and it now ends with the refusal. The test fails without the fix.
+**Review.** A reviewer ran the first case again, and it now ends with the refusal. The test fails without the fix.
 
 **Cost.** None. The job has one more store afterwards, so later resumes need as many nodes.

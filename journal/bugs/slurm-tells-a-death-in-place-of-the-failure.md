@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_slurm.py::test_so_it_is_if_the_dead_machines_step_is_seen_to_end_last`
 
-**Review.** A tester read the change, and ran both tests five times on two busy cores. Nothing else was tried.
+**Review.** A reviewer read the change, and ran both tests five times on two busy cores. Nothing else was tried.
 
 **Cost.** None.

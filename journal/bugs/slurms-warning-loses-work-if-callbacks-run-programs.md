@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A developer, from [a tester's SIGTERM to all of such a job](sigterm-sets-a-job-back-and-says-that-it-saved.md).
+**Found by.** A developer, from [a reviewer's SIGTERM to all of such a job](sigterm-sets-a-job-back-and-says-that-it-saved.md).
 
 **How it showed.** `blockwork slurm` was sent SIGTERM, as `examples/job.sbatch` has Slurm do two minutes before the limit. The job lost its workers, and with them all that it had done since its last commit.
 
@@ -13,6 +13,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_several_jobs.py::test_slurms_warning_saves_a_job_whose_callbacks_run_programs`, on a real Slurm.
 
-**Review.** On a real Slurm, a tester sent the warning between two jobs. The script stopped within a second, and was resumed. Its own handler of SIGURG still worked after its first job.
+**Review.** On a real Slurm, a reviewer sent the warning between two jobs. The script stopped within a second, and was resumed. Its own handler of SIGURG still worked after its first job.
 
 **Cost.** Under Slurm, a launcher handles SIGURG while its job runs. The allocation's other steps get their SIGTERM later, or only as it ends.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** A tester of the fixes for [what programs read for a mean](the-script-does-not-see-what-its-tasks-programs-read.md) and for [what only a lost host had read](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md).
+**Found by.** A reviewer of the fixes for [what programs read for a mean](the-script-does-not-see-what-its-tasks-programs-read.md) and for [what only a lost host had read](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md).
 
 **How it showed.** Three jobs over `dask.delayed` mixed old and new cells, with status 0:
 

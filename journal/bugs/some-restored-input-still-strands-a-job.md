@@ -12,6 +12,6 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_so_is_one_that_is_not_rereadable`, and the three after it.
 
-**Review.** A tester changed a small input's cells under a stopped job on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. So it was with and without `--jobs-dir`. Both tests on a lone node fail on the build before the fix.
+**Review.** A reviewer changed a small input's cells under a stopped job on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. So it was with and without `--jobs-dir`. Both tests on a lone node fail on the build before the fix.
 
 **Cost.** A stop reads up to 64 MB of those files. A later job that holds this one's result takes its fingerprint twice.

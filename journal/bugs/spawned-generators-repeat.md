@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With `qmc.LatinHypercube(seed=rng)`, 16 members had 4 distinct values on 4 workers. A `SeedSequence` and Dask's generator repeated likewise, and `import random` in a callback ignored the script's seed.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_sharing.py::test_generators_that_are_spawned_or_imported_in_a_callback_are_seeded_too`
 
-**Review.** A tester drew in nine other ways, among them a frozen distribution, a generator expression and Philox with a key. Only [a generator in a table](generators-in-a-table-repeat.md) repeated.
+**Review.** A reviewer drew in nine other ways, among them a frozen distribution, a generator expression and Philox with a key. Only [a generator in a table](generators-in-a-table-repeat.md) repeated.
 
 **Cost.** Seeding a generator makes one more seed sequence.

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the core, whose check cuts the power of the output's disk after a job has ended.
+**Found by.** A reviewer of the core, whose check cuts the power of the output's disk after a job has ended.
 
 **How it showed.** The output was whole, but a hidden `-staged` folder lay beside it for good.
 

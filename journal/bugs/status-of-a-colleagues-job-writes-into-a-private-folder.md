@@ -14,6 +14,6 @@ job that names a folder of the viewer's as its ledger.
 
 **Test.** `test_security.py::test_status_writes_nothing_where_another_accounts_job_leads_it`, `test_status_does_not_wait_at_a_named_pipe`
 
-**Review.** A tester tried sparse files in the job's directory, which [filled the memory](a-sparse-file-in-a-job-fills-the-viewers-memory.md).
+**Review.** A reviewer tried sparse files in the job's directory, which [filled the memory](a-sparse-file-in-a-job-fills-the-viewers-memory.md).
 
 **Cost.** None.

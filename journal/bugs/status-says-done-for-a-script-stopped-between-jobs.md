@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, on local machines and on nodes.
+**Found by.** A reviewer, on local machines and on nodes.
 
 **How it showed.** A script got SIGTERM in its own code, after its first job and before its second. `blockwork status` said `done`, and nothing of a resume. The script's own exit status was not 0.
 
@@ -13,6 +13,6 @@ On local machines an empty file, `program-goes-on`, is there from the end of the
 
 **Test.** `test_resuming_scripts.py::test_status_says_that_a_script_which_was_killed_between_jobs_needs_a_resume`, and the two after it.
 
-**Review.** A tester ended scripts in nine ways, on local machines and on nodes, among them an exception, `SystemExit` with 0 and 3, a change of directory and a forked child's exit. The field was right each time. The two new tests fail on the build before the fix. Slurm was not tried.
+**Review.** A reviewer ended scripts in nine ways, on local machines and on nodes, among them an exception, `SystemExit` with 0 and 3, a change of directory and a forked child's exit. The field was right each time. The two new tests fail on the build before the fix. Slurm was not tried.
 
 **Cost.** A new file and a new field. The note stays if a program ends by `os._exit` or `exec`.

@@ -14,6 +14,6 @@ The command gives up on that read in time, but a process cannot exit while one o
 
 **Test.** `test_launcher.py::test_status_ends_while_the_ledgers_disk_hangs`. It is skipped without root, a loop device, `mkfs.ext4` and `fsfreeze`.
 
-**Review.** A tester asked about a finished job, a missing directory and a plain file, with standard files closed or full, and with SIGCHLD ignored. Nothing was wrong.
+**Review.** A reviewer asked about a finished job, a missing directory and a plain file, with standard files closed or full, and with SIGCHLD ignored. Nothing was wrong.
 
 **Cost.** A fork. Each call leaves a process behind until the disk answers.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester, on a real Slurm.
+**Found by.** A reviewer, on a real Slurm.
 
 **How it showed.** The last of an array's two tasks was cancelled, or warned of its time limit. The other task saved, and failed with "stopped by a signal".
 
@@ -12,6 +12,6 @@ Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
 **Test.** `test_slurm.py::test_the_last_task_of_an_array_is_stopped_without_the_others`
 
-**Review.** A tester ran the first script again on a real Slurm. Whichever task was cancelled, the other completed.
+**Review.** A reviewer ran the first script again on a real Slurm. Whichever task was cancelled, the other completed.
 
 **Cost.** None.

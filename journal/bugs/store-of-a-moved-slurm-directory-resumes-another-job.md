@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** It ran the job that had taken the directory's old name, and printed its answer.
 

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that brought it](program-of-a-callback-outlives-a-killed-launcher.md).
+**Found by.** A reviewer of [the fix that brought it](program-of-a-callback-outlives-a-killed-launcher.md).
 
 **How it showed.** A script with 400 MB of its own, one worker and `--memory 560M` took 584 MB.
 

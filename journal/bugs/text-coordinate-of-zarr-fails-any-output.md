@@ -2,7 +2,7 @@
 
 Group: library. Kind: crash. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A call with an `output` on the result of `by="time.season"` raised TypeError.
 

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** A climatology of surface currents, from `groupby("time.month").mean()`, was read as one snapshot whose levels were the months. Four such snapshots gave 53 eddies for 184. On a plane, `(time, y, x, depth)` gave 2 eddies for 210, and `mask * ds` puts depth last. `(depth, day, y, x)` had its levels taken for snapshots, and `(xc, yc)` its x for y. All had status 0.
 

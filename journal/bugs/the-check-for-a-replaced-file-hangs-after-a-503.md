@@ -12,6 +12,6 @@ Group: input. Kind: hang. Rank: 2. State: fixed.
 
 **Test.** `test_changed_input.py::test_what_a_failed_attempt_has_left_is_collected_before_the_next`
 
-**Review.** A tester read the code and ran its tests, and tried no other trigger.
+**Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 
 **Cost.** One collection for each failed attempt.

@@ -14,7 +14,7 @@ Nor is it used against one that the node has never heard, and that the outsiders
 
 **Test.** `Progress.TheSmallerSideDoesNotTakeTheRoleWithMoreOfTheSample`, and that seed in `Simulation.Seeds`.
 
-**Review.** A tester ran ten partitions of 20 to 50 machines in the simulator, into two sides and three, with and without the coordinator's death at the cut, before the fix and after it. 3,000 new seeds passed. No real nodes were cut off.
+**Review.** A reviewer ran ten partitions of 20 to 50 machines in the simulator, into two sides and three, with and without the coordinator's death at the cut, before the fix and after it. 3,000 new seeds passed. No real nodes were cut off.
 Where the coordinator lived, the same side finished as before. Where it died and its successor was on the smaller side, the fix let [that side finish](the-smaller-side-keeps-the-role-in-a-large-job.md) in four of six partitions into two. The exception for the first in a row mends that.
 
 **Cost.** If a small side takes the role during a partition, the larger may first have to enter its outsiders, which takes about 9 s.

@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It is older than that fix, and has not been tried on real nodes.
+**Found by.** A reviewer of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It is older than that fix, and has not been tried on real nodes.
 
 **How it showed.** 48 machines were cut into sides of 18, 20 and 10, with 5, 4 and 7 of the sample. With two seeds, the role moved 37 and 84 times, and the 10 finished the job. Sides of 17, 14 and 9 moved it 9 and 14 times.
 That breaks promise 39. Every run ended, and no checker of the answer failed.

@@ -2,7 +2,7 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that watches the files of tasks](files-that-delayed-tasks-read-are-not-watched.md).
+**Found by.** A reviewer of [the fix that watches the files of tasks](files-that-delayed-tasks-read-are-not-watched.md).
 
 **How it showed.** Each task of `dask.delayed` had `cat` read its day. The script computed the mean over time, one day was rewritten, and the job subtracted the old mean from the new cells, with status 0.
 
@@ -13,7 +13,7 @@ Its libraries go on calling the hooks, which without a log only pass each call o
 
 **Test.** `test_changed_input.py::test_nor_is_a_mean_used_that_programs_computed_from_the_old_file` and `test_the_script_sees_those_files_by_any_route_and_is_left_as_it_was`
 
-**Review.** A tester read how the hooks are set and undone, and showed that [two gaps](some-changes-to-the-files-of-tasks-go-unseen.md) give an old mean: a program under `env -i`, and a file that changes before its task ends.
+**Review.** A reviewer read how the hooks are set and undone, and showed that [two gaps](some-changes-to-the-files-of-tasks-go-unseen.md) give an old mean: a program under `env -i`, and a file that changes before its task ends.
 
 **Cost.** A program that such a task starts has `LD_PRELOAD`, as in a worker, and [the same routes](resume-mixes-what-a-callback-looks-up.md) stay unseen. Since a static program writes unseen, a file that changes between the start
 of the first program and its first stamp is still taken for a program's output, and the script keeps no stamp of it.

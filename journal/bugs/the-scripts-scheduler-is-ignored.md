@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester.
+**Found by.** A reviewer.
 
 **How it showed.** With `dask.config.set(scheduler="synchronous")` and a delayed reader that seeks in one open file, `bw.reduce(field - field.mean("time"), ...)` had nearly all cells wrong. With netCDF4 in the reader, it crashed.
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_masks.py::test_one_thread_computes_for_a_script_that_has_turned_off_those_of_dask`
 
-**Review.** A tester reran the first case, and added a test of the census's copy under the synchronous scheduler and under a script's own: `test_census_datasets.py::test_one_thread_makes_the_copy_for_a_script_that_has_turned_off_those_of_dask`. Nothing was found. No cluster of Dask was tried.
+**Review.** A reviewer reran the first case, and added a test of the census's copy under the synchronous scheduler and under a script's own: `test_census_datasets.py::test_one_thread_makes_the_copy_for_a_script_that_has_turned_off_those_of_dask`. Nothing was found. No cluster of Dask was tried.
 
 **Cost.** Beside a cluster of Dask, or any other scheduler, those two passes use one core.

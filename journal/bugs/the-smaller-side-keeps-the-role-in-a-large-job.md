@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: open.
 
-**Found by.** A tester of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It has not been tried on real nodes.
+**Found by.** A reviewer of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It has not been tried on real nodes.
 
 **How it showed.** 13 machines, with the coordinator and 10 of the sample, were cut off from 14. The 13 finished the job, as they did before that fix. That breaks promise 39. No checker of the answer failed.
 That fix brought a second case: the coordinator dies at the cut, and its successor is on the smaller side. Then 8 finished against 11, 12 against 14, 11 against 18 and 14 against 25. That case is mended: the sample may be used against the first new coordinator in a row.

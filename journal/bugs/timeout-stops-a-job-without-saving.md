@@ -12,6 +12,6 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_a_signal_that_timeout_sends_twice_is_one_request`
 
-**Review.** A tester stopped the drill three times with the real `timeout -s INT`, and it saved each time. The change to `bw.census` was only read.
+**Review.** A reviewer stopped the drill three times with the real `timeout -s INT`, and it saved each time. The change to `bw.census` was only read.
 
 **Cost.** If a shell script has started a script that is in `bw.census`, a second Ctrl-C counts only after a second.

@@ -2,7 +2,7 @@
 
 Group: output. Kind: crash. Rank: 3. State: fixed.
 
-**Found by.** A tester of the fixes that [keep tombstones](open-store-in-a-bucket-turns-to-nan.md) and [lend a store in a bucket](finish-that-adds-to-a-store-in-a-bucket.md), which together brought it.
+**Found by.** A reviewer of the fixes that [keep tombstones](open-store-in-a-bucket-turns-to-nan.md) and [lend a store in a bucket](finish-that-adds-to-a-store-in-a-bucket.md), which together brought it.
 
 **How it showed.** A `finish` created an array with Zarr and filled it cell by cell. The third and fifth runs failed with "Zstd decompression error".
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: lost data. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fingerprint's fixes, by reading, and then by resuming a finished job.
+**Found by.** A reviewer of the fingerprint's fixes, by reading, and then by resuming a finished job.
 
 **How it showed.** The resume of a finished job, which had run no callback before [steps were sampled](resume-mixes-two-values-captured-in-cpp.md), wrote a callback's file again.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: lost data. Rank: 2. State: fixed.
 
 **Test.** `test_identity.py::test_trying_the_callbacks_changes_no_file`
 
-**Review.** A tester showed that [files that `main` had opened](trying-the-callbacks-overwrites-open-files.md) were still written.
+**Review.** A reviewer showed that [files that `main` had opened](trying-the-callbacks-overwrites-open-files.md) were still written.
 
 **Cost.** A changed value is not noticed in a round whose callbacks write a file or start a program. On a kernel without seccomp, files that a callback opens are not guarded.

@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of output, by running one census between the two publications of another.
+**Found by.** A reviewer of the fixes of output, by running one census between the two publications of another.
 
 **How it showed.** The catalog was of one census, and the labels of the other. It needs no fault: three that start together left a mixture in one of eight tries.
 

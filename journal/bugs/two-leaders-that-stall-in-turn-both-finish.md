@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
+**Found by.** A reviewer of [the fix that holds a replaced leader back](stalled-leader-runs-the-scripts-end-too.md).
 
 **How it showed.** The leader was paused, and then its successor. The first woke, waited 20 s and ran the end. The second woke and ran it too.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming_scripts.py::test_the_end_is_finished_once_if_the_successor_stalls_in_it_too`
 
-**Review.** A tester woke a replaced leader and then killed its successor, between two jobs. The first went on, and finished the end once.
+**Review.** A reviewer woke a replaced leader and then killed its successor, between two jobs. The first went on, and finished the end once.
 
 **Cost.** None. If no claim can be made, the first still goes on after 20 s of silence.

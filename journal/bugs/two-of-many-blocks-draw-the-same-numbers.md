@@ -2,7 +2,7 @@
 
 Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients, by reading.
+**Found by.** A reviewer of the clients, by reading.
 
 **How it showed.** 65,536 blocks each called `np.random.rand` in four steps. Ten of the numbers were repeats, since two callbacks had the same stream.
 

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes to `--unchanged` saw it once, and a developer repeated it.
+**Found by.** A reviewer of the fixes to `--unchanged` saw it once, and a developer repeated it.
 
 **How it showed.** A user edited a file that a callback had read, without changing its meaning, and resumed with `--unchanged`. After a second edit, which did change the answer, a plain resume gave the old answer with status 0.
 So it was for a file that had appeared, a folder's listing, and a variable of the environment.
@@ -14,7 +14,7 @@ So it was for a file that had appeared, a folder's listing, and a variable of th
 
 **Test.** `test_resuming.py::test_nor_a_second_change_to_the_same_thing`.
 
-**Review.** A tester vouched for a new match of a pattern, a folder that was removed, a new folder, a new file of 3 MB, and a file that had become a link. Each job then resumed without the option.
+**Review.** A reviewer vouched for a new match of a pattern, a folder that was removed, a new folder, a new file of 3 MB, and a file that had become a link. Each job then resumed without the option.
 With many files, [it was very slow](unchanged-takes-the-square-of-the-files.md).
 
 **Cost.** A job whose file differs at each launch needs `--unchanged` each time, also once no callback reads it.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester, as a lead of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer, as a lead of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** A resumed script changed to another directory, where a file that callbacks read had other bytes. The user vouched for it with `--unchanged`, and the next resume was refused for the same file.
 
@@ -12,6 +12,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_the_users_word_lasts_for_another_file_in_the_scripts_new_directory`.
 
-**Review.** A tester read the change and ran its test, and tried no other trigger.
+**Review.** A reviewer read the change and ran its test, and tried no other trigger.
 
 **Cost.** None.

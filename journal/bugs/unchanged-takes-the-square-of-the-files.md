@@ -2,7 +2,7 @@
 
 Group: identity. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a second change](unchanged-covers-a-second-change.md), which brought it.
+**Found by.** A reviewer of [the fix for a second change](unchanged-covers-a-second-change.md), which brought it.
 
 **How it showed.** A job's callbacks read 1,500 files and wrote 1,500. After an edit to each input, `resume --unchanged` took 24 s on a busy host. At that rate, a file for each of 65,536 blocks would take hours.
 

@@ -2,7 +2,7 @@
 
 Group: library. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** A reviewer of the clients and connectors.
 
 **How it showed.** With `decode_times=False`, a call ran its whole job and raised ValueError for "months since 1955-01-01", or returned dates where the field had numbers. A coordinate with a space in its name was lost.
 

@@ -2,7 +2,7 @@
 
 Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the fix for a program's lost result](a-lost-result-strands-the-commit-of-a-program.md). It breaks promises 10 and 61.
+**Found by.** A reviewer of [the fix for a program's lost result](a-lost-result-strands-the-commit-of-a-program.md). It breaks promises 10 and 61.
 
 **How it showed.** One of two machines finished a job alone, and its store in the job's directory was lost before it had delivered the result. The other store had the last commit, but the resume failed at once: "its result is no longer in a store here".
 
@@ -13,6 +13,6 @@ Any other failure, such as a full disk under the output, still ends the call and
 
 **Test.** `test_slurm.py::test_so_does_one_whose_holder_has_lost_its_store_in_the_jobs_directory`
 
-**Review.** A tester read the change, and ran its test four times on a busy host. It passed each time. No other trigger was tried.
+**Review.** A reviewer read the change, and ran its test four times on a busy host. It passed each time. No other trigger was tried.
 
 **Cost.** If the store was only out of sight, the work since the last commit is done again. If no store has that commit, the job pauses and names the blocks, where it failed at once before.

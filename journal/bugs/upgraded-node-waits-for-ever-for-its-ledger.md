@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** The nodes of an earlier version were killed, and the same command was given again with the new one. It said "the ledger does not answer; waiting for it". So it did with a new store.
 
@@ -12,6 +12,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Test.** `test_node.py::test_a_job_of_an_earlier_version_is_refused_and_not_waited_for`
 
-**Review.** A tester read the change and ran the first script again, which passes. By reading, a damaged `job.json` is not taken for an earlier version's.
+**Review.** A reviewer read the change and ran the first script again, which passes. By reading, a damaged `job.json` is not taken for an earlier version's.
 
 **Cost.** Three more small reads as a node starts.

@@ -2,7 +2,7 @@
 
 Group: security. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes for security, with a server whose links are `download?signature=...`.
+**Found by.** A reviewer of the fixes for security, with a server whose links are `download?signature=...`.
 
 **How it showed.** `bw.open` of two such files gave 2, 2 for 1, 2. It was right at c3405da.
 
@@ -13,6 +13,6 @@ would still have one name are refused.
 
 **Test.** `signed_urls_test.cpp`: `ASignatureThatStandsAloneMaySayWhichFileItIs`, `TwoThatWouldHaveOneNameAreRefused`
 
-**Review.** A tester gave two such URLs to separate calls. They were refused, [unless their ETags were equal](signed-urls-with-one-name-and-etag-are-one-file.md), which is fixed.
+**Review.** A reviewer gave two such URLs to separate calls. They were refused, [unless their ETags were equal](signed-urls-with-one-name-and-etag-are-one-file.md), which is fixed.
 
 **Cost.** That refusal. A resume needs the same lone signature again.

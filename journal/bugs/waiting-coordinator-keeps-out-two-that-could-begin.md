@@ -2,7 +2,7 @@
 
 Group: commits. Kind: hang. Rank: 3. State: fixed.
 
-**Found by.** A tester of [the wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which brought it.
+**Found by.** A reviewer of [the wait for a second store](job-that-starts-alone-does-not-save-its-input.md), which brought it.
 
 **How it showed.** A job of `--machines 2` had input that is not re-readable. Its first machine was cut off from the second, and from a third that was added. Those two reached each other and the ledger,
 but all three said "there are not two machines with working stores" for as long as the cut lasted. With `--machines 3` the two took over.

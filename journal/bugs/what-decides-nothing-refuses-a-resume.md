@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
-**Found by.** A tester of the fixes of [the third search](../reviews/third-search-of-identity.md).
+**Found by.** A reviewer of the fixes of [the third search](../reviews/third-search-of-identity.md).
 
 **How it showed.** The resume needed `--unchanged` if a callback used a function under `joblib.Memory`, a set of futures, a subclass of `logging.Formatter` that holds a time, or a package that reads `NCPUS`.
 And in a callback, a class that held `os.open` or `os.stat` raised TypeError, since the worker's stand-in became a method.

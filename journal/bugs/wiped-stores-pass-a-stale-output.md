@@ -2,7 +2,7 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A reviewer of the operator's tools.
 
 **How it showed.** A Python job on three nodes without `--jobs-dir` ended, the stores were deleted, and a file that `load` reads was changed. Given the same commands, all three exited with 0, and the output had the old rows.
 

@@ -2,7 +2,7 @@
 
 Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** A tester of the clients.
+**Found by.** A reviewer of the clients.
 
 **How it showed.** `write_field` was given the cells and the `attrs` of a variable of `bw.open`. The job exited with 0, and xarray read 20.2575 where 25.75 had been written.
 
@@ -12,6 +12,6 @@ Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_outputs.py::test_a_field_with_the_attributes_of_a_packed_variable_is_unpacked_once`
 
-**Review.** A tester ran the case that first showed it, which passes, and read the change. [In C++](a-field-written-in-cpp-is-unpacked-twice.md) the same remained.
+**Review.** A reviewer ran the case that first showed it, which passes, and read the change. [In C++](a-field-written-in-cpp-is-unpacked-twice.md) the same remained.
 
 **Cost.** A script that reads `attrs["scale_factor"]` must ask the view of the stored integers, or xarray.

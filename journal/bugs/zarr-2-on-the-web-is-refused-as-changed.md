@@ -2,7 +2,7 @@
 
 Group: input. Kind: broken promise. Rank: 1. State: fixed.
 
-**Found by.** A tester of the clients, in plain use.
+**Found by.** A reviewer of the clients, in plain use.
 
 **How it showed.** Every call on `xr.open_zarr("http://...")` of version 2 ended with "sst/.zattrs: changed while it was being read". It came with [the listings](machine-that-loses-its-mount-reports-land.md).
 

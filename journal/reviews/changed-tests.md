@@ -498,14 +498,14 @@ Like the old one, it watches only `epoch-record`, and not what the copy holds. T
 
 ## The test of a kill while a failed start is cleared away (2027-01-06)
 
-0aaf89ba changed the trigger of `test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`. A tester who wrote neither form checked it. **The change was needed, and the test does not fail by chance, but it is not quite as strict.**
+0aaf89ba changed the trigger of `test_so_it_is_if_the_start_that_was_removing_it_is_killed_too`. A reviewer who wrote neither form checked it. **The change was needed, and the test does not fail by chance, but it is not quite as strict.**
 
 - The fixed code removes plain files by `unlink`, so a kill at `unlinkat` alone would not strike. With more than two entries left there is always a second call to strike at. In 26 runs of the test's steps with the fix, on ext4 and tmpfs, every kill struck and the last start ran.
 - Without the fix the test fails here, as did its steps in 24 runs of 24, in which the mark was listed second, third or fourth of seven.
 - But it now stops killing when two entries are left. If the mark is listed next to last, it is therefore never removed, and the test passes without the fix. With that order forced, the new steps passed twice on a build without the fix, and the old ones failed twice.
   On ext4 the order depends on the file system's hash seed, so on some disks the test would miss the bug's return.
 
-The test now adds files until two are listed after the mark, as the tester asked. It does not assert that, since with a rare hash seed a thousand would not do.
+The test now adds files until two are listed after the mark, as the reviewer asked. It does not assert that, since with a rare hash seed a thousand would not do.
 
 ## A launcher of the series that outlived its machine (2027-01-06)
 
@@ -523,18 +523,18 @@ A new test requires the machine to join once there is room.
 
 ## A second reading of the tests of full disks, second stores and the series (2027-01-06)
 
-A tester who wrote none of these changes read them, and ran each with and without its fix. **All are accepted.**
+A reviewer who wrote none of these changes read them, and ran each with and without its fix. **All are accepted.**
 
 | test | commit | verdict |
 | --- | --- | --- |
 | `series.py` starts each launcher through a shell that checks its parent | 8095a915 | The old harness was wrong, and the new one is as strict: no check, limit, workload or seed has changed. `test_a_lane_that_is_killed_as_it_starts_a_launcher_leaves_none` fails on the old `series.py`, and its control passes on both. |
-| `test_a_machine_whose_disk_is_full_as_it_starts_ends_well[lock]` | 879179d0 | The old one was wrong to want a machine to join without its lock. The new one asks less only in that. It fails on 5b6c6f27, since the machine exits with 2. It did not check that the machine names the one with the answer, as is said above; the tester added that. |
+| `test_a_machine_whose_disk_is_full_as_it_starts_ends_well[lock]` | 879179d0 | The old one was wrong to want a machine to join without its lock. The new one asks less only in that. It fails on 5b6c6f27, since the machine exits with 2. It did not check that the machine names the one with the answer, as is said above; the reviewer added that. |
 | `test_a_disk_that_is_full_from_the_start_is_no_second_store_for_the_input`, `test_nor_does_one_that_starts_the_job_again_alone` | 8e527591 | Stricter. Each keeps every assertion, and now also requires the job to go on once there is a second store. Both fail on 5b6c6f27, at their old assertions. |
 
-**That tester changed one test.** `test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit[jobs-dir]` is expected to fail, and did so only when the harness gave up, after 120 s.
+**That reviewer changed one test.** `test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_commit[jobs-dir]` is expected to fail, and did so only when the harness gave up, after 120 s.
 A launcher now says when it has begun to wait for a silent holder without end. The test fails on those words, after 21 s, and otherwise demands the same answer as before. The other expected failure of 5912a65a already waits for events.
 
-**Another tester, who wrote neither, read both of that tester's changes, and accepts them.**
+**Another reviewer, who wrote neither, read both of that reviewer's changes, and accepts them.**
 
 - `test_a_machine_whose_disk_is_full_as_it_starts_ends_well` (435d162d) is stricter. `outcome()` still requires status 0, and the machine must now also name another as the one that has the answer.
 - The `[jobs-dir]` case (6aed52aa, 8318a931) is stricter. Its steps and its answer are the same, it also fails if the resume says that it waits, and it has lost its mark. It waits for no clock.
@@ -545,7 +545,7 @@ No promise is broken: promise 37 says that such a machine rejoins, and not how s
 
 ## Three tests of scripts on separate machines (2027-01-06)
 
-A tester who wrote neither form read these, and ran the new forms. **All three are as strict as before.**
+A reviewer who wrote neither form read these, and ran the new forms. **All three are as strict as before.**
 
 - `test_a_job_of_an_earlier_version_is_refused_and_not_waited_for` (b97af0c5) now also removes the marks of launches from the store that it makes look old. That is right: marks (259f4a66) are younger than `position` (3b91f84f), and c3405da leaves none. The assertion is the same, and a store with marks has a test of its own.
 - `test_the_command_that_nodes_print_resumes_all_their_jobs` (0cce6826) has the old steps as its first case, and a second that skips.
@@ -556,22 +556,22 @@ A tester who wrote neither form read these, and ran the new forms. **All three a
 `test_on_separate_machines_an_output_that_is_written_again_is_the_same_input` required that a killed reader go on unasked after its input had been removed. **That was wrong**, since the same state follows [an edit that the reader has committed](../bugs/a-commit-of-an-edited-output-passes-for-one-of-the-new.md).
 It now requires a refusal that asks for `--unchanged`, and then the same answer from the same commit. `test_it_takes_no_word_there_if_its_reader_has_finished` covers the resume that needs none.
 
-A tester who wrote neither form checked the change (d2de76ca). **It is accepted.** An edited output and an untouched one leave the same files once they are removed, so the old demand could be met only with a wrong answer.
+A reviewer who wrote neither form checked the change (d2de76ca). **It is accepted.** An edited output and an untouched one leave the same files once they are removed, so the old demand could be met only with a wrong answer.
 The new form keeps all seven cases, and "was held" still proves that the commit was used. It is weaker in one way: its last resume has `--unchanged`. But the refusal that it demands first comes only after the job's fingerprint has been
 taken for the old one, and `test_which_there_too_does_not_cover_its_cells` shows that the word does not cover other cells.
 
 ## The test of what a failed attempt leaves, and that of a packed output (2027-01-06)
 
-A tester who wrote neither form read `test_what_a_failed_attempt_has_left_is_collected_before_the_next` (09209cdd). **It is stricter.** Its first case has the old steps and assertion, and its second runs them through `_urls.patiently`.
+A reviewer who wrote neither form read `test_what_a_failed_attempt_has_left_is_collected_before_the_next` (09209cdd). **It is stricter.** Its first case has the old steps and assertion, and its second runs them through `_urls.patiently`.
 Both fail if the garbage is not collected. Neither depends on the host's speed.
 
-That tester changed `FieldOutput.RefusesThePackingOfAnInputForItsUnpackedValues`, which required that any scale be refused, [even a program's own](../bugs/a-scale-of-a-programs-own-is-refused.md).
+That reviewer changed `FieldOutput.RefusesThePackingOfAnInputForItsUnpackedValues`, which required that any scale be refused, [even a program's own](../bugs/a-scale-of-a-programs-own-is-refused.md).
 As `FieldTest.AnOutputRefusesThePackingOfAnInputForItsUnpackedValues` it first opens inputs with that scale and offset, keeps all four assertions, and adds one.
-A second tester, who wrote neither form, read it and ran the new one. **It is accepted.** The old one's input existed only in its name. The new one takes the scale from a real input's `info()`, as the bug did, and asks less only for a pair that no input has.
+A second reviewer, who wrote neither form, read it and ran the new one. **It is accepted.** The old one's input existed only in its name. The new one takes the scale from a real input's `info()`, as the bug did, and asks less only for a pair that no input has.
 
 ## Two expected failures about what a resume compares (2027-01-06)
 
-20e6eb89 changed both. A tester who wrote neither form checked them. **Both are accepted.**
+20e6eb89 changed both. A reviewer who wrote neither form checked them. **Both are accepted.**
 
 - `test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` lost its case of `env={}`, which is fixed. That is now in `test_a_file_counts_however_it_is_opened`, which is stricter: the refusal must name the file, and the restored job must give the answer.
   The other case is as it was, and three are new. Without the mark, all four fail because the resume ends with status 0.

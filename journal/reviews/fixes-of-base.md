@@ -1,6 +1,6 @@
 # An attack on the fixes that were kept, and on that of the report
 
-A tester who wrote none of them, at 82cce85d. **No finds.**
+A reviewer who wrote none of them, at 82cce85d. **No finds.**
 
 - The reproducer of [the report](../bugs/report-shows-a-hung-machine-as-busy.md) passes. Its test fails at c3405da. It and that of
   [the worker that outlived its launcher](../bugs/worker-outlives-its-launcher.md) passed 18 of 18 times, three at once on two cores of a busy host.

@@ -2,7 +2,7 @@
 
 At 9ffcd83b and later, by a reviewer who wrote none of them.
 
-**Finds.** The reviewer found no new bug, and mended four that the tester of the core had found. Two lost data: [an undelivered result](../bugs/absent-ledger-deletes-an-undelivered-result.md) and
+**Finds.** The reviewer found no new bug, and mended four that the reviewer of the core had found. Two lost data: [an undelivered result](../bugs/absent-ledger-deletes-an-undelivered-result.md) and
 [a restored ledger](../bugs/old-ledger-is-accepted-after-a-lagging-machine-writes.md). The others are [a staging area that comes back](../bugs/staging-area-comes-back-after-a-loss-of-power.md) and
 [a wrong reason for a full disk](../bugs/full-disk-is-called-a-missing-directory.md). The first had a sibling, mended with it: a finished job accepted an older state of its ledger. Nobody has attacked these mends yet.
 

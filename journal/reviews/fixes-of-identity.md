@@ -1,6 +1,6 @@
 # A review of the fingerprint's fixes
 
-By a tester who wrote none of them, at 08936e63. All 17 reproducers of the group gave 0, none adapted.
+By a reviewer who wrote none of them, at 08936e63. All 17 reproducers of the group gave 0, none adapted.
 
 There were six findings. Four are fixed, and nobody has yet attacked those fixes:
 [files that appear or are mapped](../bugs/resume-misses-a-file-that-appears-or-is-mapped.md), [settings in wrappers](../bugs/resume-misses-a-setting-in-a-wrapper.md),

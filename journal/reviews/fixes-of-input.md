@@ -2,7 +2,7 @@
 
 At 0ea08b09, by a reviewer who wrote none of them.
 
-**Finds.** One wrong answer, by four routes: [a chunk that is out of sight](../bugs/chunk-out-of-sight-is-land-by-another-route.md). It is mended, and so are four finds of the tester of the clients:
+**Finds.** One wrong answer, by four routes: [a chunk that is out of sight](../bugs/chunk-out-of-sight-is-land-by-another-route.md). It is mended, and so are four finds of the reviewer of the clients:
 [Zarr 2 on the web](../bugs/zarr-2-on-the-web-is-refused-as-changed.md), [a short page of links](../bugs/short-listing-drops-snapshots.md),
 [cut headers](../bugs/reply-cut-in-its-headers-is-believed.md) and [one 503](../bugs/one-503-fails-a-call-on-xarray-input.md). Nobody has attacked these mends yet.
 

@@ -1,6 +1,6 @@
 # A test of the library's fixes
 
-By a tester who wrote none of them, at 237ef286. Seven bugs were found; three had come with the fixes.
+By a reviewer who wrote none of them, at 237ef286. Seven bugs were found; three had come with the fixes.
 
 | Bug | Kind | Came with a fix |
 | --- | --- | --- |
@@ -12,7 +12,7 @@ By a tester who wrote none of them, at 237ef286. Seven bugs were found; three ha
 | [Blocks share an array from DLPack](../bugs/blocks-share-an-array-from-dlpack.md) | wrong answer | no |
 | [A masked table crashes `run`](../bugs/masked-table-crashes-run.md) | crash | no |
 
-**Reproducers.** All 29 of the group pass, and so do 15 of the 16 from the tester of the clients. The other wants NaN as the count of an empty group.
+**Reproducers.** All 29 of the group pass, and so do 15 of the 16 from the reviewer of the clients. The other wants NaN as the count of an empty group.
 I agree that 0 is right, as [the library's page](../../docs/library.md) says. Five of the newest test functions were run on c3405da, and all 17 of their cases failed there.
 
 **Changed tests.** None is weaker.

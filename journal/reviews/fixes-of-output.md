@@ -1,10 +1,10 @@
 # An attack on the fixes of output
 
-2027-01-06, at 0ea08b09, by a tester who wrote none of them.
+2027-01-06, at 0ea08b09, by a reviewer who wrote none of them.
 
 **Finds.** Four gaps that the pages had only mentioned are real: [two jobs at once](../bugs/two-jobs-mix-their-outputs.md) and [a file that is saved at the last moment](../bugs/file-saved-just-before-the-rename-is-replaced.md)
 were mended, [also in a bucket](../bugs/file-uploaded-just-before-the-output-is-replaced.md) and later [on NFS](../bugs/file-saved-on-nfs-just-before-the-rename.md); so was [a store that xarray has open](../bugs/open-store-in-a-bucket-turns-to-nan.md). [A slow copy](../bugs/slow-copy-lands-on-a-later-store.md) is open for some servers.
-Two regressions that another tester had found were mended: [a hung disk](../bugs/hung-disk-of-the-writer-stops-delivery.md), and [a `finish` that adds to the output](../bugs/finish-that-adds-to-the-output-fails-the-job.md), later [also in a bucket](../bugs/finish-that-adds-to-a-store-in-a-bucket.md).
+Two regressions that another reviewer had found were mended: [a hung disk](../bugs/hung-disk-of-the-writer-stops-delivery.md), and [a `finish` that adds to the output](../bugs/finish-that-adds-to-the-output-fails-the-job.md), later [also in a bucket](../bugs/finish-that-adds-to-a-store-in-a-bucket.md).
 
 **Reproducers.** 26 of 27 pass. That of the earlier store in a bucket waits for keys that begin with `c`, and does not fire. Its copy differs only in taking any key of the array, and passes.
 

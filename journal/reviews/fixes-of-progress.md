@@ -1,6 +1,6 @@
 # A second look at the fixes for progress
 
-2027-01-06, at 6f64f0cc, by a tester who wrote none of them.
+2027-01-06, at 6f64f0cc, by a reviewer who wrote none of them.
 
 Three finds, all mended:
 

@@ -9,7 +9,7 @@ The one listed bug that was still open, [Ctrl-C while a store is silent](../bugs
 **What held.** Under Slurm, a resume repeated 1 MB with zero bytes that `finish` had printed, and a child's line, in their places.
 A `--from-start` that was stopped before its first job named itself, and both it and a plain resume then did what they say.
 
-**Reproducers.** 36 of the 37 for the 33 listed bugs gave 0, and the last does now. Of the 20 of the tester of the operator's tools, 19 gave 0; the other is
+**Reproducers.** 36 of the 37 for the 33 listed bugs gave 0, and the last does now. Of the 20 of the reviewer of the operator's tools, 19 gave 0; the other is
 [still open](../bugs/restored-backup-cannot-be-resumed.md). Each listed bug has a page, and each test that a page names exists. Two pages described code that had changed since, and were corrected.
 
 **Changed tests.** All are as strict as before.

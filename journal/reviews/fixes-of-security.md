@@ -1,6 +1,6 @@
 # An attack on the fixes for security
 
-A tester who wrote none of them, at 82cce85d. All 13 bugs have a page and a test that exists, and their 15 reproducers pass.
+A reviewer who wrote none of them, at 82cce85d. All 13 bugs have a page and a test that exists, and their 15 reproducers pass.
 
 **Seven finds,** of which two came with fixes. Six are fixed: [a folder named as a seal](../bugs/a-folder-named-as-a-seal-is-deleted.md) or
 [as the staging area](../bugs/a-folder-named-as-the-staging-area-loses-files.md), [a colleague's catalog](../bugs/census-reads-its-catalog-from-a-colleagues-directory.md),

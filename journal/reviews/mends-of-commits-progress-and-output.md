@@ -1,6 +1,6 @@
 # An attack on the later mends for commits, progress and output
 
-2027-01-06, at 0a45daa5, by a tester who wrote none of them. It was short, and the groups' reproducers were left to the earlier reviews.
+2027-01-06, at 0a45daa5, by a reviewer who wrote none of them. It was short, and the groups' reproducers were left to the earlier reviews.
 
 **Finds.** Four, all shown on the real programs. Each had been mentioned as a lead or a cost.
 

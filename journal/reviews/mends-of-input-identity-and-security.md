@@ -1,6 +1,6 @@
 # A review of the later mends for input, identity and security
 
-At fc05918d, by a tester who wrote none of them. Most of the time went into the wrong answers and losses that the three reviews and their pages named, but that had no test.
+At fc05918d, by a reviewer who wrote none of them. Most of the time went into the wrong answers and losses that the three reviews and their pages named, but that had no test.
 
 **Fixed,** each with a test that was seen to fail. Nobody has attacked these fixes.
 - [Chunks that only Zarr reads](../bugs/chunks-that-only-zarr-reads-are-land-while-away.md), [dangling links](../bugs/a-dangling-link-is-land-outside-a-job.md) and

@@ -66,7 +66,7 @@ The first six were repeated by scripts of their own, each with a control that pa
 | --- | --- |
 | **broken**, as above (13) | 7, 10, 11, 27, 51, 53, 55, 61, 62, 66, 71, 78, 81 |
 | **broken** by the bugs that were open in `journal/bugs` at that commit, which were not run again (8) | 6, 19, 60, 75, 77, 89, 95, 96 |
-| **broken** according to two other testers, who worked at the same time on nearby commits. Their scripts were not run here, and some may be fixed by now (20) | 3, 21, 23, 25, 54, 57, 70, 73, 74, 76, 79, 83, 85, 86, 91, 92, 94, 97, 98, 117 |
+| **broken** according to two other reviewers, who worked at the same time on nearby commits. Their scripts were not run here, and some may be fixed by now (20) | 3, 21, 23, 25, 54, 57, 70, 73, 74, 76, 79, 83, 85, 86, 91, 92, 94, 97, 98, 117 |
 | kept (63) | 1, 2, 4, 5, 8, 9, 12, 13, 14, 15, 16, 17, 18, 20, 22, 24, 26, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 40, 43, 44, 46, 47, 50, 56, 58, 59, 64, 65, 67, 68, 69, 72, 82, 84, 87, 88, 93, 100, 101, 102, 104, 105, 106, 107, 110, 118, 122, 123, 125, 126, 127 |
 | not checked (30) | 41, 42, 45, 48, 49, 52, 63, 80, 90, 99, 103, 108, 109, 111, 112, 113, 114, 115, 116, 119, 120, 121, 124, 128, 129, 130, 131, 132, 133, 134 |
 

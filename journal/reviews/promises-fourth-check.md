@@ -50,7 +50,7 @@ Each was repeated by a script, and passes without its trigger. The causes are by
 ## Verdicts
 
 "Kept" means that a run put the promise to the test, and saw no breach. Not every clause has been tried even now: no run had a directory without hard links (68), for one.
-Bugs that other testers found on the same day count only once they have an open page. `BROKEN_BY` in `named_tests.py` matches the pages to promises.
+Bugs that other reviewers found on the same day count only once they have an open page. `BROKEN_BY` in `named_tests.py` matches the pages to promises.
 
 | verdict | promises |
 | --- | --- |

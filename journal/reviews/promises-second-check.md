@@ -2,7 +2,7 @@
 
 2027-01-06
 
-A tester who wrote none of the code checked [the numbered promises](../../docs/promise-list.md) from outside, with [tests/soak/promises](../../tests/soak/promises/README.md), at
+A reviewer who wrote none of the code checked [the numbered promises](../../docs/promise-list.md) from outside, with [tests/soak/promises](../../tests/soak/promises/README.md), at
 
     2641e33c95cbe3b043e6881031c98527df4f282d
 
@@ -74,7 +74,7 @@ Two scenes allow more than a strict reading would. A launcher that waits for the
 | `tests/audit/local_series.py` | 2641e33c | 131 faults in 377 jobs | **Fails**, with the same signs and the same status 2. Two jobs paused in round 0 and named no blocks, and one stood still for 61 s. That fits the new wait for a second store, but was not examined |
 | random plans of every step and loop, with callbacks and conditions that are not deterministic, on local machines | f235e2e4 | 912 faults in 282 jobs | 281 were right. One was still committing when its 150 s ran out |
 | `make demo` in a fresh clone | 2641e33c | | passes |
-| `make test-wheel` in a fresh clone | f235e2e4 | | The wheel builds, and 11 tests pass. The 11 for Debian 11 did not run: the tester had set a `TMPDIR` that the root lacked |
+| `make test-wheel` in a fresh clone | f235e2e4 | | The wheel builds, and 11 tests pass. The 11 for Debian 11 did not run: the reviewer had set a `TMPDIR` that the root lacked |
 
 ## After the next fixes
 
@@ -84,7 +84,7 @@ The verdicts below are those of 2641e33c.
 
 ## Verdicts
 
-"Kept" means only that the run put the promise to the test, often in one form and not in every clause, and saw no breach. Bugs that other testers found on the same day are not counted here.
+"Kept" means only that the run put the promise to the test, often in one form and not in every clause, and saw no breach. Bugs that other reviewers found on the same day are not counted here.
 
 | verdict | promises |
 | --- | --- |
@@ -93,7 +93,7 @@ The verdicts below are those of 2641e33c.
 | kept (106) | 1, 2, 3, 4, 5, 9, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 28, 29, 30, 32, 33, 34, 36, 37, 38, 39, 40, 41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 52, 54, 56, 57, 58, 59, 60, 63, 64, 65, 67, 68, 69, 74, 75, 76, 77, 79, 80, 81, 82, 84, 85, 86, 87, 90, 93, 94, 97, 98, 99, 100, 101, 102, 103, 104, 105, 106, 107, 108, 109, 110, 111, 112, 113, 114, 115, 116, 118, 119, 120, 122, 123, 124, 125, 126, 127, 128, 129, 130, 131, 132, 133 |
 | not checked (1) | 134: `make test`, `make test-source` and half of `make test-wheel` were not run |
 
-The tests of all 18 open pages were run at that commit, and failed as expected. The tester matched the pages to promises by reading:
+The tests of all 18 open pages were run at that commit, and failed as expected. The reviewer matched the pages to promises by reading:
 
 | page | promises |
 | --- | --- |

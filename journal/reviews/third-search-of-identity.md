@@ -15,7 +15,7 @@ By a reviewer who wrote none of it. Each guess in `_dependencies.py`, `_settings
 **Still open,** but narrower: [what a callback looks up](../bugs/resume-mixes-what-a-callback-looks-up.md), where a program's own `env` is now covered and two more routes have an expected failure; and
 [settings inside a package](../bugs/resume-misses-a-setting-inside-a-package.md), which are now followed through calls, but not into a compiled library. Nothing was built for the notes of an absent machine.
 
-Another tester found that a finished job is refused on one machine only. That is [fixed where a later job was stopped](../bugs/one-machine-refuses-a-finished-job-and-the-rest-go-on.md), and [otherwise open](../bugs/a-finished-job-is-refused-only-where-its-file-was-read.md).
+Another reviewer found that a finished job is refused on one machine only. That is [fixed where a later job was stopped](../bugs/one-machine-refuses-a-finished-job-and-the-rest-go-on.md), and [otherwise open](../bugs/a-finished-job-is-refused-only-where-its-file-was-read.md).
 
 **In vain.** The same command from another directory; four ways to read a file in a finished job without a commit; `vectorize` and `curry`. With the fixes, 24 unchanged jobs were resumed twice under another login and scratch folder:
 matplotlib, xarray, Dask, Numba, h5py, a compiler, pools and asyncio among them. No program was seen to be harmed by the preload.
@@ -26,7 +26,7 @@ matplotlib, xarray, Dask, Numba, h5py, a compiler, pools and asyncio among them.
 
 ## The fixes, attacked
 
-By a tester who wrote none of them. 34 jobs were stopped, and resumed with another scratch folder and the variables of another login and allocation, both on this code and on 5b6c6f27. Two more ran on nodes and in C++.
+By a reviewer who wrote none of them. 34 jobs were stopped, and resumed with another scratch folder and the variables of another login and allocation, both on this code and on 5b6c6f27. Two more ran on nodes and in C++.
 
 | kind | cases | bugs |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ By a tester who wrote none of them. 34 jobs were stopped, and resumed with anoth
 
 ## Those further fixes, attacked
 
-By another tester, who wrote none of them. 45 Python jobs were stopped, and resumed from another directory with the variables of another allocation; those that did not go on also ran on 5b6c6f27.
+By another reviewer, who wrote none of them. 45 Python jobs were stopped, and resumed from another directory with the variables of another allocation; those that did not go on also ran on 5b6c6f27.
 Four more were resumed by way of `python -c`, IPython or an empty environment, and one began on two nodes. A C++ job with loops ran in twelve ways.
 
 | kind | finds | bugs |

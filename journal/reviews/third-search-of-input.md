@@ -10,7 +10,7 @@ At 5b6c6f27, by a reviewer who wrote none of it. **It found 5 wrong answers, 1 h
 | hang | [The check for a replaced file, after a 503](../bugs/the-check-for-a-replaced-file-hangs-after-a-503.md) |
 | false refusal | [A store that grows or gains a link during the copy](../bugs/census-refuses-a-store-that-grows-or-gains-a-link.md), and [padded units](../bugs/padded-units-are-refused-as-replaced.md) |
 
-Seven finds of a tester of the clients were taken up too. Eight pages tell of them; [delayed tasks](../bugs/files-that-delayed-tasks-read-are-not-watched.md) were fixed later.
+Seven finds of a reviewer of the clients were taken up too. Eight pages tell of them; [delayed tasks](../bugs/files-that-delayed-tasks-read-are-not-watched.md) were fixed later.
 
 Of the reviewer's own, all that were run lay in Python, where a check that did not recognise its input passed it.
 

@@ -1,6 +1,6 @@
 # A third search of the library
 
-By a tester who wrote none of its fixes, at ac792e1d. Seven bugs were found and fixed: four wrong answers, and three refusals of sound input.
+By a reviewer who wrote none of its fixes, at ac792e1d. Seven bugs were found and fixed: four wrong answers, and three refusals of sound input.
 None lost data. Four had come with the six newest fixes.
 
 | Bug | Kind | Came with a fix |
