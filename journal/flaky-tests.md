@@ -38,3 +38,7 @@ round size. Six runs then gave 272 to 276 MB.
 the machine was never quarantined: its spills had failed, and it had then loaded all its blocks, beyond `--memory`. After a failed spill a worker is blocked, and
 rests from spilling for 250 ms. If memory sufficed for a moment, the block was lifted and the rest was not, so the worker neither spilled nor waited. Both now end
 together. The flaw is an old one, although 160 repetitions at 8436f47 did not show it. The test is unchanged, and a unit test has that sequence.
+
+## A job that ends before its input is replaced
+`test_an_object_that_changes_is_named[http-replace-deflated-...]` failed once, under the address sanitizer and a load of over 100 on 32 cores: the job ended with status 0.
+Nothing holds that job while the test asks for its status and replaces the object, so it had most likely ended first. Its files were not kept, so we could not confirm that. The test is unchanged.

@@ -1,6 +1,6 @@
-# A machine left a `--from-start` that it had been given too
+# A machine leaves a `--from-start` that it was given too
 
-Group: identity. Kind: broken promise. Rank: 3. State: fixed.
+Group: identity. Kind: broken promise. Rank: 3. State: open.
 
 **Found by.** A reviewer of [the fix that brought it](a-stalled-machine-joins-a-from-start-with-its-caches.md).
 
@@ -8,12 +8,11 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Cause.** A launcher notes a `--from-start` beside the ledger before it changes the record. The machine that had been away took the note for a start that was over, and began its node on the old record.
 
-**Fix.** A launcher that finds a note of the record's present version changes the record itself, as it already did if both had proposed that note at once.
+**Attempts.** We had a launcher that finds a note of the record's present version change the record itself. That mended this case, and in five orderings a reviewer saw both machines stay.
+But `test_nor_if_another_has_died_before_it_could_obey_the_option` then failed: the late machine started over, with the right answer, where that test demands a refusal. One of five such runs took over 100 s, and we did not find out why. So the fix was undone.
 
-**Limits.** By the code, a machine that has missed an earlier `--from-start` too still ignores the option, and can then leave in the same way. Its message names the command with which to join.
+**To avoid it.** Run the command that its message names.
 
-**Test.** `test_s3_ledger.py::test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted`
+**Test.** `test_s3_ledger.py::test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted`, which is expected to fail.
 
 **Cost.** None.
-
-**Review.** A reviewer tried five orderings. In each, both machines stayed and committed.

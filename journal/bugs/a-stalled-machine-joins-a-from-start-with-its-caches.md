@@ -15,4 +15,4 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Cost.** The record has a new field. A machine that was left running must be resumed.
 
 **Review.** A stopped script of the earlier build, on one host, on a node and under `--jobs-dir`, was refused by `resume`, `resume --from-start` and its own command. No file was changed, and the earlier build then finished it.
-`status`, and `--from-start` under `--jobs-dir`, say only that the ledger's record cannot be read. The tests of `--from-start` and of requeues under Slurm pass. But [a sound machine could leave](a-machine-leaves-a-from-start-that-it-was-given-too.md), which is fixed.
+`status`, and `--from-start` under `--jobs-dir`, say only that the ledger's record cannot be read. The tests of `--from-start` and of requeues under Slurm pass. But [a sound machine could leave](a-machine-leaves-a-from-start-that-it-was-given-too.md), which is open.

@@ -138,8 +138,7 @@ std::string name_of_from_start(const Record& record, int number) {
 }
 
 // Notes beside the ledger that --from-start acts on this version of the record. If it has already
-// acted on `since` or a later version, this notes nothing and returns false. A note of this very
-// version has not been carried out yet, and a node that began on it would have to leave when it is.
+// acted on `since` or a later version, this notes nothing and returns false.
 bool note_from_start(const PreparedJob& job, const Record& record, std::uint64_t since) {
   const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
   const Bytes own = to_bytes(record.version);
@@ -147,8 +146,10 @@ bool note_from_start(const PreparedJob& job, const Record& record, std::uint64_t
   for (int number = 1;;) {
     const std::string name = name_of_from_start(record, number);
     std::optional<Bytes> noted = registers->read(name);
-    if (noted && noted->empty()) noted = registers->propose(name, own, Durable::yes);
-    if (noted == own) return true;
+    if (noted && noted->empty()) {
+      noted = registers->propose(name, own, Durable::yes);
+      if (noted == own) return true;
+    }
     if (noted) {
       if (from_bytes<std::uint64_t>(*noted) >= since) return false;
       ++number;

@@ -240,6 +240,7 @@ def test_a_store_that_is_reached_over_a_network_without_tls_is_warned_of(jobs, s
 
 
 @pytest.mark.long
+@pytest.mark.known_issue("a-machine-leaves-a-from-start-that-it-was-given-too")
 def test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted(jobs, s3, start_node):
     """If it began on the old record instead, it would have to leave once the other had changed that."""
     def resume(node, *options):
