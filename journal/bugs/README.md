@@ -5,13 +5,14 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 724 bugs, 681 are fixed and 43 are open.
+Of 725 bugs, 681 are fixed and 44 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
+| [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | open |
 | [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "campaign.hpp"
+#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -411,6 +413,11 @@ TEST(Story, LargeStatesWaitForTheDisk) {
   scenario.faults = {
       {.kind = "fail-silent", .wait = 1h, .trigger = "commit", .delay = 20ms, .lasts = 3s}};
   EXPECT_EQ(run_seeds(scenario, 3)["call:restore"], 3);
+}
+
+TEST(Story, AReplicaIsMadeAgainAfterTwoDiskFaults) {
+  known_issue("a-replica-is-not-made-again-after-two-disk-faults",
+              [] { EXPECT_FALSE(run_seed(70777941, /*tracing=*/false).violation.has_value()); });
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ BROKEN_BY = {
     "clipped-jets-are-refused-as-land": [93],
     "a-daily-mask-without-a-time-axis-is-that-of-the-first-day": [6, 93],
     "a-machine-leaves-a-from-start-that-it-was-given-too": [62],
+    "a-replica-is-not-made-again-after-two-disk-faults": [28],
     "a-filled-array-is-changed-input-after-a-recovery": [51],
     "a-finished-job-is-refused-only-where-its-file-was-read": [6, 92],
     "a-lone-survivor-runs-on-input-with-no-second-copy": [29],
