@@ -86,12 +86,16 @@ run-cluster:
 	$(PYTHON) $(PYTEST) tests
 
 # The Python package as an analyst installs it, with what its tests and examples need from PyPI.
-# pip would call the compiler by another name than CMake does, and ccache would then find nothing.
+# ccache finds what `make` has compiled only if the compiler has the same name, and all paths are the
+# same from the build's folder. So that folder is beside build/, and nanobind is not in a temporary one.
 venv:
 	$(call need,build)
 	test -x $(VENV)/bin/pip || $(PYTHON) -m venv $(VENV)
 	@echo "Installing Blockwork into $(VENV), with what pyproject.toml lists from PyPI"
-	CXX=$${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet ".[test]"
+	$(PYTHON) -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["build-system"]["requires"], sep="\n")' | \
+		$(VENV)/bin/pip install --quiet -r /dev/stdin
+	CXX=$${CXX:-c++} CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/pip install --quiet \
+		--no-build-isolation --config-settings build-dir=build-python ".[test]"
 
 # The reference is read from the sources, so nothing is compiled.
 docs-tools:
@@ -157,6 +161,7 @@ lint:
 run-lint:
 	@clang-format-14 --dry-run --Werror $(sources)
 	$(PYTHON) -m flake8
+	$(PYTHON) tools/check_types.py
 	$(PYTHON) tools/check_layers.py
 	find src libs apps examples -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet
 
@@ -179,4 +184,4 @@ bundle: blockwork
 	tools/bundle.sh build $(BUNDLE)
 
 clean:
-	rm -rf build $(addprefix build-,address thread fuzz debug release minimal parts) dist
+	rm -rf build $(addprefix build-,address thread fuzz debug release minimal parts python) dist

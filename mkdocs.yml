@@ -111,6 +111,7 @@ nav:
   - Design:
       - docs/promises.md
       - docs/promise-list.md
+      - docs/known-issues.md
       - docs/architecture.md
       - docs/memory.md
       - docs/audit.md

@@ -8,7 +8,7 @@ cd "$(dirname "$0")/../.."
 
 tools/install_packages.sh build test clang
 cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
-  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DBLOCKWORK_SANITIZE=address \
+  -DBLOCKWORK_SANITIZE=address \
   -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
 ninja -C build-fuzz -j "${JOBS:-$(nproc)}" fuzzers
 [ "$seconds" != --build ] || exit 0
