@@ -177,16 +177,6 @@ void State::set(nb::object object) {
   unshare();
 }
 
-void State::take_task_files() {
-  static const nb::handle with_unsaved = function_in("blockwork._task_files", "with_unsaved");
-  task_files_ = nb::cast<std::string>(call_back(with_unsaved, task_files_));
-}
-
-void State::inherit_task_files() const {
-  static const nb::handle inherit = function_in("blockwork._task_files", "inherit");
-  if (!task_files_.empty()) call_back(inherit, task_files_);
-}
-
 void State::unshare() {
   static const nb::handle as_if_restored = function_in("blockwork._pickling", "as_if_restored");
   forget_measured_pickle();

@@ -29,26 +29,11 @@ class State {
 
   NativeValues& native() { return native_; }
 
-  void serialize(auto& archive) {
-    archive(pickled_, native_);
-    if constexpr (std::is_same_v<decltype(archive), bw::Reader&>) {
-      archive(task_files_);
-      inherit_task_files();
-    } else if (!archive.splits_floats()) {  // which is only to compare two states
-      if (archive.only_measures()) take_task_files();
-      archive(task_files_);
-    }
-  }
+  void serialize(auto& archive) { archive(pickled_, native_); }
 
  private:
-  void take_task_files();
-  void inherit_task_files() const;
-
   Pickled<Views::kept> pickled_;
   NativeValues native_;
-  // The stamps of files that tasks of Dask have read. The next state that a worker saves takes its
-  // new ones and keeps them, so every checkpoint has them all. See blockwork/_task_files.py.
-  std::string task_files_;
   bool may_share_ = false;
   // Sorted. Those that seemed shared even in a fresh copy, since an object of an extension holds
   // references that it does not show. They are held, or a new object could take the place of one.
