@@ -1,6 +1,6 @@
 # A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The developer of [an earlier fix](short-listing-drops-snapshots.md), by reading.
 
@@ -8,9 +8,10 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** Such a reply has the same bytes as a whole page with fewer links.
 
-**Attempts.** It is asked for until two replies agree, and is not believed if it ends within a link (`test_nor_is_one_believed_that_ends_within_a_link`). That leaves a cut between two links.
-No fix is possible for that: a server whose folder lacks the later files sends the very same bytes, for every request. Only refusing all such pages would do more, and they give right answers today.
+**Attempts.** It was asked for until two replies agreed, and was not believed if it ended within a link. That left a cut between two links, since a server whose folder lacks the later files sends the very same bytes.
 
-**To avoid it.** Name the files, or use a server that gives lengths.
+**Fix.** A page of links must have a length, chunked framing or `</html>`. Any other is tried five times within a third of a second, in case its connection was cut by chance, and is then refused with the remedy: name the files. Both guesses are deleted for pages.
 
-**Test.** `test_remote_input.py::test_a_page_without_a_length_or_an_end_that_is_always_cut_drops_nothing`
+**Test.** `test_remote_input.py::test_a_page_without_a_length_or_an_end_is_refused`, `test_a_page_with_a_length_or_in_chunks_needs_no_end`
+
+**Cost.** A pattern no longer works on a server that sends whole pages with none of the three.

@@ -16,6 +16,7 @@ class Attempts {
 
   Attempts(const Request& request, const Patience& patience);
   Attempts(const Attempts&) = delete;
+  ~Attempts();
 
   // Returns true once reply() is the last. Throws what ends the request without one.
   bool step(Transfers& transfers, Time now);
@@ -31,6 +32,8 @@ class Attempts {
   bool may_repeat(Time now);
   bool has_last_reply(Time now);
   bool may_be_cut_short();
+  bool is_listing() const;
+  void miss_answer() const;
   bool has_learned_from_refusal();
   void fail(const std::string& why, Time now);
   Time time_limit() const;
@@ -48,6 +51,7 @@ class Attempts {
   bool has_checked_range_ = false;
   bool has_stopped_body_ = false;
   bool is_too_long_ = false;
+  bool is_answered_ = false;
   std::int64_t unframed_bytes_ = -1;  // of the last body that ended with its connection
 
   Time began_at_{};

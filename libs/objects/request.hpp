@@ -34,6 +34,8 @@ struct Patience {
   std::chrono::milliseconds timeout = input_timeout();
   const std::atomic<bool>* is_abandoned = nullptr;  // Another thread may end the wait with this.
   std::function<void()> while_waiting{};            // called many times a second
+  // Called if a try ends without a definite answer, so that the server may yet carry it out.
+  std::function<void()> on_missed_answer{};
 };
 
 struct Request {

@@ -404,24 +404,30 @@ def test_a_reply_that_its_connection_cuts_short_is_repeated(jobs, path, cuts):
         assert census(jobs, f"{url}/year*/day*.nc").read_bytes() == expected and not left
 
 
-@pytest.mark.known_issue("a-bare-page-that-is-always-cut-drops-snapshots")
-def test_a_page_without_a_length_or_an_end_that_is_always_cut_drops_nothing(jobs):
-    expected = write_days(jobs)
-    with serving(jobs.folder, fault={"/year1/": lambda reply: reply.replace(b"<html>", b"")[:-35]}.get) as url:
-        done = blockwork("census --processes 1 -o", jobs.folder / "out.csv", f"{url}/year*/day*.nc")
-    assert done.returncode != 0 or (jobs.folder / "out.csv").read_bytes() == expected
-
-
-@pytest.mark.parametrize("end", [b'<a href="day3', b'<a href="day3.nc">a fi'], ids=["in a tag", "in a text"])
-def test_nor_is_one_believed_that_ends_within_a_link(jobs, monkeypatch, end):
+@pytest.mark.parametrize("start", [b"", b"<html>"])
+@pytest.mark.parametrize("end", [b"</a>", b'<a href="day3', b'<a href="day3.nc">a fi'],
+                         ids=["between links", "in a tag", "in a text"])
+def test_a_page_without_a_length_or_an_end_is_refused(jobs, start, end):
     def cut(reply):
-        return reply.replace(b"<html>", b"")[:reply.index(end) + len(end) - len(b"<html>")]
+        return reply.replace(b"<html>", start).partition(end)[0] + end
 
     write_days(jobs)
-    monkeypatch.setenv("BLOCKWORK_INPUT_TIMEOUT", "3")
     with serving(jobs.folder, fault={"/year1/": cut}.get) as url:
-        done = blockwork("census --processes 1 -o", jobs.folder / "out.csv", f"{url}/year*/day*.nc")
-    assert done.returncode == 1 and not (jobs.folder / "out.csv").exists()
+        assert "neither a length nor </html>, so some may be missing; name the files" in refusal(
+            jobs, f"{url}/year*/day*.nc")
+
+
+@pytest.mark.parametrize("header, form", [(b"Content-Length: %d", b"%.0a%s"),
+                                          (b"Transfer-Encoding: chunked%.0a", b"%x\r\n%s\r\n0\r\n\r\n")],
+                         ids=["length", "chunks"])
+def test_a_page_with_a_length_or_in_chunks_needs_no_end(jobs, header, form):
+    def framed(reply):
+        head, _, page = reply.replace(b"</html>", b"").partition(b"\r\n\r\n")
+        return b"\r\n".join([head, b"Connection: close", header % len(page), b"", form % (len(page), page)])
+
+    expected = write_days(jobs)
+    with serving(jobs.folder, fault={"/year1/": framed}.get) as url:
+        assert census(jobs, f"{url}/year*/day*.nc").read_bytes() == expected
 
 
 @pytest.mark.parametrize("colon", [":", "%3A"])
