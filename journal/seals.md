@@ -30,6 +30,21 @@ A draft without a name (`O_TMPFILE`) cannot be damaged by name, but NFS has none
 
 A server that has read a copy's source, and stores it only after a later job has published, is beyond this. So each copy also has a condition on its target, which [not all servers heed](bugs/slow-copy-lands-on-a-later-store.md).
 
+## Settled stores
+2027-01-08. On a server without those conditions nothing can recall a copy, so the only safe course is not to write there again while one may be on its way. We chose by reasoning, and measured nothing.
+
+| where to record that a copy may be on its way | verdict |
+| --- | --- |
+| A bit in the seal | The root is sealed before its own copy and the tombstones after it have been answered. A writer that dies before the root leaves no seal at all. |
+| The claim stays | A claim also says that a store is half switched, and readers would find it in the store. A writer whose bucket is full could not rewrite it to say that all was answered. |
+| **An empty object beside the store, for each attempt** | Chosen. It is put before the first copy, and deleted after the last answer, so a death leaves it by itself. Its key is never used again, so a late delete is harmless. Seals do not change. |
+
+An answer is definite if it is a success, a status from 400 to 499, 501, or `SlowDown`. A reset, a stall and any other status are not. A job that failed with definite answers only, as on a quota, leaves the store settled.
+A job may resume over its own markers, since its attempts copy the same chunks. The server is tested only if a marker is found, with three copies in the staging area: two whose conditions are false, and one whose condition holds. If it passes, the markers go.
+Removing the store does not remove the markers, since the copy could land on a new store just as well.
+
+The first release kept no such record. Its stores count as settled: refusing them would break every program that replaces its output, to guard against a copy that stays on its way through an upgrade.
+
 ## `finish`
 The lease is renewed for as long as the process runs `finish`. We did not record the files as published before it, because a successor would then run `finish` on files that another had half changed.
 Meanwhile the outputs are **lent** to it, which a hidden file beside each says. Sealing them again afterwards [lost data](bugs/edit-during-finish-is-replaced-later.md): nothing tells the work of `finish` from a user's, so the next writer keeps that version under another name.

@@ -1,6 +1,6 @@
 # A staged piece that the store takes after the last clean-up stays in the bucket
 
-Group: output. Kind: broken promise. Rank: 3. State: open.
+Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** What was left by [the fix for a machine that wakes](a-machine-that-wakes-leaves-staged-pieces.md). It breaks promise 81.
 
@@ -12,6 +12,11 @@ Group: output. Kind: broken promise. Rank: 3. State: open.
 For the machine that wakes, a wait of 2 s before its node is ended was built, and taken out. With a proxy that held one write back, the piece stayed in three of three runs: all machines had exited with 0 before the store took it.
 Those runs did not show whether the wait helps a machine that wakes. Any wait would only narrow the race, since a store may take longer.
 
-**To avoid it.** Remove the `.blockwork-...-staged/` prefix beside the output once the job has ended well.
+**Fix.** An output's metadata names the staging area of the job that published it. The next job that writes the output empties that area, if it holds only pieces that are newer than the output. Anything older shows that the job has not cleaned up, and may be resumed.
+Other areas are never touched, since nothing tells the pieces of a paused job from those of one that has ended.
 
-**Test.** `test_outputs_in_buckets.py::test_nor_is_a_piece_left_that_the_store_takes_after_its_sender_has_gone`, which is expected to fail.
+**What remains is no bug.** The piece takes up space until that next job. It stays for good if it is stored in the same second as the output, or after the output has been replaced.
+
+**Test.** `test_outputs_in_buckets.py::test_the_next_job_removes_a_piece_that_the_store_took_after_the_end`
+
+**Cost.** Two requests by each machine as a job starts.

@@ -1,6 +1,6 @@
 # Where deletes have no conditions, `finish` cannot add its array a second time
 
-Group: output. Kind: broken promise. Rank: 3. State: open.
+Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer, in [the third search of output](../reviews/third-search-of-output.md).
 
@@ -12,8 +12,10 @@ Group: output. Kind: broken promise. Rank: 3. State: open.
 Plain deletes of that array's tombstones were then built. Three runs in a row ended well. But when one of those deletes was carried out late, the last run's array read as 0 in place of 3, without an error. That is worse, so they were taken out.
 No safe fix is possible: Zarr needs the key to be absent, only a delete makes it so, and on such a server nothing can recall the delete of a writer that has stalled.
 
-**To avoid it.** Give each run a key of its own.
+**Fix.** Before `finish` runs, the job names the arrays whose tombstones have stayed, and the remedy: give Zarr `overwrite=True`, or choose another path.
 
-**Test.** `test_publishing.py::test_nor_on_a_server_that_cannot_remove_them`
+**What remains is no bug.** Without that option Zarr still refuses, and nothing is lost. With it the delete is the analyst's own.
 
-**Cost.** None.
+**Test.** `test_publishing.py::test_on_a_server_that_cannot_remove_them_the_job_names_the_remedy`
+
+**Cost.** One more listing of a store that is lent to `finish`.

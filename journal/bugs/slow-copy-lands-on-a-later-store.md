@@ -1,6 +1,6 @@
 # A copy that a server finishes two jobs late changes a store in a bucket
 
-Group: output. Kind: wrong answer. Rank: 3. State: open.
+Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of the fixes of output, with a proxy that plays such a server. No real server was seen to do it.
 
@@ -11,12 +11,12 @@ Group: output. Kind: wrong answer. Rank: 3. State: open.
 **Attempts.** Each copy now has a condition on its target: the ETag that it is to replace, or that there is none. That ends the bug on a server which tests the condition as it stores the copy, as the proxy can; no such real server was tried.
 The exception is a root or a tombstone whose target has come back to the very same bytes.
 
-It stays open for a server that ignores or refuses the condition, as the tests' own does. There no client can tell a request that was dropped from one that is still to land, nor recall it, and Zarr's readers know only four encodings of keys, so the stores cannot each have their own.
+That did not help on a server that ignores or refuses the condition, as the tests' own does. There no client can tell a request that was dropped from one that is still to land, nor recall it, and Zarr's readers know only four encodings of keys, so the stores cannot each have their own.
 
-**To avoid it.** Give each run a key of its own. The next job refuses such a store, since its seal is broken.
+**Fix.** A store is [settled](../seals.md#settled-stores) only if every copy to it had a definite answer. On such a server, a job refuses to write any other, as it starts, and says to choose another path.
 
-**Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`, which is expected to fail only for such a server.
+**Test.** `test_publishing.py::test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store`, `test_a_copy_that_the_server_turns_away_leaves_the_store_settled`; `test_outputs_in_buckets.py::test_an_output_of_the_first_release_opens_and_counts_as_settled`
 
-**Review.** A reviewer had the proxy answer conditions with 304, 403, 404 and 405, and with 412 for `If-Match` alone. Three stores in a row were published each time.
+**Review.** Of the conditions: a reviewer had the proxy answer them with 304, 403, 404 and 405, and with 412 for `If-Match` alone. Three stores in a row were published each time.
 
-**Cost.** None.
+**Cost.** Four requests for each store, and a listing by each machine. On such a server, a writer that dies or misses an answer leaves an empty object beside the store, and later jobs need another path.

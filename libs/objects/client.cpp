@@ -184,8 +184,9 @@ Listing Client::list(const std::string& prefix, const ListOptions& options) cons
   return listing;
 }
 
-std::string Client::put(const std::string& url, std::string_view bytes) const {
-  return send({"PUT", url, {}, {}, bytes}).header("etag");
+std::string Client::put(const std::string& url, std::string_view bytes,
+                        const Headers& of_the_object) const {
+  return send({"PUT", url, {}, of_the_object, bytes}).header("etag");
 }
 
 std::optional<std::string> Client::put_if_absent(const std::string& url,

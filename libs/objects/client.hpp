@@ -96,7 +96,8 @@ class Client {
   Listing list(const std::string& prefix, const ListOptions& options = {}) const;
 
   // These return the ETag.
-  std::string put(const std::string& url, std::string_view bytes) const;
+  std::string put(const std::string& url, std::string_view bytes,
+                  const Headers& of_the_object = {}) const;
   // Nothing if the object exists. It may then be the caller's own, made by a try whose reply was
   // lost, so read it to find out.
   std::optional<std::string> put_if_absent(const std::string& url, std::string_view bytes) const;

@@ -94,11 +94,12 @@ class StoreClient:
         signature = self._signature(now, "GET", path, query, {"host": self.endpoint.partition("//")[2]})
         return f"{self.endpoint}{path}?{query}&X-Amz-Signature={signature}"
 
-    def request(self, method, url, body=b"", **query):
+    def request(self, method, url, body=b"", metadata=(), **query):
         """Returns the reply's body, or None for status 404."""
         host, path = f"{self.host}:{self._port}", urllib.parse.quote(url.removeprefix("s3:/"))
         query, now = query_of(**query), timestamp()
         headers = {"host": host, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": now}
+        headers |= {f"x-amz-meta-{name}": value for name, value in sorted(dict(metadata).items())}
         headers["authorization"] = (f"AWS4-HMAC-SHA256 Credential={KEY_ID}/{self._scope(now)}, "
                                     f"SignedHeaders={';'.join(headers)}, "
                                     f"Signature={self._signature(now, method, path, query, headers)}")

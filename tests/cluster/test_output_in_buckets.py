@@ -32,14 +32,16 @@ class Uploading(Writing):
     def in_output(self):
         return [url for url in self.s3.list() if "-staged/" not in url]
 
-    def leftovers(self):
-        return [url for url in self.s3.list() if ".blockwork-" in url] + self.s3.open_uploads()
+    def leftovers(self, after_faults=False):
+        """After a fault, the record of an unsettled store must stay, since this server ignores conditions."""
+        hidden = [url for url in self.s3.list() if ".blockwork-" in url and not (after_faults and "-unsettled/" in url)]
+        return hidden + self.s3.open_uploads()
 
 
-def run(jobs, load, *options):
+def run(jobs, load, *options, after_faults=False):
     job = jobs.start(*load.arguments, *options, program=OUTPUT_JOB)
     assert load.check(job.outcome(), jobs.folder)
-    assert load.leftovers() == []
+    assert load.leftovers(after_faults) == []
     return job
 
 
@@ -55,7 +57,8 @@ def test_an_earlier_output_is_replaced_by_a_smaller_one(jobs, s3, table, field):
 @pytest.mark.parametrize("table, field", FORMATS)
 def test_failing_requests_and_a_death_cost_only_time(jobs, s3, table, field):
     s3.faults(slow_down=0.05, reset=0.05, lose_reply=0.05, truncate=0.05)
-    job = run(jobs, Uploading(s3, table, field, **LARGE, flaw="dice"), LAYOUT, "--commit 3 --kill m1@9")
+    job = run(jobs, Uploading(s3, table, field, **LARGE, flaw="dice"), LAYOUT, "--commit 3 --kill m1@9",
+              after_faults=True)
     assert job.outcome()["recoveries"] >= 1 and s3.counts()["lose_reply"] > 0
 
 
@@ -143,7 +146,7 @@ def test_a_store_cannot_be_opened_until_it_is_whole_and_a_resume_completes_it(jo
     listed = s3.list("s3://bucket/out/field.zarr/")
     assert not any(url.endswith("zarr.json") for url in listed) or len(listed) > 2 * 20 * 12
     s3.faults(latency_ms=0)
-    assert load.check(jobs.resume(job).outcome(), jobs.folder) and load.leftovers() == []
+    assert load.check(jobs.resume(job).outcome(), jobs.folder) and load.leftovers(after_faults=True) == []
 
 
 @pytest.mark.parametrize("has_begun", ["table.csv", "field.zarr/cell/c"])
@@ -159,7 +162,7 @@ def test_a_writer_that_stalls_as_it_publishes_changes_nothing(jobs, start_node, 
     outcomes = [node.outcome() for node in nodes if node is not writer]
     send_signal([writer.process.pid], signal.SIGCONT)
     outcomes.append(writer.outcome())
-    assert any([load.check(outcome, jobs.folder) for outcome in outcomes]) and load.leftovers() == []
+    assert any([load.check(outcome, jobs.folder) for outcome in outcomes]) and load.leftovers(after_faults=True) == []
 
 
 def test_a_store_that_is_slow_to_join_the_parts_does_not_cost_the_writer_its_role(jobs, s3, start_node):

@@ -1,7 +1,10 @@
 """Outputs in an object store, and the results that read them back."""
 
+import json
 import os
 import signal
+import time
+from pathlib import Path
 
 import botocore.session
 import numpy as np
@@ -171,8 +174,9 @@ job.run(commit=1000000)
     assert late.wait() == 0 and staged() == []
 
 
-@pytest.mark.known_issue("a-piece-in-flight-is-left-in-a-bucket")
-def test_nor_is_a_piece_left_that_the_store_takes_after_its_sender_has_gone(jobs, s3, monkeypatch):
+@pytest.mark.parametrize("is_from_before", [False, True])
+def test_the_next_job_removes_a_piece_that_the_store_took_after_the_end(jobs, s3, monkeypatch, is_from_before):
+    """An area with a piece from before the output was published may be that of a job which can be resumed."""
     (jobs.folder / "analysis.py").write_text("""
 import numpy as np, blockwork as bw
 job = bw.Job(cells=(24,), blocks=(6,), dims=("x",))
@@ -183,6 +187,8 @@ job.run()
     in_flight = []
 
     def delay_one_piece(request):
+        if is_from_before and request.method == "DELETE" and "/pieces-" in request.target:
+            return 204, {}, b""
         if in_flight or request.method != "PUT" or "/pieces-" not in request.target:
             return request.send()
         in_flight.append(request)
@@ -192,5 +198,32 @@ job.run()
         for node in start_nodes(jobs, "ab"):
             if node.wait() != 0:
                 pytest.fail(node.stderr)
+    ended_s = int(time.time())
+    wait_until(lambda: int(time.time()) > ended_s, "the next second of the store's clock")
     in_flight[0].send()
-    assert [url for url in s3.list() if "/pieces-" in url] == []
+    assert (left := [url for url in s3.list() if "/pieces-" in url])
+    bw.map_overlap(np.negative, SST, depth=0, output="s3://bucket/out/field.zarr", processes=1)
+    assert [url for url in s3.list() if "/pieces-" in url] == (left if is_from_before else [])
+
+
+@pytest.mark.parametrize("name, value", [("once.zarr", 1), ("twice.zarr", 2), ("once.csv", 1)])
+def test_an_output_of_the_first_release_opens_and_counts_as_settled(s3, tmp_path, name, value):
+    """The objects are those that the first release writes. Only an output whose seal is intact is replaced."""
+    url = f"s3://bucket/{name}"
+
+    def read(folder):
+        copy = s3.download(url, tmp_path / folder / name)
+        return (pd.read_csv(copy) if name.endswith(".csv") else xr.load_dataset(copy)).cells.values.tolist()
+
+    objects = json.loads(Path(__file__).with_name("bucket_of_format_1.json").read_text())
+    for key, (contents, metadata) in objects.items():
+        s3.request("PUT", f"s3://bucket/{key}", contents.encode("latin-1"), metadata)
+    assert read("before") == [value] * 4
+    job = bw.Job({"x": 4}, blocks=2)
+    job.load(lambda: np.full(2, 3))
+    if name.endswith(".csv"):
+        job.write_table(bw.Table(url, {"cells": "i8"}), lambda own: {"cells": own})
+    else:
+        job.write_field(url, cells=lambda own: own)
+    job.run(processes=1)
+    assert read("after") == [3] * 4

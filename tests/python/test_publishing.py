@@ -254,7 +254,9 @@ def test_a_resume_completes_a_small_store_whose_writer_has_died(s3, jobs, script
     with hooked(s3, monkeypatch, kill_at_the_root):
         assert (writer := subprocess.Popen(command)).wait() == -signal.SIGKILL
     assert blockwork("resume", jobs.folder / "job").returncode == 0
-    assert cells() == 1 and not [url for url in s3.list() if ".blockwork" in url]
+    [left] = [url for url in s3.list() if ".blockwork" in url]
+    assert cells() == 1 and "-unsettled/" in left  # the dead writer's copy has had no answer
+    assert subprocess.run(command[:-2], cwd=jobs.folder).returncode == 2
 
 
 @pytest.mark.parametrize("allowed", [0, 3, 9, 10, 11, 12])
@@ -431,14 +433,15 @@ def meets_its_condition(s3, request):
     return request.headers["if-match"] in (None, there is not None and f'"{hashlib.md5(there).hexdigest()}"')
 
 
-@pytest.mark.parametrize("has_conditions, earlier_runs", [
-    (True, 0), (True, 2), pytest.param(False, 0, marks=pytest.mark.known_issue("slow-copy-lands-on-a-later-store"))])
-def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, monkeypatch, write_store, cells,
+@pytest.mark.parametrize("has_conditions, earlier_runs", [(True, 0), (True, 2), (False, 0), (False, 2)])
+def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, monkeypatch, write_store, cells, capfd,
                                                                          has_conditions, earlier_runs):
     """The server reads the source of a first try, and stores it long after the client has repeated the request."""
     begun = {}
 
-    def begin_a_copy(request):
+    def serve(request):
+        if has_conditions and "x-amz-copy-source" in request.headers and not meets_its_condition(s3, request):
+            return refusal(412, "PreconditionFailed")
         if begun or not (changes_the_store(request) and request.target.endswith("/c.0")):
             return request.send()
         begun[request] = s3.get("s3://" + unquote(request.headers["x-amz-copy-source"]).lstrip("/"))
@@ -446,13 +449,28 @@ def test_a_copy_that_the_server_has_begun_does_not_land_on_a_later_store(s3, mon
 
     for run in range(earlier_runs):
         assert write_store(8, 7 + run) == 0
-    with hooked(s3, monkeypatch, begin_a_copy):
-        assert write_store(8, 1) == 0
-    assert write_store(8, 2) == 0 and write_store(8, 3) == 0
+    with hooked(s3, monkeypatch, serve):
+        assert [write_store(8, value) for value in (1, 2, 3)] == ([0, 0, 0] if has_conditions else [0, 2, 2])
     request, contents = begun.popitem()
     if not has_conditions or meets_its_condition(s3, request):
         s3.put(f"s3:/{request.target}", contents)
-    assert cells() == [3] * 80
+    assert cells() == [3 if has_conditions else 1] * 80
+    if not has_conditions:
+        for url in s3.list(re.search(r"choose another path, or remove (\S+)", capfd.readouterr().err)[1]):
+            s3.request("DELETE", url)
+        assert write_store(8, 4) == 0 and cells() == [4] * 80
+    assert not [url for url in s3.list() if ".blockwork" in url]
+
+
+def test_a_copy_that_the_server_turns_away_leaves_the_store_settled(s3, monkeypatch, write_store, cells):
+    refusals = [refusal(503, "SlowDown"), refusal(429, "TooManyRequests")]
+
+    def throttle(request):
+        return refusals.pop() if refusals and request.target.endswith("out.zarr/cells/c.0") else request.send()
+
+    with hooked(s3, monkeypatch, throttle):
+        assert write_store(8, 1) == write_store(8, 2) == 0
+    assert not refusals and cells() == [2] * 80
 
 
 @pytest.mark.parametrize("server", ["obeys", "loses replies", (400, "InvalidRequest"), (412, "PreconditionFailed"),
@@ -630,9 +648,14 @@ def test_an_array_that_finish_adds_in_a_bucket_meets_no_tombstones(s3, tmp_path,
     assert xr.load_dataset(s3.download(URL, tmp_path / "copy.zarr")).mine.values.tolist() == [3, 3]
 
 
-@pytest.mark.known_issue("a-tombstone-that-stays-blocks-an-added-array")
-def test_nor_on_a_server_that_cannot_remove_them(unconditional_deletes, add_an_array):
-    assert [add_an_array(value) for value in (1, 2)] == [0, 0]
+def test_on_a_server_that_cannot_remove_them_the_job_names_the_remedy(s3, unconditional_deletes, add_an_array, script,
+                                                                      tmp_path, capfd):
+    assert add_an_array(1) == 0 and "overwrite=True" not in capfd.readouterr().err
+    assert add_an_array(2) == 1
+    assert "(mine); if `finish` adds one of those, give Zarr overwrite=True" in capfd.readouterr().err
+    mended = script(ADDS_AN_ARRAY.replace('dtype="i8"', 'dtype="i8", overwrite=True'))
+    subprocess.run([sys.executable, mended, "2", "3"], cwd=tmp_path, check=True)
+    assert xr.load_dataset(s3.download(URL, tmp_path / "copy.zarr")).mine.values.tolist() == [3, 3]
 
 
 @pytest.mark.parametrize("earlier_runs", [1, 2])

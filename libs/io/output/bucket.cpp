@@ -24,6 +24,10 @@ void send(const std::vector<objects::Request>& requests) {
 
 }  // namespace
 
+std::string beside(const Destination& destination, const std::string& name) {
+  return destination.path().substr(0, destination.path().rfind('/') + 1) + name;
+}
+
 Hash md5_of(const Bytes& bytes) { return md5_in_etag(objects::md5_in_hex(bytes.text())); }
 
 Hash md5_in_etag(const std::string& etag) {

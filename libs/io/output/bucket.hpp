@@ -15,6 +15,9 @@ inline constexpr std::size_t requests_at_once = 32;
 inline constexpr const char* alive_name = "alive";
 inline constexpr std::string_view upload_prefix = "upload-";
 
+// The URL of that name in the output's folder.
+std::string beside(const Destination& destination, const std::string& name);
+
 // A store's ETag is mostly the MD5 of the object, so that is the checksum of a staged part.
 Hash md5_of(const Bytes& bytes);
 Hash md5_in_etag(const std::string& etag);  // zero if it does not look like one

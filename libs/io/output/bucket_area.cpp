@@ -6,7 +6,9 @@
 
 #include "io/output/bucket.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_late_pieces.hpp"
 #include "io/output/bucket_loan.hpp"
+#include "io/output/bucket_settling.hpp"
 #include "io/output/bucket_store.hpp"
 #include "objects/url.hpp"
 
@@ -49,11 +51,13 @@ class BucketArea final : public StagingArea {
     client_.put(marker, "");
     client_.remove(marker);
     is_shared_ = true;
+    remove_late_pieces(destination_);
     if (destination_.format() != Format::zarr) {
       client_.list_uploads(url());  // a right of its own, which the writer needs only at the end
       return;
     }
-    const std::string objection = objection_to_claim(client_.get(claim_url()), root());
+    std::string objection = objection_to_claim(client_.get(claim_url()), root());
+    if (objection.empty()) objection = objection_to_unsettled(destination_);
     if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }
 
@@ -144,9 +148,7 @@ class BucketArea final : public StagingArea {
 
  private:
   const std::string& url() const { return destination_.path(); }
-  std::string root() const {
-    return url().substr(0, url().rfind('/') + 1) + destination_.name_of_area() + "/";
-  }
+  std::string root() const { return beside(destination_, destination_.name_of_area() + "/"); }
   std::string claim_url() const { return url() + "/" + Claim::key; }
   std::string alive(const std::string& attempt) const {
     return root() + attempt + "/" + alive_name;

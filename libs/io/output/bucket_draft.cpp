@@ -46,14 +46,14 @@ void BucketDraft::publish() {
   if (replacement_.is_lent()) end_loan_in_bucket(destination_);
 }
 
-Part BucketDraft::gather(const Part& part) const {
+Part BucketDraft::gather(const Part& part, const objects::Headers& headers) const {
   const std::string url = attempt_ + random_word();
   Part gathered{{}, url.substr(area_.size()), 0, part.size, part.hash};
   asking_the_store(destination_, [&] {
     if (part.file.empty()) {
       gathered.size = part.bytes.size();
       gathered.hash = md5_of(part.bytes);
-      client_.put(url, part.bytes.text());
+      client_.put(url, part.bytes.text(), headers);
     } else {
       check_copy(url, copy_of(part, [&](auto& from) { return client_.copy(from, url); }), part);
     }

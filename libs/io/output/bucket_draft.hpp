@@ -43,8 +43,9 @@ class BucketDraft : public Draft {
   virtual void prepare() = 0;           // does all that leaves the earlier output as it is
   virtual std::string take_name() = 0;  // returns the stamp
 
-  // Puts a part into the attempt, and checks it. Threads may call it at once.
-  Part gather(const Part& part) const;
+  // Puts a part into the attempt, and checks it. Threads may call it at once. A part that
+  // is not staged gets the metadata in `headers`.
+  Part gather(const Part& part, const objects::Headers& headers = {}) const;
   // Call it after the last gather(), and before any copy of those parts. Whoever fences the attempt
   // later then finds them all.
   void check_alive() const;

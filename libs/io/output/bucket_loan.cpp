@@ -5,6 +5,7 @@
 #include <blockwork/errors.hpp>
 
 #include "base/threads.hpp"
+#include "io/output/bucket_store.hpp"
 #include "io/output/replacing.hpp"
 #include "io/output/seal.hpp"
 
@@ -12,10 +13,6 @@ namespace bw::io {
 namespace {
 
 constexpr std::int64_t max_copy_bytes = 1 << 30;  // in one request
-
-std::string beside(const Destination& destination, const std::string& name) {
-  return destination.path().substr(0, destination.path().rfind('/') + 1) + name;
-}
 
 std::string marker_of(const Destination& destination) {
   return beside(destination,
@@ -36,9 +33,27 @@ void set_marker(const Destination& destination, const std::optional<std::string>
   destination.count_progress();
 }
 
+// Zarr's own error would name neither the cause nor the remedy.
+void warn_of_lasting_tombstones(const Destination& destination) try {
+  std::vector<std::string> arrays;
+  for (const auto& [key, object] : StoreListing(destination).tombstones) {
+    if (is_metadata(key)) arrays.push_back(fs::path(key).parent_path());
+  }
+  if (arrays.empty()) return;
+  fmt::print(stderr,
+             "blockwork: this server cannot delete safely, so {} has an empty group in place of "
+             "each earlier array ({}); if `finish` adds one of those, give Zarr overwrite=True, or "
+             "choose another path\n",
+             destination.path(), fmt::join(arrays, ", "));
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is only advice
+}
+
 }  // namespace
 
-void lend_in_bucket(const Destination& destination) { set_marker(destination, ""); }
+void lend_in_bucket(const Destination& destination) {
+  set_marker(destination, "");
+  if (destination.format() == Format::zarr) warn_of_lasting_tombstones(destination);
+}
 
 void end_loan_in_bucket(const Destination& destination) { set_marker(destination, std::nullopt); }
 

@@ -7,6 +7,7 @@
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_late_pieces.hpp"
 #include "io/output/files.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/seal.hpp"
@@ -77,7 +78,8 @@ class FileDraft final : public BucketDraft {
     // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
     // were lost. They are listed before the attempt is found alive, to spare those of a later job.
     upload_ = client_.begin_upload(destination_.path(),
-                                   {{label_header, label_for(destination_, md5_of_parts(hashes))}});
+                                   {{label_header, label_for(destination_, md5_of_parts(hashes))},
+                                    header_of_area(destination_)});
     client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), upload_.id);
     earlier_ = client_.list_uploads(destination_.path());
     check_alive();

@@ -16,6 +16,8 @@
 
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_late_pieces.hpp"
+#include "io/output/bucket_settling.hpp"
 #include "io/output/bucket_store.hpp"
 #include "io/output/files.hpp"
 #include "io/output/piece.hpp"
@@ -61,6 +63,7 @@ std::string renamed(std::string key, ChunkKeys keys) {
 class StoreDraft final : public BucketDraft {
  public:
   using BucketDraft::BucketDraft;
+  ~StoreDraft() override { try_to_settle(); }
 
   void put(const std::string& key, const Part& part) override {
     const Part kept = is_metadata(key) ? part : gather(part);
@@ -144,7 +147,8 @@ class StoreDraft final : public BucketDraft {
     for (auto& [key, part] : laid_out_) {
       if (is_metadata(key)) texts.push_back(&part);
     }
-    in_parallel(texts.size(), requests_at_once, [&](auto i) { *texts[i] = gather(*texts[i]); });
+    in_parallel(texts.size(), requests_at_once,
+                [&](auto i) { *texts[i] = gather(*texts[i], {header_of_area(destination_)}); });
     check_alive();
     copy_if([](const std::string& key) { return keys_of_chunk(key).has_value(); });
     check_copies();
@@ -164,6 +168,7 @@ class StoreDraft final : public BucketDraft {
     }
     const StoreListing found = check_copies();
     tidy_up(found);
+    try_to_settle();
     return found.stamp();
   }
 
@@ -175,7 +180,22 @@ class StoreDraft final : public BucketDraft {
       if (tries == max_tries) fail_as_disturbed();
     }
     replacement_.check();
+    if (const std::string objection = objection_to_unsettled(destination_); !objection.empty()) {
+      destination_.fail(objection);
+    }
+    is_marked_ = true;
+    mark_as_unsettled(destination_, attempt_name());
     return StoreListing(destination_);
+  }
+
+  std::string attempt_name() const { return fs::path(attempt_).parent_path().filename(); }
+
+  // A marker that stays costs a later job a refusal at worst.
+  void try_to_settle() noexcept try {
+    if (!std::exchange(is_marked_, false)) return;
+    settle(destination_, attempt_name(),
+           {.were_answered = !has_missed_an_answer_, .were_conditional = has_conditions_});
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   }
 
   bool try_to_claim() {
@@ -241,7 +261,7 @@ class StoreDraft final : public BucketDraft {
     constexpr int max_tries = 10;
     for (int tries = 1; has_conditions_; ++tries) {
       try {
-        return client_.copy_over(from, url, expected);
+        return copier_.copy_over(from, url, expected);
       } catch (const objects::Refused& refusal) {
         // Another try of this request, or a fenced writer's, may have landed or be about to.
         const std::string found = client_.head(url).value_or(objects::Object()).etag;
@@ -250,7 +270,7 @@ class StoreDraft final : public BucketDraft {
         expected = found;
       }
     }
-    std::string etag = client_.copy(from, url);
+    std::string etag = copier_.copy(from, url);
     has_conditions_ = false;
     return etag;
   }
@@ -296,6 +316,7 @@ class StoreDraft final : public BucketDraft {
     }
     if (!remove(tombstones)) bury(of_arrays, lasting_tombstone());
     empty_attempt(destination_, attempt_);
+    try_to_settle();
     remove_if_unchanged({&claim_, 1});
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
   }
@@ -333,10 +354,13 @@ class StoreDraft final : public BucketDraft {
 
   Files files_;     // as they were given, with the chunks in the attempt; guarded by `mutex_`
   Files laid_out_;  // as the store is to have them
-  std::map<std::string, std::string> etags_;      // of those that it has by now
-  std::map<std::string, std::string> last_seen_;  // the ETag under each key; guarded by `mutex_`
-  std::atomic<bool> has_conditions_ = true;       // on the target of a copy
+  std::map<std::string, std::string> etags_;        // of those that it has by now
+  std::map<std::string, std::string> last_seen_;    // the ETag under each key; guarded by `mutex_`
+  std::atomic<bool> has_conditions_ = true;         // on the target of a copy
+  std::atomic<bool> has_missed_an_answer_ = false;  // to a copy
+  const objects::Client copier_{{.on_missed_answer = [this] { has_missed_an_answer_ = true; }}};
   objects::Object claim_;
+  bool is_marked_ = false;   // as unsettled
   bool has_chunks_ = false;  // under their keys
   bool is_there_ = false;    // the store already is what this one would be
 };
