@@ -47,8 +47,8 @@ class Blockwork:
         return self.bw.quantile(sst, FRACTIONS, **self.options)
 
     def fronts(self, sst, output):
-        return self.bw.map_overlap(fronts, sst, depth={"lat": 1, "lon": 1}, periodic="lon", output=output,
-                                   **self.options)
+        return self.bw.map_overlap(fronts, sst, depth={"time": 0, "lat": 1, "lon": 1}, periodic="lon",
+                                   output=output, **self.options)
 
 
 class Dask:

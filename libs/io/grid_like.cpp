@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <blockwork/io/grid_like.hpp>
+#include <cmath>
+#include <set>
 
 #include "base/arithmetic.hpp"
 
@@ -32,9 +34,8 @@ std::int64_t wanted_block_cells(std::int64_t cells, const Resources& resources) 
   const std::int64_t workers = std::max(resources.workers, 1);
   const std::int64_t even =
       divide_up(cells, blocks_for_each_worker * workers * std::max(resources.machines, 1));
-  const auto affordable =
-      static_cast<std::int64_t>(resources.memory_bytes / workers / memory_bytes_for_each_cell);
-  return std::clamp(std::min(even, affordable), min_block_cells, max_block_cells);
+  return std::min(std::clamp(even, min_block_cells, max_block_cells),
+                  affordable_block_cells(resources));
 }
 
 // The boundaries along one axis, which get finer step by step.
@@ -98,8 +99,10 @@ double cost_of(const AxisBoundaries& boundaries, std::int64_t ghost, bool is_las
          (boundaries.splits_chunks() ? cost_of_sharing_chunks : 0);
 }
 
-// Refines the cheapest axis, the slowest of equals, until the blocks are small enough.
-void choose_blocks(Grid& grid, const Boundaries& chunk_boundaries, const Resources& resources) {
+// Refines the cheapest axis, the slowest of equals, until the blocks are small enough. Beside
+// `whole` axes that could leave blocks that are mostly ghosts, so then it may stop earlier.
+void choose_blocks(Grid& grid, const Boundaries& chunk_boundaries, const Resources& resources,
+                   const std::set<int>& whole) {
   const int rank = grid.cells.size();
   std::vector<AxisBoundaries> axes;
   for (int axis = 0; axis < rank; ++axis) {
@@ -128,10 +131,12 @@ void choose_blocks(Grid& grid, const Boundaries& chunk_boundaries, const Resourc
   while (largest_block() > wanted) {
     std::pair<double, int> cheapest{std::numeric_limits<double>::infinity(), 0};
     for (int axis = 0; axis < rank; ++axis) {
-      if (axes[axis].longest() == 1) continue;
+      if (axes[axis].longest() == 1 || whole.contains(axis)) continue;
+      if (!whole.empty() && axes[axis].finer().longest() < 2 * grid.ghost[axis]) continue;
       cheapest = std::min(cheapest,
                           {cost_of(axes[axis].finer(), grid.ghost[axis], axis == rank - 1), axis});
     }
+    if (std::isinf(cheapest.first)) break;
     axes[cheapest.second] = axes[cheapest.second].finer();
   }
   for (int axis = 0; axis < rank; ++axis) {
@@ -166,6 +171,12 @@ std::int64_t window_length(const Grid& grid, const Boundaries& chunk_boundaries,
 
 }  // namespace
 
+std::int64_t affordable_block_cells(const Resources& resources) {
+  const std::uint64_t worker_bytes = resources.memory_bytes / std::max(resources.workers, 1);
+  return std::max(static_cast<std::int64_t>(worker_bytes / memory_bytes_for_each_cell),
+                  min_block_cells);
+}
+
 Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
                const Boundaries& chunk_boundaries, const Resources& resources,
                const GridChoices& choices) {
@@ -189,7 +200,9 @@ Grid grid_like(const std::vector<std::string>& dimensions, const Coords& shape,
   for (const std::string& name : choices.periodic) grid.periodic[axis_of(name)] = true;
   for (const auto& [name, count] : choices.blocks) grid.blocks[axis_of(name)] = count;
   if (!choices.windows.empty()) grid.windows = Windows{axis_of(choices.windows)};
-  if (choices.blocks.empty()) choose_blocks(grid, chunk_boundaries, resources);
+  std::set<int> whole;
+  for (const std::string& name : choices.whole) whole.insert(axis_of(name));
+  if (choices.blocks.empty()) choose_blocks(grid, chunk_boundaries, resources, whole);
   if (grid.windows) grid.windows->blocks = window_length(grid, chunk_boundaries, resources);
   return grid;
 }

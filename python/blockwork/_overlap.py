@@ -2,6 +2,7 @@
 
 import contextlib
 import inspect
+import math
 import os
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
@@ -24,22 +25,39 @@ if TYPE_CHECKING:
 _MAX_WORKER_BYTES = 128 << 20
 
 
-def _type_with_fill(dtype: np.dtype, fill: Any) -> np.dtype:
-    """That of the arrays which the function gets."""
-    return dtype if _fields.can_hold(dtype, np.asarray(fill)) else np.dtype(float)
-
-
-def _dimension_of_windows(fields: Fields, periodic: list[Hashable], boundaries: list[list[int]],
+def _dimension_of_windows(fields: Fields, excluded: list[Hashable], boundaries: list[list[int]],
                           blocks: Any) -> Hashable | None:
-    """The first that has many blocks or chunks, so that a window holds a small share of them. Windows
-    cannot go along a periodic dimension."""
+    """The first that has many blocks or chunks, so that a window holds a small share of them."""
     enough = 16
     if isinstance(blocks, Mapping) and blocks:
         counts = {dim: blocks.get(dim, 1) for dim in fields.dims}
     else:
         counts = dict(zip(fields.dims, (len(along) + 1 for along in boundaries))) if any(boundaries) else fields.sizes
-    return max((dim for dim in fields.dims if dim not in periodic), key=lambda dim: min(counts[dim], enough),
+    return max((dim for dim in fields.dims if dim not in excluded), key=lambda dim: min(counts[dim], enough),
                default=None)
+
+
+def _check_blocks_fit(grid: Mapping[str, Any], depth: Mapping[Hashable, int], whole: list[Hashable],
+                      run_options: Any) -> None:
+    """Of blocks that are large because they span the dimensions in `whole`."""
+    lengths = (int(np.diff([0, *along, length]).max()) for along, length in zip(grid["boundaries"], grid["cells"]))
+    cells = math.prod(length + 2 * width for length, width in zip(lengths, grid["ghost"]))
+    if cells > _engine.affordable_block_cells(run_options):
+        names = " and ".join(map(str, whole))
+        to_give = ", ".join(f'"{dim}": {width}' for dim, width in {**depth, **dict.fromkeys(whole, 0)}.items())
+        raise BadInput(f"`depth` does not name {names}, so each block of map_overlap would hold all of {names}: "
+                       f"{cells} cells, which do not fit in a worker's memory. If the function does not look along "
+                       f"{names}, give depth={{{to_give}}}; otherwise give `blocks`, or fewer `processes`")
+
+
+def _fill_of(name: str, dtype: np.dtype, fill: Any, has_edges: bool) -> Any:
+    """What the halo of a field holds beyond an edge. No whole number could stand for NaN without changing a result."""
+    if _fields.can_hold(dtype, np.asarray(fill)):
+        return fill
+    if dtype.kind == "b" or not has_edges:
+        return 0
+    raise BadInput(f"{name} holds {dtype}, so its halo beyond the edges cannot hold {fill}: give a `fill` of that "
+                   "type, such as fill=0, or call .astype(float) on the field")
 
 
 @library_call
@@ -51,17 +69,19 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     Args:
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
-            must depend only on cells within `depth` of it, or along dimensions that `blocks` leaves whole.
+            must depend only on cells within `depth` of it, or along dimensions that stay whole.
             Every block tests that, by calling it again as a smaller and a larger block, and raises BadInput if not.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
-        depth: the cells of halo on each side, such as {"lat": 2, "lon": 2}; or one number for all dimensions.
+        depth: the cells of halo on each side, such as {"time": 0, "lat": 2, "lon": 2}; or one number for all
+            dimensions. Those that it does not name stay whole, unless `blocks` names them.
         periodic: the dimension that wraps around, or a list of them.
-        fill: the halo's value beyond other edges. A field of integers that cannot hold it becomes float64.
+        fill: the halo's value beyond other edges. Each field keeps its type: a mask has False in place of NaN, and a
+            field of integers needs a `fill` that it can hold.
         output: a .zarr or .nc path. It gets the variable `result`, of the type that `func` returns, with the
             fields' coordinates and the first one's attributes.
         blocks: how many along some dimensions; the others stay whole, also in the output's chunks.
-            By default any may be divided.
+            By default those that `depth` names may be divided.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -88,12 +108,20 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     depths = [int(depth.get(dim, 0)) for dim in inputs.dims]
 
     boundaries = [] if blocks else inputs.chunk_boundaries()
-    windows = _dimension_of_windows(inputs, _input.periodic_names(periodic), boundaries, blocks)
+    whole = [] if blocks else [dim for dim in inputs.dims if dim not in depth and inputs.sizes[dim] > 1]
+    wrapping = _input.periodic_names(periodic)
+    has_edges = any(width > 0 and dim not in wrapping for dim, width in depth.items())
+    dtypes = {name: _sources.type_of(field) for name, field in inputs.items()}
+    fills = {name: _fill_of(name, dtype, fill, has_edges) for name, dtype in dtypes.items()}
+    windows = _dimension_of_windows(inputs, wrapping + whole, boundaries, blocks)
     run_options = _options.run_options(options)
-    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES)
+    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES,
+                            whole)
+    if whole:
+        _check_blocks_fit(grid, depth, whole, run_options)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
-    readers = [_reader(call.inputs[name], _sources.type_of(field), fill) for name, field in inputs.items()]
+    readers = [_reader(call.inputs[name], dtypes[name], fills[name]) for name in inputs]
     cells, dims = inputs.shape, inputs.dims  # not the job, of which the fingerprint would take in all
 
     def on_grid(*arrays: np.ndarray) -> Any:
@@ -155,7 +183,6 @@ def _check_takes(func: Callable, count: int) -> None:
 
 
 def _reader(field: Any, dtype: np.dtype, fill: Any) -> Callable[..., np.ndarray]:
-    dtype = _type_with_fill(dtype, fill)
     working_type = _sources.working_type(dtype)
 
     def read(lent: Any, lower: Sequence[int], upper: Sequence[int]) -> np.ndarray:

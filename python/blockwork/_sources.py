@@ -64,8 +64,6 @@ class BroadcastReader:
     def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
         self._variable, self._input, self._dtype = variable, grid._input, dtype
         self._declared = type_of(variable)
-        # After `shift` or `pad`, only later chunks are of doubles. Dask rounds them to the type of the first.
-        self._is_rounded = self._declared == np.float32 and _is_interpolated(_data_of(variable))
         self._axes = _axes_on_grid(variable, grid)
         self._order = np.argsort(self._axes).tolist()
         self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
@@ -76,8 +74,8 @@ class BroadcastReader:
         if 0 in shape:
             return np.empty(shape, self._dtype)
         cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
-        if self._is_rounded:
-            cells = cells.astype(np.float32, copy=False)
+        if self._declared.kind == cells.dtype.kind == "f":  # Dask lets a chunk be wider than it has declared
+            cells = _fields.exactly(cells, self._declared)
         # Results are given in the declared type, which may be narrower than the working one.
         if self._declared.kind != "f" and cells.dtype != self._declared and not _fields.can_hold(
                 self._declared, cells[cells == cells]):

@@ -193,14 +193,15 @@ void bind_dataset(nb::module_& module) {
 nb::tuple grid_like(const Names& dimensions, const Numbers& shape,
                     const std::vector<Numbers>& boundaries, const bw::RunOptions& options,
                     const Counts& blocks, const Counts& ghost, const Names& periodic,
-                    const std::string& windows, std::uint64_t max_worker_bytes) {
+                    const std::string& windows, std::uint64_t max_worker_bytes,
+                    const Names& whole) {
   bw::Resources resources =
       blocks.empty() || !windows.empty() ? options.resources() : bw::Resources();
   if (max_worker_bytes > 0) {
     resources.memory_bytes = std::min(resources.memory_bytes, max_worker_bytes * resources.workers);
   }
   const bw::Grid grid = bw::grid_like(dimensions, bw::Coords(shape), boundaries, resources,
-                                      {blocks, ghost, periodic, windows});
+                                      {blocks, ghost, periodic, windows, whole});
   return nb::make_tuple(numbers_of(grid.blocks), numbers_of(grid.ghost), grid.periodic,
                         grid.boundaries, grid.windows ? grid.windows->blocks : 0);
 }
@@ -211,6 +212,9 @@ void bind_datasets(nb::module_& module) {
   bind_variable(module);
   bind_dataset(module);
   module.def("grid_like", grid_like).def("describe_timeout", bw::describe_timeout);
+  module.def("affordable_block_cells", [](const bw::RunOptions& options) {
+    return bw::affordable_block_cells(options.resources());
+  });
   module.def("is_listed", [](const std::string& directory, const std::string& key) {
     const auto latest = bw::io::ChunkListing::of(directory, 0);
     return latest != nullptr && latest->has(key);

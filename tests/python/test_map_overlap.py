@@ -1,10 +1,12 @@
 """bw.map_overlap, against the same function on the whole of a padded array."""
 
+import functools
 import json
 
 import numpy as np
 import pytest
 import xarray as xr
+from scipy import ndimage
 
 import blockwork as bw
 from random_fields import random_blocks, random_field, stored
@@ -39,6 +41,8 @@ def test_a_stencil_on_random_fields_and_seams(tmp_path, seed):
     fields = [field, field.fillna(1).max(field.dims[0]).T][:random.integers(1, 3)]
     depths = random.choice([0, 1, 2, 17 if field.ndim < 4 else 3], field.ndim).tolist()
     periodic, fill = [dim for dim in field.dims if random.random() < 0.5], [np.nan, 0, 1][seed % 3]
+    if field.dtype.kind != "f" and np.isnan(fill):
+        fill = 0
     output = tmp_path / ("out.nc" if seed % 2 else "out.zarr")
     result = bw.map_overlap(stencil(depths), stored(random, field, tmp_path / "in"), *fields[1:],
                             depth=dict(zip(field.dims, depths)), periodic=periodic, fill=fill, output=output,
@@ -49,13 +53,55 @@ def test_a_stencil_on_random_fields_and_seams(tmp_path, seed):
     xr.testing.assert_identical(xr.open_dataset(output)["result"], expected)
 
 
-@pytest.mark.parametrize("dtype, fill, given", [("i2", 0, "i2"), ("i2", np.nan, "f8"), ("?", 0, "?"), ("u8", 7, "u8"),
-                                                ("f4", np.nan, "f4"), ("u1", -1, "f8")])
-def test_the_function_gets_the_fields_own_type_if_that_holds_the_fill(tmp_path, dtype, fill, given):
-    field = random_field(np.random.default_rng(0), 2, dtype)
-    result = bw.map_overlap(lambda array: array, field, depth=1, fill=fill, output=tmp_path / "out.nc", processes=2,
-                            dir=tmp_path / "job")
-    np.testing.assert_array_equal(result.values, field.values.astype(given), strict=True)
+@pytest.fixture
+def overlap(tmp_path):
+    return functools.partial(bw.map_overlap, output=tmp_path / "out.nc", processes=2, dir=tmp_path / "job")
+
+
+@pytest.mark.parametrize("dtype, arguments", [
+    ("i2", dict(depth=1, fill=0)), ("u8", dict(depth=1, fill=7)), ("?", dict(depth=1)), ("f4", dict(depth=1)),
+    ("i8", dict(depth=0)), ("i8", dict(depth={"y": 0, "x": 1}, periodic="x"))])
+def test_the_function_gets_the_fields_own_type(overlap, dtype, arguments):
+    field = xr.DataArray((np.arange(12).reshape(3, 4) * (2 ** 55 + 1)).astype(dtype), dims=("y", "x"))
+    np.testing.assert_array_equal(overlap(lambda array: array, field, **arguments).values, field.values, strict=True)
+
+
+@pytest.mark.parametrize("fill, halo", [(np.nan, False), (-999, False), (0, False), (True, True)])
+def test_the_halo_of_a_mask_is_false_unless_the_fill_is_true(overlap, fill, halo):
+    mask = xr.DataArray(np.zeros((40, 60), bool), dims=("lat", "lon"))
+    mask[20, 30] = True
+    grown = overlap(lambda cells: ndimage.binary_dilation(cells), mask, depth=1, fill=fill)
+    np.testing.assert_array_equal(grown.values, ndimage.binary_dilation(mask, border_value=halo), strict=True)
+
+
+def test_a_float_field_beside_a_mask_still_gets_nan(overlap):
+    field = xr.DataArray([1.0, 2, 3], dims="x")
+    found = overlap(lambda cells, mask: np.roll(np.where(~mask, cells, -1), 1), field, field > 1, depth=1)
+    np.testing.assert_array_equal(found, [np.nan, 1, -1])
+
+
+@pytest.mark.parametrize("dtype, fill", [("i1", np.nan), ("u1", -1), ("i8", 0.5)])
+def test_integers_that_cannot_hold_the_fill_are_refused(overlap, dtype, fill):
+    with pytest.raises(bw.BadInput, match=r"cannot hold .* such as fill=0, or call .astype\(float\)"):
+        overlap(abs, xr.DataArray(np.zeros(4, dtype), dims="x"), depth=1, fill=fill)
+
+
+@pytest.mark.parametrize("depth, periodic", [({"x": 0}, ()), ({"x": 1}, "x"), ({}, ())])
+def test_a_dimension_that_the_depth_does_not_name_stays_whole(overlap, depth, periodic):
+    """No trial could show this reach, since only one rare value sets it off."""
+    def flagged(cells):
+        return np.concatenate([np.zeros_like(cells[:30_000]), cells[:-30_000]])[:len(cells)] > 1000
+
+    series = xr.DataArray(np.ones((40_000, 16), "f4"), dims=("time", "x"))
+    series[250, 3] = 2000
+    assert np.argwhere(overlap(flagged, series, depth=depth, periodic=periodic).values).tolist() == [[30_250, 3]]
+
+
+def test_a_block_that_does_not_fit_is_refused_with_the_depth_to_give(overlap, tmp_path):
+    field = xr.DataArray(np.broadcast_to(np.float32(1), (1 << 30, 16, 16)), dims=("time", "lat", "lon"))
+    with pytest.raises(bw.BadInput, match='give depth={"lat": 2, "lon": 2, "time": 0}'):
+        overlap(abs, field, depth={"lat": 2, "lon": 2})
+    assert not (tmp_path / "out.nc").exists()
 
 
 @pytest.mark.parametrize("blocks, options", [

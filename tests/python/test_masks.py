@@ -134,15 +134,26 @@ def test_a_bare_variable_of_netcdf4_is_read_on_one_thread():
     assert len(threads - {threading.get_ident()}) == 1
 
 
+def test_doubles_are_rounded_to_the_float32_that_a_lazy_field_declares(tmp_path):
+    cells = xr.DataArray(np.arange(4, dtype="f4"), dims="x").chunk(2)
+    lazy = xr.apply_ufunc(lambda chunk: 1027 - chunk.astype(float) / 10, cells, dask="parallelized",
+                          output_dtypes=["f4"])
+    rounded = lazy.values.astype("f4")
+    assert float(bw.reduce(lazy, "min", processes=1)) == float(rounded[3]) != lazy.values[3]
+    assert bw.quantile(lazy, 0, processes=1) == float(rounded[3])
+    copy = bw.map_overlap(lambda chunk: chunk, lazy, depth=0, output=tmp_path / "copy.nc", processes=1)
+    np.testing.assert_array_equal(copy.values, rounded, strict=True)
+
+
 @pytest.mark.parametrize("dtype", ["f4", "i2", "i8"])
-def test_a_lazy_field_is_not_rounded_to_a_type_that_it_only_declares(dtype):
+def test_a_lazy_field_is_not_forced_into_a_declared_type_that_cannot_hold_it(dtype):
     cells = xr.DataArray(np.arange(4, dtype=dtype), dims="x").chunk(2)
 
     def declared_alike(func):
         return xr.apply_ufunc(lambda chunk: func(chunk.astype(float)), cells, dask="parallelized",
                               output_dtypes=[dtype])
 
-    lazy = declared_alike(lambda chunk: chunk / (10 if dtype == "f4" else 2))
+    lazy = declared_alike(lambda chunk: chunk / (1e-40 if dtype == "f4" else 2))
     with pytest.raises(bw.BadInput, match="output_dtypes"):
         by_a_call(lazy)
     assert by_a_call(lazy.astype("float64")) == lazy.values.max()

@@ -17,7 +17,13 @@ struct GridChoices {
   // The dimension along which the job goes in windows (Job::each_window), if any. Each window gets
   // a few blocks for each worker, as far as they fit in memory.
   std::string windows{};
+  // The dimensions that must not be divided if `blocks` is empty. The blocks may then be larger
+  // than affordable_block_cells(). The dimension of the windows must not be among them.
+  std::vector<std::string> whole{};
 };
+
+// How many cells a block may have, if a worker is to have room for a callback's temporary arrays.
+std::int64_t affordable_block_cells(const Resources& resources);
 
 // A grid with the variable's shape. Unless they are given, the blocks follow its chunks as far as
 // they can, while there are several for each worker and each is a small part of a worker's memory.
