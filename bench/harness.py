@@ -78,7 +78,7 @@ def run_job(words, meanwhile=None, program=BLOCKWORK):
 
 
 def children(pid):
-    """Those of the main thread first, in the order in which they were forked. A launcher's trials are no node."""
+    """Those of the main thread first, in the order in which they were forked. A launcher's sweeper is no node."""
     found = []
     with contextlib.suppress(OSError):
         for thread in sorted(os.listdir(f"/proc/{pid}/task"), key=lambda thread: thread != str(pid)):
@@ -89,7 +89,7 @@ def children(pid):
 
 def _is_auxiliary(pid):
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/comm").read_bytes() in (b"blockwork-trial\n", b"bw-sweeper\n")
+        return Path(f"/proc/{pid}/comm").read_bytes() == b"bw-sweeper\n"
 
 
 def family(pid):

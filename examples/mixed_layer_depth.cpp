@@ -66,6 +66,7 @@ std::vector<double> analyse(const std::string& path, const bw::RunOptions& optio
   for (const char* name : {"lat", "lon"}) output.coordinate(name, {name}, axis_of(data, name));
   job.write_field(output, [](Tile& tile) -> const bw::Array<float>& { return tile.depth; });
   const auto quantiles = bw::quantile(job, &Tile::depth, {0.02, 0.5, 0.98});
+  job.self_contained();  // The callbacks use only the declared input, so it resumes unasked.
   return job.run().get(quantiles).values();
 }
 
@@ -108,6 +109,7 @@ void write_ocean(const std::string& path) {
   file.coordinate("lon", {"lon"}, evenly_spaced(640, 0, 0.25));
   job.write_field(
       file, [](bw::Array<float> & temp) -> const auto& { return temp; });
+  job.self_contained();
   job.run();
 }
 

@@ -6,7 +6,7 @@
 #include <blockwork/errors.hpp>
 #include <cstring>
 
-#include "launcher/job_dir.hpp"
+#include "launcher/gate.hpp"
 
 namespace command {
 
@@ -15,6 +15,15 @@ Words parse_up_to_program(CLI::App& app, const Words& words) {
   parse(app, Words(words.begin(), dashes));
   if (words.end() - dashes < 2) throw bw::BadInput("end the command with: -- PROGRAM ARGS");
   return {dashes + 1, words.end()};
+}
+
+// Keeps saved work that a new launch would refuse; there is no gain to measure. It is off because a
+// real change would then mix old and new in the answer. Give it only if nothing that the program
+// reads has changed (journal/launches.md).
+void add_unchanged_flag(CLI::App& app) {
+  app.add_flag_callback(
+      "--unchanged", [] { setenv(bw::unchanged_variable, "1", 1); },
+      "your word that nothing which bears on the answer has changed since the job began");
 }
 
 void become(const std::string& program, const Words& command) {

@@ -32,6 +32,8 @@ int secret(const Words& words);
 // For `OPTIONS -- PROGRAM ARGS`: parses the options, and returns the program and its arguments.
 Words parse_up_to_program(CLI::App& app, const Words& words);
 
+void add_unchanged_flag(CLI::App& app);
+
 // Replaces this process with the program, by exec.
 [[noreturn]] void become(const std::string& program, const Words& command);
 

@@ -5,7 +5,7 @@
 
 #include "commands.hpp"
 #include "core/linux.hpp"
-#include "launcher/dependencies.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/sequence_dir.hpp"
 #include "launcher/status.hpp"
@@ -152,12 +152,7 @@ int resume(const Words& words) {
   // Gets a job going whose commit cannot be used; there is no gain to measure. It is off because
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
-  // Keeps saved work that a resume would refuse; there is no gain to measure. It is off because a
-  // real change would then mix old and new in the answer. Give it only if what the refusal names
-  // cannot bear on the answer (journal/fingerprint.md).
-  app.add_flag_callback(
-      "--unchanged", [] { setenv(bw::unchanged_variable, "1", 1); },
-      "nothing that bears on the answer has changed, whatever the job suspects");
+  add_unchanged_flag(app);
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);
@@ -180,6 +175,8 @@ int resume(const Words& words) {
   }
   refuse_if_running(
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
+  if (handover.node && !handover.node->name.empty())
+    handover.ticket = bw::draw_ticket_for(*handover.node);
   become_job(handover, job.executable, job.command);
 }
 
@@ -207,7 +204,7 @@ int restart(const Words& words) {
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }
-  if (status.missing.empty() && !status.no_room.empty()) {
+  if (status.missing.empty() && !status.no_room.empty() && !status.awaits_word) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
   std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit

@@ -3,7 +3,7 @@
 #include <regex>
 
 #include "commands.hpp"
-#include "launcher/job_dir.hpp"
+#include "launcher/gate.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
 #include "transport/sockets.hpp"
@@ -18,6 +18,7 @@ struct Texts {
   bool claims_parent = false;
   bool resumed = false;
   int start = 0;  // see SequenceDir::start()
+  std::uint64_t launch = 0;
 };
 
 void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
@@ -44,6 +45,8 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_flag("--by-slurm", node.is_slurms)->group("");
   app.add_flag("--resumed", texts.resumed)->group("");
   app.add_option("--start", texts.start)->group("");
+  app.add_option("--launch", texts.launch)->group("");
+  add_unchanged_flag(app);
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
       ->required();
@@ -175,6 +178,13 @@ void begin_with_own_choice(auto& list, const std::string& machine) {
   std::ranges::rotate(list, list.begin() + static_cast<int>(first));
 }
 
+// With --peers, most machines are to leave the ledger alone. Those whose job needs a ticket then
+// get it later, by a stricter rule.
+std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& texts) {
+  if (node.is_slurms) return bw::Ticket{bw::LaunchId(texts.launch), bw::Ticket::after_any_start};
+  return texts.peers.empty() || !node.jobs_dir.empty() ? bw::draw_ticket_for(node) : std::nullopt;
+}
+
 }  // namespace
 
 std::string default_job_name(const std::string& secret_file) {
@@ -213,7 +223,8 @@ int node(const Words& words) {
   const bw::Handover handover{.resumed = texts.resumed,
                               .node = node,
                               .takes_turns = !node.jobs_dir.empty(),
-                              .start = texts.start};
+                              .start = texts.start,
+                              .ticket = ticket_for(node, texts)};
   become_job(handover, program.front(), program);
 }
 

@@ -10,7 +10,7 @@
 
 #include "commands.hpp"
 #include "launcher/delivery.hpp"
-#include "launcher/dependencies.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/health_news.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
@@ -81,13 +81,14 @@ class Allocation {
     repeats_success_ = last.has_succeeded && handover_.resume_dir.empty() &&
                        SlurmRun::current().is_requeue_of(last.run);
     // Slurm repeats --unchanged, but the user's word does not cover what has changed since.
-    if (!handover_.resume_dir.empty() && SlurmRun::current().is_requeue_of(last.run))
-      unsetenv(bw::unchanged_variable);
+    is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
+    if (is_requeued_ && !handover_.resume_dir.empty()) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
   }
 
-  // Returns nothing if the directory has turned out to be another call's, and `may_pass_over`.
+  // Returns nothing if the call is to begin again in another directory: this one has turned out to
+  // be another call's, and `may_pass_over`; or Slurm has requeued a job that is not closed.
   std::optional<int> run(bool may_pass_over) {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
@@ -97,7 +98,6 @@ class Allocation {
     for (Step& step : steps_) start(step);
     outputs_.start_copying();
     std::optional<bw::Clock::time_point> deadline;  // once there has been a signal
-    std::optional<bool> was_done;                   // the latest job, when this call began
     while (true) {
       std::this_thread::sleep_for(100ms);
       reap();
@@ -107,10 +107,19 @@ class Allocation {
         for (Step& step : steps_) step.exited_early = step.exit_status.has_value();
       }
       const bw::Status status = bw::status_of(ledger);
-      if (!was_done) was_done = resumed_ && status.state == bw::JobState::done;
       if (const Step* last = step_that_ends_it(ledger)) {
-        if (*was_done && last->exit_status != 2) last = witness_of_change(last);
-        if (may_pass_over && repeats_success_ && last->exit_status == 2) return std::nullopt;
+        if (is_requeued_ && is_refused_by_gate(*last)) {
+          bw::say(fmt::format(
+              "Slurm has requeued a job that runs your own code, so it starts again in a new "
+              "directory. To go on from its saved work instead: {} --unchanged",
+              bw::command_on("resume", dir_.path())));
+          return std::nullopt;
+        }
+        if (may_pass_over && repeats_success_ && last->exit_status == 2) {
+          bw::say(request_.dir +
+                  " holds the job of another call, so this one takes the next directory");
+          return std::nullopt;
+        }
         const bool has_answer = status.state == bw::JobState::done && last->exit_status == 0;
         const bool is_final = has_answer || status.state == bw::JobState::failed;
         if (is_final || bw::StopSignals::count() == 0) return relay(*last, status);
@@ -318,7 +327,8 @@ class Allocation {
       words.insert(words.end(),
                    {"--ledger", request_.ledger, "--job", fs::path(first_ledger_.key).filename()});
     }
-    words.insert(words.end(), {"--jobs-dir", dir_.path(), "--by-slurm", "--peers", peers()});
+    words.insert(words.end(), {"--jobs-dir", dir_.path(), "--by-slurm", "--peers", peers(),
+                               "--launch", std::to_string(launch_.value)});
     if (resumed_)
       words.insert(words.end(), {"--resumed", "--start", std::to_string(sequence_.start())});
     if (!request_.share_with.empty())
@@ -411,15 +421,9 @@ class Allocation {
     return refused;
   }
 
-  // A finished job's result is out of date if any one machine has found a change, whatever the
-  // others have made of it.
-  const Step* witness_of_change(const Step* otherwise) const {
-    const auto witness = std::ranges::find_if(steps_, [&](const Step& step) {
-      return step.exit_status == 2 &&
-             bw::read_file(output(step, "err")).value_or("").find(bw::words_for_a_change) !=
-                 std::string::npos;
-    });
-    return witness == steps_.end() ? otherwise : &*witness;
+  bool is_refused_by_gate(const Step& step) const {
+    const std::string errors = bw::read_file(output(step, "err")).value_or("");
+    return step.exit_status == 2 && errors.find(bw::words_of_the_gate) != std::string::npos;
   }
 
   int relay(const Step& step, const bw::Status& status) {
@@ -533,7 +537,9 @@ class Allocation {
   bw::JobDir dir_;
   bw::SequenceDir sequence_;
   bw::LedgerPlace first_ledger_;
+  const bw::LaunchId launch_ = bw::ticket_of_a_new_launch().launch;  // of all steps
   bool resumed_ = false;
+  bool is_requeued_ = false;
   bool awaits_start_ = false;
   bool repeats_success_ = false;  // of a call with the same words, before Slurm requeued the job
   StepOutputs outputs_;
@@ -545,6 +551,14 @@ class Allocation {
   std::string shown_;
   bw::Clock::time_point shown_at_;
 };
+
+// A resume must find the stores again.
+void replace_store(Words& command, const std::string& store) {
+  for (auto word = command.begin(); *word != "--"; ++word) {
+    if (*word == "--store") *std::next(word) = store;
+    if (word->starts_with("--store=")) *word = "--store=" + store;
+  }
+}
 
 }  // namespace
 
@@ -575,12 +589,19 @@ int slurm(const Words& words) {
   Words command = {fs::read_symlink("/proc/self/exe"), "slurm"};
   command.insert(command.end(), words.begin(), words.end());
   // A requeued script may skip the calls that it has finished, and they may have had these words.
-  for (const bool is_default = request.dir.empty();;) {
+  const bool is_default = request.dir.empty();
+  const Request first = request;
+  for (int number = 2;; ++number) {
     if (is_default) request.dir = default_dir(command);
     if (const std::optional<int> status = Allocation(request, command).run(is_default)) {
       return *status;
     }
-    bw::say(request.dir + " holds the job of another call, so this one takes the next directory");
+    unsetenv(bw::handover_variable);  // What follows is no resume.
+    if (!is_default)
+      request.dir = fmt::format("{}.{}", bw::JobDir(first.dir).path().string(), number);
+    if (first.store.empty()) continue;
+    request.store = fmt::format("{}.{}", bw::JobDir(first.store).path().string(), number);
+    replace_store(command, request.store);
   }
 }
 

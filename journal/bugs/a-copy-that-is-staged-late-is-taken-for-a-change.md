@@ -1,6 +1,6 @@
 # A machine takes its own copy for a change, if that was staged after another machine had started
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md), which brought it.
 
@@ -14,8 +14,8 @@ For them we counted another's note only from the job's end. The test then passed
 The resumed machine finds the same files with the same times in both cases. Nor would it help to note at the job's end how it sees the others' files, since a shared file that was edited before it joined looks like its own copy then too.
 The fix that brought this stays, since the old bug was a wrong answer.
 
-**To avoid it.** Stage all copies before any node starts, or resume with `--unchanged`.
+**Fix.** [Saved work now belongs to one launch](../launches.md): machines no longer compare the files that callbacks read. A late machine of the launch takes part, and one of a later launch needs `--unchanged`.
 
-**Test.** `test_resuming_scripts.py::test_a_file_of_its_own_that_a_late_machine_had_before_it_started_is_no_change`, which is expected to fail; for equal copies, `test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change`.
+**Test.** `test_identity.py::test_a_machine_whose_program_is_slow_to_come_to_the_job_is_of_its_launch`.
 
 **Cost.** None.

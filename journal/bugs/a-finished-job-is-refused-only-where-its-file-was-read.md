@@ -1,6 +1,6 @@
 # A finished job's old result is given by the machines that had not read the changed file
 
-Group: identity. Kind: wrong answer. Rank: 2. State: open.
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Found by.** A reviewer, on three nodes and under Slurm.
 
@@ -23,8 +23,8 @@ These are left, unless the machine that read the file has reported it before ano
 
 Three fixes are left to try, and none was built: a commit that waits for each machine's notes; recording in the ledger that a machine's notes are lacking; and for C++, trying the others' samples as the job ends, to learn which of them this machine can reproduce. For the other cases none is possible without a wait for machines that may be gone.
 
-**To avoid it.** Declare such files in `load(..., rereadable=)`, or use `--from-start` after a change.
+**Fix.** [Saved work now belongs to one launch](../launches.md): the ledger says which launch made a result, so every machine of another one refuses it, whatever it has read or lost.
 
-**Test.** `test_resuming_scripts.py::test_a_changed_file_counts_although_its_reader_died_before_sharing_its_notes` and `test_so_it_does_although_its_reader_had_no_room_for_the_note`, which are expected to fail.
+**Test.** `test_identity.py::test_no_machine_of_a_new_launch_uses_the_saved_work`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A machine leaves a `--from-start` that it was given too
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix that brought it](a-stalled-machine-joins-a-from-start-with-its-caches.md).
 
@@ -11,8 +11,8 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 **Attempts.** We had a launcher that finds a note of the record's present version change the record itself. That mended this case, and in five orderings a reviewer saw both machines stay.
 But `test_nor_if_another_has_died_before_it_could_obey_the_option` then failed: the late machine started over, with the right answer, where that test demands a refusal. One of five such runs took over 100 s, and we did not find out why. So the fix was undone.
 
-**To avoid it.** Run the command that its message names.
+**Fix.** [Saved work now belongs to one launch](../launches.md): `--from-start` is one change of the record, with no note beside it that could be mistaken for that change.
 
-**Test.** `test_s3_ledger.py::test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted`, which is expected to fail.
+**Test.** `test_s3_ledger.py::test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_tried`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # One machine's report stops a sound job if each has its own copy of a large file that callbacks read
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The developer of [the fix by which machines examine a report](one-machines-view-stops-a-sound-job.md), of which this is the rest.
 
@@ -12,9 +12,9 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 So on separate machines each worker now hashes such files when a callback first reads them, up to 256 MB in all. That mends it for masks, weights and tables.
 It is left for larger ones. Hashing runs at about 2 GB/s from memory, but a worker that takes one slice from each of a model's files would have to read all 3 TB. A hash of parts would pass an edit, and hashing only for a report would delay the report while the others go on.
 
-**To avoid it.** Put right what that machine names and resume it first.
+**Fix.** [Saved work now belongs to one launch](../launches.md): machines report no changes. One that returns holds replicas, and the others go on.
 
-**Test.** `test_resuming_scripts.py::test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file`, which is expected to fail for files of 2 GB, and passes for 8 MB.
+**Test.** `test_identity.py::test_a_machine_that_returns_with_other_values_holds_replicas_and_gives_no_result`.
 
 **Review.** A reviewer turned the hashing of copies off. The case of 8 MB then fails, as does `test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change`. Their sleep only makes the files old enough, so a slow host does no harm.
 

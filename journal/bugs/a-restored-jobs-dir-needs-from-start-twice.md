@@ -1,6 +1,6 @@
 # After `--jobs-dir` is restored to before a `--from-start`, the next one fails
 
-Group: scripts. Kind: broken promise. Rank: 3. State: open.
+Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A developer, following a reviewer's lead.
 
@@ -13,8 +13,8 @@ But `resume --from-start` failed too, in the second job, with "the ledger has go
 What is left is that a machine which reached no later job of the lost start is the first to be given the option. It uses the lost number again, and the others fail as before. To remove the later jobs' stores as the start begins would not be enough. A machine that comes late cannot tell the new start from the lost one of that number, and in etcd or a bucket the lost one's ledgers have the same keys.
 Left to try: let the machines agree on a name for each start, and put that into the later jobs' stores and ledger keys.
 
-**To avoid it.** Give `resume --from-start` once more.
+**Fix.** [Saved work now belongs to one launch](../launches.md): the first job's record has the number of the latest start, so a new one is numbered after it, whatever the directory has lost.
 
-**Test.** `test_sweeps.py::test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one`, which is expected to fail. The one before it shows what is fixed.
+**Test.** `test_sweeps.py::test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one`.
 
 **Review.** The test of what is fixed fails without the fix. A launch that failed between its two marks showed [a new bug](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md), which is fixed.

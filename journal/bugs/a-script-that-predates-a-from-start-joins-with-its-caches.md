@@ -1,6 +1,6 @@
 # A script that began before a `--from-start` joins it with what it had cached
 
-Group: identity. Kind: wrong answer. Rank: 3. State: open.
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A developer, following a reviewer's lead.
 
@@ -12,8 +12,8 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 Left to try: have `blockwork node` read the count of starts before it runs the script, and count a start that drops nothing too.
 That has not been built. It needs care: the machines that are given the option after the first also drop nothing, and if they were counted the first would leave.
 
-**To avoid it.** End the job's processes on every machine before a `--from-start`.
+**Fix.** [Saved work now belongs to one launch](../launches.md): a process has a ticket from before its script started, every `--from-start` is counted, and a process with an older count leaves.
 
-**Test.** `test_resuming_scripts.py::test_nor_does_one_whose_script_had_not_come_to_the_job`, which is expected to fail.
+**Test.** `test_identity.py::test_but_not_of_one_that_a_from_start_has_begun_meanwhile`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # An unchanged C++ job that is not deterministic can still be refused
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who [checked the promises a third time](../reviews/promises-third-check.md). It is what remains of [an earlier bug](a-sample-refuses-a-job-that-is-not-deterministic.md).
 
@@ -15,8 +15,8 @@ The machine had been killed 3.4 s after that step, which fits the cause below, b
 A job is still refused if a rare value does come twice, as from a loaded die, and the resume's trials give another. So it is if the worker drew a rare value and the launch made no trial: the steps read the job's input, or the machine died first.
 More trials would only make it rarer. A step that gave 1 in every call of the launch, and 0 in every call of the resume, cannot be told from one whose captured value has changed, and to accept that would give a wrong answer.
 
-**To avoid it.** Seed random numbers from `block.seed`, or use `blockwork resume --unchanged`. The refusal keeps the commit.
+**Fix.** [Saved work now belongs to one launch](../launches.md): no step is tried again. Such a job resumes with `--unchanged` or `self_contained()`, and a machine that returns stops no other.
 
-**Test.** `test_identity.py::test_nor_is_one_whose_worker_and_trials_drew_the_same_rare_value`; for what is fixed, `test_nor_is_one_whose_worker_and_trials_drew_different_rare_values`. Their callback draws from a pipe, so that chance plays no part.
+**Test.** `test_identity.py::test_so_does_one_that_drew_rare_values`.
 
 **Cost.** One more trial for a sample whose first differs from the worker. A sample whose trials disagree no longer shows a changed value, which it could by luck before.

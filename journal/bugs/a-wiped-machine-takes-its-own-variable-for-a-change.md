@@ -1,6 +1,6 @@
 # A wiped machine takes its own value of a variable for a change
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who made [the last audit](../../docs/audit.md), in the random trials with seeds 600105 and 600110. [An earlier check](../reviews/promises-seventh-check.md) had seen it once.
 
@@ -11,6 +11,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 
 **Attempts.** None. To undo that fix would bring back a wrong answer. The ledger could keep each member's own value, so that a wiped machine is compared with itself.
 
-**To avoid it.** Run the `blockwork resume --unchanged` that it prints, or name the variable in `leave_out_of_fingerprint`.
+**Fix.** [Saved work now belongs to one launch](../launches.md): variables are no longer compared. Any machine of a later launch is refused unless the job is closed, and the refusal names `--unchanged`.
 
-**Test.** `test_resuming_scripts.py::test_nor_is_its_own_value_a_change_after_its_store_was_wiped`, which is expected to fail.
+**Test.** `test_identity.py::test_no_machine_of_a_new_launch_uses_the_saved_work`.

@@ -1,6 +1,6 @@
 # A resume of a C++ job can miss a change to a value that a lambda captures
 
-Group: identity. Kind: wrong answer. Rank: 2. State: open.
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Found by.** A reviewer, in the search of c3405da.
 
@@ -17,9 +17,9 @@ We sampled conditions too. That caught a changed limit of a loop, but refused an
 `--unchanged` drops the samples untried, so that there is a way past callbacks that upset a trial. So a second change is missed in the steps that do not run again.
 Fixes that are left to try: sampling exchanges and outputs, and trying the old samples anew after `--unchanged`. Neither was built. They would narrow this bug, and no fix can close it.
 
-**To avoid it.** Pass every setting that does not come from the command line to `add_to_fingerprint`.
+**Fix.** [Saved work now belongs to one launch](../launches.md): no sample is taken, and a resume of any C++ job that is not self-contained is refused until it has `--unchanged` or `--from-start`.
 
-**Test.** `test_identity.py::test_a_captured_value_that_no_sample_shows_is_refused`; for what is fixed, `test_another_captured_value_is_refused` and `test_a_captured_value_that_only_a_scan_receives_is_refused`.
+**Test.** `test_identity.py::test_a_resume_is_refused_whichever_captured_value_has_changed`.
 
 **Review.** A reviewer gave the callbacks a file to write, and [the trial overwrote it](trying-the-callbacks-overwrites-their-files.md).
 Another found that [the steps after a loop were never tried](the-step-after-a-loop-is-never-compared.md), which is fixed.

@@ -1,6 +1,6 @@
 # The trials of a C++ job still run callbacks of committed rounds
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who [checked the promises a third time](../reviews/promises-third-check.md). It is what remains of [an earlier bug](a-resume-runs-callbacks-of-committed-rounds-again.md).
 
@@ -15,7 +15,6 @@ on a resume it can change shared memory that is in no file, and use the network 
 No list can close this: a read that takes from a queue is the same call as one that a callback needs for its answer. And only running a C++ lambda shows what it captures.
 Without the trials a resume would mix two captured values again. That is a wrong answer, and worse, so they stay.
 
-**To avoid it.** Give callbacks no side effects. Or use `blockwork resume --unchanged`, which tries no earlier sample, if you know that nothing has changed.
+**Fix.** [Saved work now belongs to one launch](../launches.md): there are no trials outside `--check`.
 
-**Test.** `test_identity.py::test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume` and `test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time`.
-The audit cannot see the trials, since it records by appending.
+**Test.** `test_identity.py::test_a_callback_of_a_committed_round_has_no_effect_on_a_resume`.

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "core/hash.hpp"
-#include "launcher/dependencies.hpp"
 #include "launcher/earlier_output.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/input_note.hpp"
 #include "runtime/fingerprint.hpp"
 

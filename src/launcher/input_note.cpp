@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/deadline.hpp"
-#include "launcher/dependencies.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/program_dir.hpp"
 #include "launcher/stop_signals.hpp"
 #include "objects/client.hpp"

@@ -27,6 +27,8 @@ struct nlohmann::adl_serializer<std::optional<T>> {
 namespace bw {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchId, value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ticket, launch, fresh_starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
@@ -42,7 +44,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, posi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
                                    may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, may_be_followed, first_node, start, program, place)
+                                   takes_turns, may_be_followed, first_node, start, ticket, program,
+                                   place)
 
 namespace {
 
@@ -116,10 +119,9 @@ std::string instance_mark(std::uint64_t number) { return fmt::format("instance-{
 
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
-  static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
-                                              "last-record",   "shown-record", "noted-dependencies",
-                                              "last-delivery", "epoch-record", "noted-input",
-                                              "noted-drafts",  from_start_mark};
+  static const std::set<std::string> names = {
+      "secret",        "ledger",       "etcd",        "last-record",  "shown-record",
+      "last-delivery", "epoch-record", "noted-input", "noted-drafts", from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 

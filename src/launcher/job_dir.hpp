@@ -12,9 +12,6 @@
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
-//   noted-dependencies   what the job has used on this host, besides its fingerprint
-//   noted-dependencies-begun-*   empty; it tells those notes from a backup's (dependency_file.hpp)
-//   noted-dependencies-lacking   empty; the disk still refused some notes as the job ended
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
@@ -118,6 +115,7 @@ struct Handover {
   bool may_be_followed = false;           // see JobPlace
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
+  std::optional<Ticket> ticket;  // see gate.hpp
 
   std::optional<Program> program;  // these two are for a command
   std::optional<JobPlace> place;
@@ -156,7 +154,6 @@ class JobDir {
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path last_delivery() const { return path_ / "last-delivery"; }
-  fs::path dependencies() const { return path_ / "noted-dependencies"; }
   fs::path input_note() const { return path_ / "noted-input"; }
   fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "core/linux.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/program_dir.hpp"
 
 namespace bw {
@@ -39,6 +40,9 @@ Relaunch::Relaunch(Handover handover)
     : program_(program_of({})), environment_(words_in("/proc/self/environ")) {
   handover.resumed = true;
   handover.from_start = false;
+  // The program reads everything again, and the analyst's word does not cover that.
+  if (handover.ticket) handover.ticket->launch = ticket_of_a_new_launch().launch;
+  std::erase(environment_, std::string(unchanged_variable) + "=1");
   const std::string prefix = std::string(handover_variable) + "=";
   std::erase_if(environment_, [&](const std::string& one) { return one.starts_with(prefix); });
   environment_.push_back(prefix + handover.text());

@@ -100,22 +100,6 @@ void hand_over_stores(const PreparedJob& job, const std::optional<Record>& recor
   }
 }
 
-// Whether the coordinator is a process that this machine had not heard of when it stopped. It may
-// have died before it had copied any record. Then nobody has gone on while it is still a member.
-bool was_resumed_since(const PreparedJob& job, const std::optional<Record>& seen,
-                       const Record& record) {
-  if (!seen) {
-    return std::ranges::none_of(record.view->members, [&](const Member& member) {
-      return member.alive &&
-             std::ranges::count(job.file.node_instances, member.node.instance.value) > 0;
-    });
-  }
-  const NodeInstanceId coordinator = record.view->coordinator.instance;
-  const auto is_it = [&](const Member& member) { return member.node.instance == coordinator; };
-  return seen->view->coordinator.instance != coordinator &&
-         std::ranges::none_of(seen->view->members, is_it);
-}
-
 // Launchers remove the staged pieces of a run that is over, so no block may keep what it has made.
 void clear_outcome(Record& record, bool drops_commit) {
   record.outcome.reset();
@@ -133,77 +117,40 @@ void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
   });
 }
 
-std::string name_of_from_start(const Record& record, int number) {
-  return fmt::format("from-start-{:016x}-{}", record.run.value, number);
-}
-
-// Notes beside the ledger that --from-start acts on this version of the record. If it has already
-// acted on `since` or a later version, this notes nothing and returns false.
-bool note_from_start(const PreparedJob& job, const Record& record, std::uint64_t since) {
-  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
-  const Bytes own = to_bytes(record.version);
-  const Clock::time_point deadline = Clock::now() + registers->scaled(Timeouts::launcher_amend);
-  for (int number = 1;;) {
-    const std::string name = name_of_from_start(record, number);
-    std::optional<Bytes> noted = registers->read(name);
-    if (noted && noted->empty()) {
-      noted = registers->propose(name, own, Durable::yes);
-      if (noted == own) return true;
-    }
-    if (noted) {
-      if (from_bytes<std::uint64_t>(*noted) >= since) return false;
-      ++number;
-    } else {
-      if (Clock::now() > deadline) throw JobFailed("the ledger does not answer");
-      std::this_thread::sleep_for(Timeouts::ledger_retry);
-    }
-  }
-}
-
-// Others that have gone on since this machine stopped may have been given a plain resume. The note
-// comes before the record changes, so a record that was started over is never read without it.
-bool claim_start_over(const PreparedJob& job, const std::optional<Record>& seen,
-                      const Record& record) {
-  if (!was_resumed_since(job, seen, record)) {
-    note_from_start(job, record, record.version);
-    return true;
-  }
-  return seen && seen->run == record.run && !record.is_done() &&
-         note_from_start(job, record, seen->version);
-}
-
-std::string name_of_start_over(RunId run, int number) {
-  return fmt::format("started-over-{:016x}-{}", run.value, number);
-}
-
-// Unlike that note, this follows the change of the record, and so proves that the work of `version`
-// is dropped. Without it a machine that was away only refuses too much, so it is not waited for.
-void confirm_start_over(const PreparedJob& job, RunId run, std::uint64_t version) {
-  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
-  const Bytes own = to_bytes(version);
-  for (int number = 1;; ++number) {
-    const auto agreed = registers->propose(name_of_start_over(run, number), own, Durable::yes);
-    if (!agreed || agreed == own) return;
-  }
+// Whether no --from-start has come since this machine last ran. If it died before it had copied a
+// record, none has while it is still a member.
+bool has_seen_latest_start(const PreparedJob& job, const std::optional<Record>& seen,
+                           const Record& record) {
+  if (seen) return seen->run == record.run && seen->fresh_starts == record.fresh_starts;
+  return record.fresh_starts == 0 ||
+         std::ranges::any_of(record.view->members, [&](const Member& member) {
+           return member.alive &&
+                  std::ranges::count(job.file.node_instances, member.node.instance.value) > 0;
+         });
 }
 
 // Every machine of a cluster may be given --from-start, some of them late. So this returns false if
-// the job is running, or if others may have started it again since this machine left it.
-bool start_over(const PreparedJob& job, LedgerClient& ledger) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+// the job is running, or if others have started it again since this machine left it.
+bool start_over(const PreparedJob& job, LedgerClient& ledger, const std::optional<Record>& seen) {
   const bool is_running = is_job_running(job, ledger);
-  bool has_moved = false;
-  std::optional<std::pair<RunId, std::uint64_t>> dropped;  // by the last try
+  bool is_in_new_launch = true;
+  std::optional<std::uint32_t> asked;  // a try that got no answer may have taken effect
   ledger.amend([&](Record& record) {
-    dropped.reset();
     if (record.fingerprint != job.file.fingerprint) return false;
-    has_moved = is_running || (job.file.node && !claim_start_over(job, seen, record));
-    if (!has_moved) dropped = {record.run, record.version};
-    return !has_moved && ask_to_start_over(record);
+    if (asked == record.fresh_starts) return false;
+    // Another machine has been given the option together with this one.
+    if (record.fresh_starts > job.setup.settings.ticket.fresh_starts) return false;
+    if (is_running || (job.file.node && !has_seen_latest_start(job, seen, record))) {
+      is_in_new_launch = false;
+      return false;
+    }
+    asked = record.fresh_starts + 1;
+    begin_new_launch(record, *asked);
+    return true;
   });
-  if (job.file.node && dropped) confirm_start_over(job, dropped->first, dropped->second);
-  return !has_moved;
+  const std::optional<Record>& record = ledger.latest().record;
+  if (is_in_new_launch) join_new_launch(record ? record->fresh_starts : 0);
+  return is_in_new_launch;
 }
 
 // For the first job of a program on separate machines. No machine works on a start before it has
@@ -218,39 +165,33 @@ bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
           "the ledger holds a job with another program, plan, arguments, secret or input; restore "
           "them, or start a new job in another directory");
     }
-    return !sequence.has_begun() && ask_to_start_over(record);
+    const auto start = static_cast<std::uint32_t>(job.file.start);
+    if (sequence.has_begun() || (record.fresh_starts == start && !record.launch)) return false;
+    begin_new_launch(record, start);
+    return true;
   });
   sequence.begin_start();
+  join_new_launch(job.file.start);
   return true;
+}
+
+// The gate. A job that other machines are running takes this one as a holder of replicas. A job
+// that has saved nothing begins again in this launch.
+void refuse_work_of_another_launch(const PreparedJob& job, LedgerClient& ledger) {
+  const std::optional<Record>& record = ledger.latest().record;
+  const auto is_anothers = [&] {
+    if (!record || record->fingerprint != job.file.fingerprint || job.may_work_on(*record))
+      return false;
+    if (record->outcome && !record->is_done() && !job.resumed) return false;  // it only says why
+    return record->is_done() || (record->commit && !record->start_over);
+  };
+  if (!is_anothers() || (job.file.node && is_job_running(job, ledger)) || !is_anothers()) return;
+  // A machine that has missed a --from-start may now ask for another.
+  if (job.from_start) write_record_copy(job.dir.last_record(), *record);
+  job.refuse_saved_work();
 }
 
 }  // namespace
-
-bool ask_to_start_over(Record& record) {
-  if (!record.outcome && (!record.commit || record.start_over)) return false;
-  clear_outcome(record, /*drops_commit=*/true);
-  ++record.fresh_starts;
-  return true;
-}
-
-bool was_started_over_since_it_left(const PreparedJob& job, const Record& record) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
-  if (!seen) return false;
-  if (seen->run != record.run) return true;
-  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
-  for (int number = 1;; ++number) {
-    std::optional<Bytes> noted;
-    const std::string name = name_of_start_over(record.run, number);
-    wait_for_ledger([&] { return (noted = registers->read(name)).has_value(); },
-                    [&] {
-                      throw JobFailed("stopped by a signal; continue with: " +
-                                      job.resume_command(/*drops_commit=*/true));
-                    });
-    if (noted->empty()) return false;
-    if (from_bytes<std::uint64_t>(*noted) >= seen->version) return true;
-  }
-}
 
 void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit) {
   LedgerClient ledger(job.setup.ledger);
@@ -269,43 +210,6 @@ void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_c
   }
   job.setup.joining.peer.reset();
   job.setup.joining.record.reset();
-}
-
-EarlierWork find_earlier_work(const PreparedJob& job) {
-  LedgerClient ledger(job.setup.ledger);
-  if (job.file.node) wait_for_an_answer(job, ledger);
-  if (job.file.node && is_job_running(job, ledger)) return EarlierWork::running;
-  if (!ledger.refresh()) return EarlierWork::saved;
-  // An empty ledger may be one that is not mounted yet.
-  const std::optional<Record> record =
-      ledger.latest().record ? ledger.latest().record : last_known(job.dir).record;
-  for (const fs::path& store : stores_of(job)) {  // whose marks outlast that copy
-    const std::optional<RunId> run = storage::run_of_store(store);
-    if (run && (!record || record->run != run)) return EarlierWork::saved;
-  }
-  const bool is_saved = record && (record->is_done() || (record->commit && !record->start_over));
-  return is_saved ? EarlierWork::saved : EarlierWork::none;
-}
-
-bool is_own_work_dropped(const PreparedJob& job) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
-  LedgerClient ledger(job.setup.ledger);
-  wait_for_an_answer(job, ledger);
-  const std::optional<Record>& record = ledger.latest().record;
-  if (!seen || !record || record->run != seen->run) return false;
-  // A launch that has worked since may have died before it had copied a record.
-  const std::optional<MachineId> then = seen->view->find(job.file.node->name);
-  const std::optional<MachineId> now = record->view->find(job.file.node->name);
-  if (now && (!then ||
-              record->view->member(*now).node.instance != seen->view->member(*then).node.instance))
-    return false;
-  const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
-  for (int number = 1;; ++number) {
-    const std::optional<Bytes> version = registers->read(name_of_start_over(seen->run, number));
-    if (!version || version->empty()) return false;
-    if (from_bytes<std::uint64_t>(*version) >= seen->version) return true;
-  }
 }
 
 // A name in the record is not enough, since a new machine may have the name of an old one.
@@ -334,8 +238,11 @@ void note_delivery(const PreparedJob& job, const Record& record) {
 
 LedgerReading read_earlier_launches(const PreparedJob& job) {
   // A machine that is new to the job holds no result, so it starts its node without reading the
-  // ledger first.
-  if (!job.resumed && !job.was_here_before) return {};
+  // ledger first. But one that was started after the job had begun must pass the gate.
+  const Ticket& ticket = job.setup.settings.ticket;
+  const bool may_be_later = job.file.node && !ticket.is_trusted && !job.file.node->is_slurms &&
+                            ticket.launch != first_launch;
+  if (!job.resumed && !job.was_here_before && !may_be_later) return {};
   // Nor does one whose peer has seen the job go on from where this machine left it.
   if (const Joining& joining = job.setup.joining;
       joining.peer && joining.record && !job.from_start) {
@@ -354,7 +261,8 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
     fs::remove(through_held(job.dir.shown_record()),
                ignored);  // it may be of a ledger that has been lost
     const bool is_in_sequence = job.file.node && !job.file.node->jobs_dir.empty();
-    const bool has_acted = is_in_sequence ? begin_start(job, ledger) : start_over(job, ledger);
+    const bool has_acted =
+        is_in_sequence ? begin_start(job, ledger) : start_over(job, ledger, known);
     hand_over_stores(job, ledger.latest().record);
     if (is_in_sequence) remove_void_stores(job.dir, job.file.ledger, job.file.start);
     if (!job.file.node) job.dir.unmark_from_start();
@@ -367,8 +275,9 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   if (!job.from_start) {
     if (!job.file.node) ledger.amend([](Record& /*record*/) { return false; });  // only reads it
     check_not_gone_back(job, known, ledger.latest().record);
-    hand_over_stores(job, ledger.latest().record);
   }
+  if (!job.runs_again) refuse_work_of_another_launch(job, ledger);
+  if (!job.from_start) hand_over_stores(job, ledger.latest().record);
   if (job.resumed && !job.runs_again) clear_failure(job, ledger);
   return ledger.latest();
 }

@@ -72,7 +72,14 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
         "the input is not re-readable, and there are not two machines with working stores to save "
         "it on; the job begins when there are. To run without a second copy, start a new job with "
         "--machines 1";
+  } else if (coordinator_status.awaits_word) {
+    status.no_room =
+        "the machines that are left were started after the job had begun, and a new launch cannot "
+        "tell whether what your code reads has changed. If nothing has, stop one and resume it "
+        "with "
+        "--unchanged; otherwise stop all, and resume them with --from-start";
   }
+  status.awaits_word = coordinator_status.awaits_word;
   status.missing = coordinator_status.missing;
   status.missing_holders = holders_of_missing(coordinator_status, record);
   for (const MachineId silent : coordinator_status.silent) {

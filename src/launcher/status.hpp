@@ -35,7 +35,8 @@ struct Status {
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
   std::string waiting_for;                   // if nothing advances
-  std::string no_room;  // why it is paused, if the input, some blocks or the result fit nowhere
+  std::string no_room;                       // why it is paused, unless it is for missing blocks
+  bool awaits_word = false;
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
   std::vector<LongCallback> long_callbacks;

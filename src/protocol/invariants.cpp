@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/require.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw {
 namespace {
@@ -85,6 +86,18 @@ bool restores_each_block_that_moves(const View& before, const View& next) {
   });
 }
 
+bool places_blocks_only_in_the_launch(const Record& record) {
+  return std::ranges::all_of(record.view->placement.ranges, [&](const Placement::Range& range) {
+    return may_work_for(record.launch,
+                        record.view->member(range.worker.machine).worker_group.ticket);
+  });
+}
+
+bool keeps_no_work_of_another_launch(const Record& before, const Record& next) {
+  return next.launch == before.launch ||
+         (!next.commit && next.view != before.view && next.view->rolled_back == next.view->epoch);
+}
+
 bool keeps_every_schedule(const Record& before, const Record& next) {
   return std::ranges::all_of(before.schedules, [&](const auto& entry) {
     const auto kept = next.schedules.find(entry.first);
@@ -100,6 +113,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   BW_REQUIRE(committed_round_never_falls(before, next));
   BW_REQUIRE(counters_rise_with_each_change(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));
+  BW_REQUIRE(keeps_no_work_of_another_launch(before, next));
   if (is_new_commit(before, next)) {
     BW_REQUIRE(next.commit->generation == before.generation);
     BW_REQUIRE(covers_each_block_once(*next.commit, block_count));
@@ -108,6 +122,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   if (next.view != before.view) {
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
     BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
+    BW_REQUIRE(places_blocks_only_in_the_launch(next));
     BW_REQUIRE(restores_each_block_that_moves(*before.view, *next.view));
   }
 }

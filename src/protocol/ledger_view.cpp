@@ -22,8 +22,10 @@ void LedgerView::learn(Record record) {
          "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
          "trusted"});
   }
-  // Its workers may have cached the very files or settings for whose sake the work was dropped.
-  if (record_.view && record.fresh_starts != record_.fresh_starts) {
+  // Its program may have read the very files or settings for whose sake the work was dropped.
+  const bool is_of_dropped_launch =
+      !context_.plan.is_closed && record.fresh_starts > context_.settings.ticket.fresh_starts;
+  if (is_of_dropped_launch || (record_.view && record.fresh_starts != record_.fresh_starts)) {
     return context_.host.refuse(
         {OutcomeKind::failed,
          "--from-start on another machine has dropped what this one was doing; to join the new "

@@ -43,6 +43,7 @@ struct Settings {
   // For a program's later job whose input is not re-readable, if only two machines survived the job
   // before. One that has died since must not stop the program, any more than if it had died then.
   bool may_be_last_survivor = false;
+  Ticket ticket{};  // unlike the rest, it is this process's own
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.

@@ -73,30 +73,6 @@ Secret::Key Secret::key_for(std::string_view use) const {
   return key;
 }
 
-// The nonce comes first, and is a keyed hash of the text, so no two texts share one.
-Bytes Secret::encrypt(const Bytes& plain) const {
-  static_assert(encryption_overhead_bytes ==
-                crypto_secretbox_NONCEBYTES + crypto_secretbox_MACBYTES);
-  Bytes encrypted(plain.size() + encryption_overhead_bytes);
-  auto* const nonce = reinterpret_cast<unsigned char*>(encrypted.data());
-  crypto_generichash(nonce, crypto_secretbox_NONCEBYTES, bytes_of(plain.text()), plain.size(),
-                     key_for("nonces").data(), sizeof(Key));
-  crypto_secretbox_easy(nonce + crypto_secretbox_NONCEBYTES, bytes_of(plain.text()), plain.size(),
-                        nonce, key_for("encryption").data());
-  return encrypted;
-}
-
-std::optional<Bytes> Secret::decrypt(const Bytes& encrypted) const {
-  if (encrypted.size() < encryption_overhead_bytes) return std::nullopt;
-  Bytes plain(encrypted.size() - encryption_overhead_bytes);
-  const unsigned char* const nonce = bytes_of(encrypted.text());
-  if (crypto_secretbox_open_easy(
-          reinterpret_cast<unsigned char*>(plain.data()), nonce + crypto_secretbox_NONCEBYTES,
-          encrypted.size() - crypto_secretbox_NONCEBYTES, nonce, key_for("encryption").data()) != 0)
-    return std::nullopt;
-  return plain;
-}
-
 std::uint64_t random_number() { return random_value<std::uint64_t>(); }
 
 }  // namespace bw

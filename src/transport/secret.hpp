@@ -29,12 +29,6 @@ class Secret {
   // A key reveals nothing about the secret, or about the key for any other use.
   Key key_for(std::string_view use) const;
 
-  // For what is kept where others may read it. Equal texts give equal bytes, so that a write can be
-  // repeated. Decrypting gives nothing if the bytes were altered, or are of another secret.
-  static constexpr std::size_t encryption_overhead_bytes = 40;
-  Bytes encrypt(const Bytes& plain) const;
-  std::optional<Bytes> decrypt(const Bytes& encrypted) const;
-
  private:
   Key key_{};
   JobId job_ = 0;

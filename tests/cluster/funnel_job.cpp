@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   };
   bw::Merged<Words> merged;
   job.repeat(2, [&] { merged = job.merge(value_of, then); });
+  job.self_contained();
   job.run([&](bw::Result& result) {
     const Words& words = result.get(merged);
     result.notes["answer"] = std::to_string(std::reduce(words.begin() + 1, words.end()));

@@ -1,5 +1,6 @@
 // Goes round until the file GATE exists, so that a test decides how long it lasts. Then checks that
-// every block has heard from its neighbors exactly once in each iteration.
+// every block has heard from its neighbors exactly once in each iteration. With a second argument,
+// it does not claim to be self-contained.
 
 #include <blockwork/blockwork.hpp>
 #include <filesystem>
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
                                  earlier.iterations += later.iterations;
                                  earlier.heard += later.heard;
                                });
+  if (job.options().arguments.size() == 1) job.self_contained();
   job.run([&](bw::Result& result) {
     const std::int64_t iterations = result.get(total).iterations / blocks;
     if (result.get(total).heard != blocks * iterations * (iterations + 1))

@@ -66,13 +66,13 @@ def live_processes(session):
 
 def _is_auxiliary(pid):
     try:
-        return Path(f"/proc/{pid}/comm").read_bytes() in (b"blockwork-trial\n", b"bw-sweeper\n")
+        return Path(f"/proc/{pid}/comm").read_bytes() == b"bw-sweeper\n"
     except OSError:
         return False
 
 
 def children(*parents):
-    """A launcher's are its nodes: its sweeper, and the process in which it tries its samples, are left out."""
+    """A launcher's are its nodes: its sweeper is left out."""
     return sorted(pid for pid, parent, _ in process_table() if parent in parents and not _is_auxiliary(pid))
 
 

@@ -114,6 +114,7 @@ int main(int argc, char** argv) try {
                [&] { job.write_field(field, cells_of); });
   });
   const auto sum = job.merge([](Tile& tile) { return tile.sum_of_rolls; }, std::plus());
+  job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["rows"] = table.row_count();
     result.notes["sum"] = result.get(sum);

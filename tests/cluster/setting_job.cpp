@@ -1,15 +1,16 @@
 // Its callbacks capture the numbers in the file "settings". Between its first steps and its last,
-// it goes round until the file "go" exists.
+// it goes round until the file "go" exists. Its answer is the set of all that its blocks have
+// made of the first number and of the sixth. With any argument, it claims to be self-contained.
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <blockwork/blockwork.hpp>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <stdexcept>
 #include <thread>
 #include <unordered_map>
@@ -19,7 +20,6 @@ int gain_of_library();
 struct Tile {
   std::unordered_map<int, int> gains;  // its order changes as it is restored
   int process = 0;
-  std::vector<char> ballast{};
 };
 
 // In place of chance: the next byte in the pipe "draws", or 0.
@@ -50,16 +50,6 @@ static int linked_forcing() {
   return forcing;
 }
 
-// In place of a trial that is slow to die with its parent: one that never does.
-static void linger_in_trial() {
-  std::string name;
-  std::ifstream("/proc/self/comm") >> name;
-  if (name != "blockwork-trial" || !std::filesystem::exists("linger")) return;
-  prctl(PR_SET_PDEATHSIG, 0);
-  prctl(PR_SET_NAME, "lingering");
-  while (true) pause();
-}
-
 int main(int argc, char** argv) {
   int loaded = 0;
   int first = 0;
@@ -67,16 +57,13 @@ int main(int argc, char** argv) {
   int received = 0;
   std::size_t least = 0;
   int last = 0;
-  std::size_t bytes = 0;
-  std::ifstream("settings") >> loaded >> first >> second >> received >> least >> last >> bytes;
+  std::ifstream("settings") >> loaded >> first >> second >> received >> least >> last;
   bw::Job<Tile> job(argc, argv, {.blocks = 4});
   const auto count = [](Tile& tile) { return tile.gains.size(); };
   job.load([loaded] { return Tile{{{0, loaded}}}; }, bw::Rereadable{});
-  job.each([first, bytes](Tile& tile) {
-    tile.ballast.resize(bytes);
+  job.each([first](Tile& tile) {
     std::ofstream("log", std::ios::app) << "first\n";
     leave_marks();
-    linger_in_trial();
     tile.gains[1] = first + draw() + linked_forcing();
   });
   job.merge(count, std::plus());
@@ -100,9 +87,21 @@ int main(int argc, char** argv) {
                      return total < least || !std::filesystem::exists("go");
                    });
   job.each([last](Tile& tile) {
-    if (last == 0) std::ofstream("stage") << "last";  // a trial would pass over this step
+    if (last == 0) std::ofstream("stage") << "last";
     if (last != 0) tile.gains[4] = last;
   });
-  job.merge(count, std::plus());
-  job.run();
+  const auto used = job.merge(
+      [](Tile& tile) {
+        return std::set{tile.gains[0], tile.gains[4]};
+      },
+      [](std::set<int> all, std::set<int> more) {
+        all.merge(more);
+        return all;
+      });
+  if (!job.options().arguments.empty()) job.self_contained();
+  job.run([&](bw::Result& result) {
+    std::string all;
+    for (const int value : result.get(used)) all += std::to_string(value) + " ";
+    result.notes["used"] = all;
+  });
 }

@@ -94,6 +94,7 @@ int main(int argc, char** argv) try {
       },
       u.rereadable());
   const auto sum = job.merge([](std::int64_t own) { return own; }, std::plus());
+  job.self_contained();
   job.run([&](bw::Result& result) { result.notes["sum"] = result.get(sum); });
 } catch (...) {
   bw::detail::exit_on_error();

@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   const auto median = bw::quantile(job, sst, {0.5});
   const auto counts = bw::histogram(job, sst, 4);
   const auto highest = bw::top(job, sst, 1);
+  job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["median"] = result.get(median).values().at(0);
     result.notes["first_bin"] = result.get(counts).counts.at(0);

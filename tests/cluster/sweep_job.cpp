@@ -22,6 +22,7 @@ int main(int argc, char** argv) {
     const auto answer =
         job.merge([](std::vector<int>& state) { return state; },
                   [](std::vector<int>& /*first*/, const std::vector<int>& /*other*/) {});
+    job.self_contained();
     job.run([&](bw::Result& result) {
       std::ofstream(file) << result.get(answer)[0] << (result.get(answer)[1] > 1 ? " resumed" : "");
     });

@@ -1,101 +1,120 @@
-"""A C++ job is resumed only if its libraries, and what its callbacks do, are as they were."""
+"""The saved work of a C++ job belongs to its launch, unless the job is closed or the analyst gives their word."""
 
 import json
 import os
+import shutil
 import signal
-import time
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
-from harness import BLOCKWORK, process_table, wait_until
+from harness import BLOCKWORK, wait_until, words
 
 SETTING_JOB = BLOCKWORK.parent / "setting_job"
 AUDIT_JOB = BLOCKWORK.parent / "audit_job"
+REFUSAL = "a new launch cannot tell"
+ONLY_HOLDS = "holds replicas, but runs no callback"
 
 
-@pytest.fixture
-def stopped(jobs):
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
+def settle(jobs, settings):
+    (jobs.folder / "settings").write_text(settings)
+
+
+def saved_work(dir):
+    return {file: file.read_bytes() for place in ["ledger/record-*", "m[0-9]/**/*"] for file in dir.glob(place)
+            if file.is_file()}
+
+
+def stop(jobs, arguments=""):
+    settle(jobs, "1 1 1 1")
+    job = jobs.start(arguments, "--machines 2 --processes 1 --commit every", program=SETTING_JOB)
     job.wait_for_commit(12)
     job.kill()
     (jobs.folder / "go").touch()
     return job
 
 
-@pytest.mark.parametrize("settings", ["2 1 1 1", "1 2 1 1", "1 1 2 1"])
-def test_another_captured_value_is_refused(jobs, stopped, settings):
-    (jobs.folder / "settings").write_text(settings)
-    assert jobs.resume(stopped).wait() == 2
-    assert "what the callbacks make of block" in jobs.latest.stderr
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
+@pytest.fixture
+def stopped(jobs):
+    return stop(jobs)
 
 
-@pytest.mark.parametrize("machines", [2, 3])
-def test_so_is_one_that_only_the_step_after_a_loop_uses(jobs, machines):
-    (jobs.folder / "settings").write_text("1 1 1 1 0 1")
-    job = jobs.start(f"--machines {machines} --processes 1 --commit every", program=SETTING_JOB)
-    job.wait_for_commit(24)
+def used(job):
+    """The first and the sixth setting, as all blocks have seen them."""
+    return job.outcome()["used"].split()
+
+
+def check_refused(job):
+    assert job.wait() == 2 and REFUSAL in job.stderr, job.stderr
+    assert "--unchanged" in job.stderr and "--from-start" in job.stderr
+
+
+def test_a_resume_is_refused_whichever_captured_value_has_changed(jobs, stopped):
+    """They are used in the load, two steps, a scan's receiver, a loop's condition and the step after it."""
+    before = saved_work(stopped.dir)
+    for settings in ["2 1 1 1", "1 2 1 1", "1 1 2 1", "1 1 1 2", "1 1 1 1 2", "1 1 1 1 0 2", "1 1 1 1"]:
+        settle(jobs, settings)
+        check_refused(jobs.resume(stopped))
+    assert before and saved_work(stopped.dir) == before
+    assert used(jobs.resume(stopped, "--unchanged")) == ["0", "1"]
+
+
+def test_from_start_computes_it_all_with_the_new_values(jobs, stopped):
+    settle(jobs, "2 1 1 1")
+    assert used(jobs.resume(stopped, "--from-start")) == ["0", "2"]
+    check_refused(jobs.resume(stopped))
+
+
+@pytest.mark.parametrize("ledger", ["dir", "etcd", "s3://bucket/ledger"])
+def test_a_finished_job_is_refused_too_and_the_word_counts_once(jobs, request, ledger):
+    if ledger.startswith("s3"):
+        request.getfixturevalue("s3")
+    if ledger == "etcd" and not shutil.which("etcd"):
+        pytest.skip("etcd is not installed")
+    settle(jobs, "1 1 1 1 0 5")
     (jobs.folder / "go").touch()
-    assert job.wait() == 0, job.stderr
-    (jobs.folder / "settings").write_text("1 1 1 1 0 2")
-    assert jobs.resume(job).wait() == 2
-    (jobs.folder / "settings").write_text("1 1 1 1 0 1")
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+    job = jobs.start("--machines 3 --processes 1 --commit every --ledger", ledger, program=SETTING_JOB)
+    assert used(job) == ["1", "5"]
+    assert used(jobs.resume(job, "--unchanged")) == ["1", "5"]
+    settle(jobs, "1 1 1 1 0 6")
+    check_refused(jobs.resume(job))
 
 
-def test_trying_the_callbacks_changes_no_file(jobs, stopped):
-    assert jobs.resume(stopped).wait() == 0 and (jobs.folder / "stage").read_text() == "last"
-    (jobs.folder / "stage").write_text("kept")
-    assert jobs.resume(stopped).wait() == 0 and (jobs.folder / "stage").read_text() == "kept"
+def test_a_self_contained_job_resumes_unasked(jobs):
+    assert used(jobs.resume(stop(jobs, "closed"))) == ["0", "1"]
 
 
-def test_trying_the_callbacks_changes_no_file_that_the_program_has_open(jobs):
-    files = [jobs.folder / "written", jobs.folder / "mapped"]
+def test_a_job_that_has_saved_nothing_begins_again_unasked(jobs):
+    settle(jobs, "1 1 1 1")
+    job = jobs.start("--machines 2 --processes 1 --commit 1000000", program=SETTING_JOB)
+    job.wait_for_round(12)
+    job.kill()
+    settle(jobs, "2 1 1 1")
+    (jobs.folder / "go").touch()
+    assert used(jobs.resume(job)) == ["0", "2"]
+
+
+def test_no_word_overrules_another_build_of_a_library(jobs, stopped, monkeypatch):
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(BLOCKWORK.parent / "gain2"))
+    for word in "", "--unchanged":
+        assert jobs.resume(stopped, word).wait() == 2
+        assert "another program" in jobs.latest.stderr
+
+
+def test_a_resume_of_a_finished_job_runs_no_callback(jobs):
+    files = [jobs.folder / name for name in ["written", "mapped", "stage"]]
     for file in [*files, jobs.folder / "go"]:
         file.write_text("0")
-    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
-    assert job.wait() == 0 and [file.read_text() for file in files] == ["1", "1"]
+    job = jobs.start("--machines 1 --processes 1", program=SETTING_JOB)
+    assert job.wait() == 0 and [file.read_text() for file in files] == ["1", "1", "last"]
     for file in files:
         file.write_text("2")
-    assert jobs.resume(job).wait() == 0 and [file.read_text() for file in files] == ["2", "2"]
-
-
-def test_a_captured_value_that_only_a_scan_receives_is_refused(jobs):
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    job = jobs.start("--machines 2 --processes 1 --commit every", program=SETTING_JOB)
-    job.wait_for_commit(12)
-    # The samples are tried in turn, and the scan's come after one from each machine.
-    wait_until(lambda: (job.dir / "noted-dependencies").read_bytes().count(b"finding of a trial") >= 3,
-               lambda: job.stderr)
-    job.kill()
-    (jobs.folder / "go").touch()
-    (jobs.folder / "settings").write_text("1 1 1 2")
-    assert jobs.resume(job).wait() == 2
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
-
-
-@pytest.mark.known_issue("resume-mixes-two-values-captured-in-cpp")
-def test_a_captured_value_that_no_sample_shows_is_refused(jobs, stopped):
-    (jobs.folder / "settings").write_text("1 1 1 1 2")  # only a condition uses the last
-    assert jobs.resume(stopped).wait() == 2
-
-
-def test_trying_the_callbacks_appends_to_no_file(jobs):
-    (jobs.folder / "go").touch()
-    job = jobs.start("--machines 1 --processes 1", program=SETTING_JOB)
-    assert job.wait() == 0 and jobs.resume(job).wait() == 0
+    assert jobs.resume(job, "--unchanged").wait() == 0 and [file.read_text() for file in files] == ["2"] * 3
     assert (jobs.folder / "log").read_text() == "first\n" * 4
 
 
-def test_an_unchanged_job_that_is_not_deterministic_is_not_refused(jobs):
-    # Its callback counts its calls. So every trial gives the same, and not what the worker gave.
+def test_an_unchanged_job_that_is_not_deterministic_resumes_on_the_word(jobs):
     job = jobs.start("static --machines 1 --processes 1", program=BLOCKWORK.parent / "flawed_job")
     assert job.wait() == 0, job.stderr
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+    assert jobs.resume(job, "--unchanged").wait() == 0, jobs.latest.stderr
 
 
 @pytest.fixture
@@ -106,68 +125,37 @@ def draws(jobs):
         yield pipe
 
 
-def finish_after_its_trials(jobs):
-    job = jobs.start("--machines 1 --processes 1", program=SETTING_JOB)
-    noted = job.dir / "noted-dependencies"
-    # Until "go", four of its samples give a finding.
-    wait_until(lambda: noted.exists() and noted.read_bytes().count(b"finding of a trial") >= 4, lambda: job.stderr)
-    (jobs.folder / "go").touch()
-    assert job.wait() == 0, job.stderr
-    return job
-
-
-def test_nor_is_one_whose_worker_and_trials_drew_different_rare_values(jobs, draws):
-    draws.write(bytes(range(1, 100)))
-    job = finish_after_its_trials(jobs)
+@pytest.mark.parametrize("values", [range(1, 100), [1] * 99], ids=["different", "alike"])
+def test_so_does_one_that_drew_rare_values(jobs, draws, values):
+    draws.write(bytes(values))
+    job = stop(jobs)
     draws.read()  # from now on it draws the usual value
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+    assert jobs.resume(job, "--unchanged").wait() == 0, jobs.latest.stderr
 
 
-@pytest.mark.known_issue("a-step-that-repeats-a-rare-value-is-refused")
-def test_nor_is_one_whose_worker_and_trials_drew_the_same_rare_value(jobs, draws):
-    draws.write(bytes([1] * 99))
-    job = finish_after_its_trials(jobs)
-    draws.read()
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
-
-
-@pytest.mark.known_issue("trials-run-callbacks-of-committed-rounds")
-def test_trying_the_callbacks_makes_no_folder_or_link_and_changes_no_mode_or_time(jobs, stopped):
+def test_a_callback_of_a_committed_round_has_no_effect_on_a_resume(jobs, stopped, draws):
+    """It would take from a pipe, make a folder and links, and change a mode and a time."""
     file = jobs.folder / "marks" / "file"
     file.parent.mkdir()
     file.touch()
     os.utime(file, (1, 1))
     mode = file.stat().st_mode
-    assert jobs.resume(stopped).wait() == 0, jobs.latest.stderr
-    assert (list(file.parent.iterdir()), file.stat().st_mode, file.stat().st_mtime) == ([file], mode, 1)
-    (jobs.folder / "settings").write_text("1 2 1 1")  # such a step is still compared
-    assert jobs.resume(stopped).wait() == 2
-
-
-def finish_and_remove_the_link(jobs):
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    (jobs.folder / "forcing").write_text("7")
-    job = finish_after_its_trials(jobs)
-    (jobs.folder / "fort.10").unlink()
-    return job
-
-
-def test_another_captured_value_is_refused_in_a_step_that_needs_its_own_link(jobs):
-    (jobs.folder / "insist").touch()
-    job = finish_and_remove_the_link(jobs)
-    (jobs.folder / "settings").write_text("1 2 1 1")
-    assert jobs.resume(job).wait() == 2
-
-
-def test_an_unchanged_step_that_reads_through_its_own_link_is_not_refused(jobs):
-    assert jobs.resume(finish_and_remove_the_link(jobs)).wait() == 0, jobs.latest.stderr
-
-
-@pytest.mark.known_issue("trials-run-callbacks-of-committed-rounds")
-def test_a_callback_of_a_committed_round_takes_nothing_from_a_pipe_on_a_resume(jobs, stopped, draws):
     draws.write(bytes(99))
-    jobs.resume(stopped).wait()
+    check_refused(jobs.resume(stopped))
+    assert jobs.resume(stopped, "--unchanged").wait() == 0, jobs.latest.stderr
+    assert (list(file.parent.iterdir()), file.stat().st_mode, file.stat().st_mtime) == ([file], mode, 1)
     assert draws.read() == bytes(99)
+
+
+def test_a_step_that_reads_through_its_own_link_is_refused_or_resumes_on_the_word(jobs):
+    (jobs.folder / "insist").touch()
+    (jobs.folder / "forcing").write_text("7")
+    job = stop(jobs)
+    (jobs.folder / "fort.10").unlink()
+    settle(jobs, "1 2 1 1")
+    check_refused(jobs.resume(job))
+    settle(jobs, "1 1 1 1")
+    assert jobs.resume(job, "--unchanged").wait() == 0, jobs.latest.stderr
 
 
 def test_a_resume_runs_no_callback_of_a_committed_round(jobs):
@@ -186,94 +174,129 @@ def test_a_resume_runs_no_callback_of_a_committed_round(jobs):
     assert not [(call["step"], call["block"]) for call in calls if call.get("round") == 1]
 
 
-@pytest.mark.parametrize("is_stopped", [True, False])
-def test_no_trial_outlives_its_launcher(jobs, is_stopped):
-    def is_lingering(pid):
-        with suppress(OSError):
-            return Path(f"/proc/{pid}/comm").read_text() == "lingering\n"
-
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    (jobs.folder / "linger").touch()
-    job = jobs.start("--machines 2 --processes 1", program=SETTING_JOB)
-    wait_until(lambda: any(map(is_lingering, job.processes())), "a trial")
-    job.wait_for_round(2)
-    job.process.send_signal(signal.SIGTERM) if is_stopped else (jobs.folder / "go").touch()
-    assert job.wait() == (1 if is_stopped else 0), job.stderr  # which checks that nothing is left
+PROGRAM = [SETTING_JOB, "--commit", "every", "--json"]
 
 
-def test_another_build_of_a_library_is_refused(jobs, stopped, monkeypatch):
-    monkeypatch.setenv("LD_LIBRARY_PATH", str(BLOCKWORK.parent / "gain2"))
-    assert jobs.resume(stopped).wait() == 2
-    assert "another program" in jobs.latest.stderr
+def all_alive(count):
+    return lambda status: sum(machine["alive"] for machine in status["machines"]) == count
 
 
-def test_only_the_samples_that_a_resume_would_try_are_tried(jobs):
+def two_nodes(jobs, start_node, more=""):
+    settle(jobs, "1 1 1 1 0 5")
+    nodes = [start_node(name, PROGRAM, machines=2, more=words(more)) for name in "ab"]
+    nodes[0].wait_for_commit(12)
+    return nodes
+
+
+def with_a_returned_machine(jobs, start_node, more=""):
+    a, b = two_nodes(jobs, start_node, more)
+    b.kill()
+    settle(jobs, "2 2 2 2 0 6")  # a has captured the old ones
+    b = jobs.resume(b)
+    wait_until(lambda: ONLY_HOLDS in b.stderr, lambda: b.stderr)
+    a.wait_for_commit(a.status()["round"] + 2)  # which takes a second holder
+    return a, b
+
+
+@pytest.mark.parametrize("more", ["", "--jobs-dir jobs", "--peers 127.0.0.2"])
+def test_a_machine_that_returns_with_other_values_holds_replicas_and_gives_no_result(jobs, start_node, more):
+    a, b = with_a_returned_machine(jobs, start_node, more)
     (jobs.folder / "go").touch()
-    job = jobs.start("--machines 4 --processes 1", program=SETTING_JOB)
-    assert job.wait() == 0
-    noted = (job.dir / "noted-dependencies").read_bytes()
-    # Each machine takes a sample of each step, and three steps give a finding.
-    assert noted.count(b"finding of a trial") <= 3 * 3
+    assert used(a) == ["1", "5"]
+    assert b.wait() == 0 and "used" not in b.stdout, b.stderr
 
 
-def test_a_machine_that_returns_with_other_captured_values_does_not_stop_the_rest(jobs, start_node):
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
-    a.wait_for_commit(12)
-    b.kill()
-    (jobs.folder / "settings").write_text("2 2 2 2")  # a has captured the old ones
-    jobs.resume(b).wait()
+def test_the_job_pauses_if_only_such_a_machine_is_left_and_goes_on_with_the_word(jobs, start_node):
+    a, b = with_a_returned_machine(jobs, start_node)
+    a.kill()
     (jobs.folder / "go").touch()
-    assert a.wait() == 0, a.stderr
+    b.wait_for(lambda status: status["state"] == "paused" and "--unchanged" in status.get("reason", ""))
+    wait_until(lambda: "resume it with --unchanged" in b.stderr, lambda: b.stderr)
+    settle(jobs, "1 1 1 1 0 5")
+    assert used(jobs.resume(a, "--unchanged")) == ["1", "5"]
+    assert b.wait() == 0 and "used" not in b.stdout, b.stderr
 
 
-def report_on_large_states(jobs, start_node, before_it=lambda node: None):
-    """Returns the machine that has to examine the report, whose samples no socket's buffer holds."""
-    (jobs.folder / "settings").write_text("1 1 1 1 0 0 600000")
-    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
-    a.wait_for_commit(12)
+def test_a_machine_that_returns_with_the_word_takes_over(jobs, start_node):
+    a, b = two_nodes(jobs, start_node)
     b.kill()
-    before_it(a)
-    (jobs.folder / "settings").write_text("1 1 2 1 0 0 600000")
-    assert jobs.resume(b).wait() == 2
-    return a
-
-
-def test_nor_does_one_whose_report_reaches_the_trials_in_parts(jobs, start_node):
-    a = report_on_large_states(jobs, start_node)
+    a.wait_for(all_alive(1))
+    b = start_node("b", PROGRAM, machines=2, more=["--unchanged"])
+    a.wait_for_commit(a.wait_for(all_alive(2))["round"] + 2)
+    a.kill()
     (jobs.folder / "go").touch()
-    assert a.wait() == 0, a.stderr
+    assert used(b) == ["1", "5"]
 
 
-def test_a_machine_heeds_a_signal_while_its_trials_are_too_busy_to_take_a_report(jobs, start_node):
-    def hold_trials(node):
-        [trials] = (pid for pid, parent, _ in process_table()
-                    if parent == node.process.pid and Path(f"/proc/{pid}/comm").read_text() == "blockwork-trial\n")
-        os.kill(trials, signal.SIGSTOP)
-
-    a = report_on_large_states(jobs, start_node, hold_trials)
-    time.sleep(1)  # for it to begin the question; if it is slower, the signal only comes sooner
-    a.process.terminate()
-    assert a.wait() == 1 and "resume" in a.stderr, a.stderr
-
-
-def test_its_report_shows_no_blocks_state_to_those_who_can_read_the_ledger(jobs, start_node):
-    (jobs.folder / "settings").write_text(f"1 {int.from_bytes(b'Kelp', 'little')} 1 1")
-    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
-    a.wait_for_commit(12)
+@pytest.mark.parametrize("more", ["", "--jobs-dir jobs"])
+@pytest.mark.parametrize("is_finished", [False, True], ids=["stopped", "finished"])
+def test_no_machine_of_a_new_launch_uses_the_saved_work(jobs, start_node, more, is_finished):
+    """Neither by a resume, by the same command, with an empty disk, nor under a new name."""
+    a, b = two_nodes(jobs, start_node, more)
+    if is_finished:
+        (jobs.folder / "go").touch()
+        assert [a.wait(), b.wait()] == [0, 0]
+    a.kill()
     b.kill()
-    (jobs.folder / "settings").write_text("2 2 2 2")
-    assert jobs.resume(b).wait() == 2
-    notes = [file.read_bytes() for file in jobs.folder.glob("ledger/registers/notes-*")]
-    assert notes and not any(b"Kelp" in part for part in notes)
+    (jobs.folder / "go").touch()
+    settle(jobs, "2 2 2 2 0 6")
+    check_refused(jobs.resume(a))
+    check_refused(start_node("a", PROGRAM, machines=2, more=words(more)))
+    shutil.rmtree(b.dir)
+    for name in "bc":
+        new = start_node(name, PROGRAM, machines=2, more=words(more))
+        if is_finished and more:  # it only learns that the program has ended
+            assert new.wait() in (0, 2) and "used" not in new.stdout
+        else:
+            check_refused(new)
+    assert used(jobs.resume(a, "--from-start")) == ["2", "6"]
 
 
-def test_one_that_finds_another_file_behind_its_callbacks_still_does(jobs, start_node):
-    (jobs.folder / "settings").write_text("1 1 1 1")
-    (jobs.folder / "forcing").write_text("7")
-    a, b = (start_node(name, [SETTING_JOB, "--commit", "every"], machines=2) for name in "ab")
-    a.wait_for_commit(12)
-    b.kill()
-    (jobs.folder / "forcing").write_text("8")
-    assert jobs.resume(b).wait() == 2
-    assert a.wait() == 2 and "b has found that what the callbacks make" in a.stderr, a.stderr
+def held_up(jobs, program):
+    """Its command has been given, but its program has not come to the job until the file "late" goes."""
+    (jobs.folder / "late").touch()
+    return ["sh", "-c", 'touch waiting; while [ -e late ]; do sleep 0.02; done; exec "$@"', "sh", *program]
+
+
+def with_a_slow_machine(jobs, start_node):
+    settle(jobs, "1 1 1 1 0 5")
+    b = start_node("b", held_up(jobs, PROGRAM), machines=1)
+    wait_until((jobs.folder / "waiting").exists, "the slow machine's command")
+    a = start_node("a", PROGRAM, machines=1)
+    a.wait_for_round(12)
+    return a, b
+
+
+def test_a_machine_whose_program_is_slow_to_come_to_the_job_is_of_its_launch(jobs, start_node):
+    a, b = with_a_slow_machine(jobs, start_node)
+    (jobs.folder / "late").unlink()
+    a.wait_for_commit(a.wait_for(all_alive(2))["round"] + 2)
+    a.kill()
+    (jobs.folder / "go").touch()
+    assert used(b) == ["1", "5"]
+
+
+def test_but_not_of_one_that_a_from_start_has_begun_meanwhile(jobs, start_node):
+    a, b = with_a_slow_machine(jobs, start_node)
+    epoch = a.status()["commits"]
+    a.kill()
+    a = jobs.resume(a, "--from-start")
+    a.wait_for(lambda status: status["commits"] > epoch + 20 and status["running"])
+    (jobs.folder / "late").unlink()
+    assert b.wait() == 1 and "--from-start on another machine" in b.stderr, b.stderr
+    a.process.send_signal(signal.SIGTERM)
+    assert a.wait() == 1
+
+
+def test_all_machines_that_are_given_from_start_together_are_one_launch(jobs, start_node):
+    nodes = two_nodes(jobs, start_node)
+    for node in nodes:
+        node.kill()
+    commits = nodes[0].status()["commits"]
+    settle(jobs, "2 2 2 2 0 6")
+    a, b = (jobs.resume(node, "--from-start") for node in nodes)
+    a.wait_for(lambda status: status["commits"] > commits + 12)
+    assert ONLY_HOLDS not in a.stderr + b.stderr
+    a.kill()
+    (jobs.folder / "go").touch()
+    assert used(b) == ["2", "6"]

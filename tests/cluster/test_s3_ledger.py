@@ -240,14 +240,10 @@ def test_a_store_that_is_reached_over_a_network_without_tls_is_warned_of(jobs, s
 
 
 @pytest.mark.long
-@pytest.mark.known_issue("a-machine-leaves-a-from-start-that-it-was-given-too")
-def test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_noted(jobs, s3, start_node):
+def test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_tried(jobs, s3, start_node):
     """If it began on the old record instead, it would have to leave once the other had changed that."""
     def resume(node, *options):
         return jobs.spawn([BLOCKWORK, "resume", *options, node.dir], node.dir)
-
-    def has_note(name):
-        return any(f"/{name}-" in url for url in s3.list(LEDGER))
 
     probe = Probe(jobs, 10**6).set("slow")
     first, away = [start_node(name, probe.command("--commit 3"), machines=2, ledger=LEDGER) for name in "ab"]
@@ -262,9 +258,9 @@ def test_a_machine_that_was_away_carries_out_a_from_start_that_another_has_only_
     first.kill()
     s3.faults(reset=1, only="PUT .*/record-")
     first = resume(first, "--from-start")
-    wait_until(lambda: has_note("from-start"), lambda: first.stderr)
+    wait_until(lambda: s3.counts().get("reset"), lambda: first.stderr)
     first.kill()
     s3.faults(reset=0)
     away = resume(away, "--from-start")
-    wait_until(lambda: has_note("started-over") or "is ignored" in away.stderr, lambda: away.stderr)
+    away.wait_for(lambda status: status["running"] and status["committed_round"] is None)  # a lone one saves nothing
     assert "is ignored" not in away.stderr

@@ -409,3 +409,24 @@ def test_a_resume_without_the_only_holder_goes_on_from_the_commit(slurm):
 def test_so_does_one_whose_holder_has_lost_its_store_in_the_jobs_directory(slurm):
     again = wrap(slurm, "blockwork resume --json", lose_the_only_holder(slurm).dir, options="--nodes 2")
     assert outcome(again)["iterations"] > 1
+
+
+@pytest.mark.parametrize("is_named", [False, True], ids=["default", "named"])
+def test_a_requeued_job_that_is_not_closed_starts_again_and_keeps_its_commit(slurm, is_named):
+    places = f"--dir {slurm.dir}/own --store {slurm.dir}/stores" if is_named else ""
+    script = slurm.dir / "open.sbatch"
+    script.write_text(SCRIPT.read_text().replace("blockwork slurm --", f"blockwork slurm {places} --"))
+    batch = slurm.submit(script, *gated_job(slurm), "open --commit 50")
+    first = slurm.dir / "own" if is_named else batch.dir
+
+    def committed():
+        return json.loads(blockwork("status --json", first).stdout or "{}").get("committed_round")
+
+    wait_until(committed, lambda: batch.output("err"))
+    assert iterations_after_a_requeue(slurm, batch) == 1
+    assert f"blockwork resume {first} --unchanged" in batch.output("err")
+    assert committed() >= 50 and Path(f"{first}.2/job.json").exists()
+    batch.wait()
+    assert slurm.submit("--wrap", Path(f"exec blockwork resume {first}")).wait() == "FAILED"
+    resumed = slurm.submit("--wrap", Path(f"exec blockwork resume {first} --unchanged --json"))
+    assert outcome(resumed)["iterations"] >= 25

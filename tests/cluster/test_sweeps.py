@@ -90,7 +90,6 @@ def test_a_start_that_fails_before_it_has_passed_over_the_lost_one_has_not_begun
     assert node.wait() == 0 and (lost / "begun").exists(), node.stderr
 
 
-@pytest.mark.known_issue("a-restored-jobs-dir-needs-from-start-twice")
 def test_so_it_does_if_the_first_machine_had_reached_no_later_job_of_that_one(jobs):
     lose_a_start(jobs)
     shutil.rmtree(jobs.folder / "a/job-2")

@@ -21,6 +21,8 @@ set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_with_launches 90000000000)
+set(first_seed_with_launches_and_everything 95750000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
@@ -74,6 +76,10 @@ add_test(NAME Simulation.SeedsWithAPartialFault
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault} ${partial_campaign})
 add_test(NAME Simulation.SeedsWithAPartialFaultAndOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault_and_output} ${partial_campaign})
+add_test(NAME Simulation.SeedsWithLaunches
+         COMMAND simulate --processes 8 --first ${first_seed_with_launches} ${timeouts_campaign})
+add_test(NAME Simulation.SeedsWithLaunchesAndEverything
+         COMMAND simulate --processes 8 --first ${first_seed_with_launches_and_everything} ${partial_campaign})
 add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
 set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
@@ -82,6 +88,7 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
+                     Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 # These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.

@@ -37,7 +37,7 @@ bool is_out_of_space(World& world) {
 
 std::optional<Time> Operator::calm_since() const {
   const std::optional<Time> calm = faults_.calm_since();
-  return calm ? std::max(calm, started_over_) : std::nullopt;
+  return calm ? std::max({calm, started_over_, gave_word_}) : std::nullopt;
 }
 
 void Operator::on_status(const CoordinatorStatus& coordinator_status) {
@@ -72,8 +72,20 @@ void Operator::on_second() {
     faults_.repair();
   } else if (paused_since_ && world_.now() > std::max(*calm, pause_counts_from()) + timeout()) {
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
-    if (!faults_.repair() && !started_over_) start_over();
+    if (faults_.repair()) return;
+    if (world_.ledger.coordinator_status()->awaits_word) return give_word();
+    if (!started_over_) start_over();
   }
+}
+
+// Stops one machine, and resumes it with --unchanged.
+void Operator::give_word() {
+  gave_word_ = world_.now();
+  Machine& machine = world_.machines[world_.random.below(world_.machines.size())];
+  world_.event("operator:unchanged", &machine);
+  machine.kill();
+  machine.is_given_word = true;
+  machine.boot();
 }
 
 void Operator::start_over() {

@@ -26,6 +26,7 @@ class Operator : public Observer {
   void on_event(std::string_view event, Machine* machine) override;
   void on_second() override;
   void start_over();
+  void give_word();
   Time pause_counts_from() const;
 
   World& world_;
@@ -33,6 +34,7 @@ class Operator : public Observer {
   std::map<std::string, Time> deadlocked_at_;  // by machine
   std::optional<Time> paused_since_;
   std::optional<Time> started_over_;
+  std::optional<Time> gave_word_;
 };
 
 }  // namespace bw::sim

@@ -148,6 +148,11 @@ Timeouts draw_timeouts(Random& random) {
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed) {
+  if (seed >= first_seed_with_launches) {
+    Scenario scenario = draw_scenario(seed - first_seed_with_launches);
+    scenario.hardware.draws_tickets = true;
+    return scenario;
+  }
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.workers_by_machine.size());

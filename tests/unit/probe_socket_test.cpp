@@ -42,20 +42,6 @@ TEST(ProbeCodec, RefusesAnotherSecretAnotherReceiverAndAnyChange) {
   EXPECT_TRUE(to.open(datagram));
 }
 
-TEST(Secret, DecryptsOnlyWhatItHasEncrypted) {
-  const Secret secret = new_secret();
-  const Bytes encrypted = secret.encrypt(Bytes::copy_of("notes"));
-  EXPECT_EQ(secret.decrypt(encrypted).value().text(), "notes");
-  EXPECT_EQ(secret.encrypt(Bytes::copy_of("notes")).text(), encrypted.text());
-  EXPECT_FALSE(new_secret().decrypt(encrypted));
-  for (std::size_t i = 0; i < encrypted.size(); ++i) {
-    std::string changed(encrypted.text());
-    changed[i] ^= 1;
-    EXPECT_FALSE(secret.decrypt(Bytes::copy_of(changed))) << i;
-    EXPECT_FALSE(secret.decrypt(encrypted.slice(0, i))) << i;
-  }
-}
-
 // A process whose main thread never returns to any loop.
 TEST(ProbeSocket, AnswersWhileItsProcessIsBusyButNotWhileThatIsStopped) {
   const Secret secret = new_secret();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/replica_map.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw {
 
@@ -35,6 +36,9 @@ struct ClusterSnapshot {
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
 
+  bool may_work(MachineId machine) const {
+    return may_work_for(record.launch, view.member(machine).worker_group.ticket);
+  }
   bool has_outputs() const { return !plan.outputs.empty(); }
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }
   BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }

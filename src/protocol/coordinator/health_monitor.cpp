@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "protocol/coordinator/blame.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw {
 namespace {
@@ -69,13 +70,17 @@ std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Mem
   return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
 }
 
-// Every machine that is, or may yet prove to be, alive and able to save blocks.
+// Every machine that is, or may yet prove to be, alive and able to run and save blocks.
 std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
   std::vector<std::string> able;
   std::vector<std::string> without_store;
   for (const auto& [name, peer] : cluster.detector.peers()) {
     const bool is_awaited = !peer.heartbeat && cluster.view.member(*peer.machine).alive;
     if (!cluster.detector.present(peer) && !is_awaited) continue;
+    const bool is_new = peer.heartbeat && peer.heartbeat->worker_group;
+    if (is_new ? !may_work_for(cluster.record.launch, peer.heartbeat->worker_group->ticket)
+               : peer.machine && !cluster.may_work(*peer.machine))
+      continue;
     (peer.heartbeat && peer.heartbeat->store_failing ? without_store : able).push_back(name);
   }
   return able.empty() ? without_store : able;
@@ -139,7 +144,8 @@ bool HealthMonitor::awaits_more_failures(const ClusterSnapshot& cluster) {
   }
   const Duration wait =
       std::min(back_off(Timeouts::failures_gather, wave_->recoveries), Timeouts::min_hang);
-  return pending < cluster.view.count_alive() && cluster.now - wave_->grew_at < wait;
+  return pending < count_able_to_work(cluster.record, cluster.view) &&
+         cluster.now - wave_->grew_at < wait;
 }
 
 // A machine that is released has no blocks, and gets some in the next move or recovery.
@@ -181,7 +187,7 @@ void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster, Epoch
   for (MachineId machine; machine.value < cluster.view.members.size(); machine = machine + 1) {
     const std::optional<Incident> exception = find_exception(cluster, cluster.view.member(machine));
     if (!exception || change.evicted[machine.value]) continue;
-    if (change.view.count_alive() > 1) {
+    if (count_able_to_work(cluster.record, change.view) > 1) {
       evict(machine, *exception);
     } else {  // Some machine has to hold the blocks until the others are back.
       change.health.add(*exception);
@@ -189,7 +195,8 @@ void HealthMonitor::evict_failing_machines(const ClusterSnapshot& cluster, Epoch
     }
   }
   for (const LongCall& call : long_calls(cluster)) {
-    if (!call.is_hung || change.evicted[call.machine.value] || change.view.count_alive() < 2)
+    if (!call.is_hung || change.evicted[call.machine.value] ||
+        count_able_to_work(cluster.record, change.view) < 2)
       continue;
     evict(call.machine,
           {Kind::hung, std::string(call.name), call.callback.site,

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/membership_policy.hpp"
 
+#include "protocol/launches.hpp"
+
 namespace bw {
 namespace {
 
@@ -62,7 +64,7 @@ void evict_out_of_room(const ClusterSnapshot& cluster, EpochChange& change) {
     if (change.evicted[one.machine.value]) continue;
     if (!one.heartbeat.progress.spill_error.empty()) {
       full.push_back(one);
-    } else if (!one.heartbeat.store_failing &&
+    } else if (cluster.may_work(one.machine) && !one.heartbeat.store_failing &&
                !change.health.of(one.heartbeat.node.name).quarantined) {
       is_room_elsewhere = true;
     }
@@ -75,11 +77,13 @@ void evict_out_of_room(const ClusterSnapshot& cluster, EpochChange& change) {
   }
 }
 
-// Whether some live member is out of quarantine, or has failed less often than `machine`.
-bool has_healthier_member_than(const EpochChange& change, const std::string& machine) {
+// Whether some member that can take blocks is out of quarantine, or has failed less often than
+// `machine`.
+bool has_healthier_member_than(const Record& record, const EpochChange& change,
+                               const std::string& machine) {
   return std::ranges::any_of(change.view.members, [&](const Member& member) {
     const MachineHistory& other = change.health.of(member.node.name);
-    return member.alive &&
+    return member.alive && may_work_for(record.launch, member.worker_group.ticket) &&
            (!other.quarantined || other.failures < change.health.of(machine).failures);
   });
 }
@@ -99,7 +103,7 @@ void admit_newcomers(const ClusterSnapshot& cluster, const MembershipPolicy::Sit
     // Probation is waived if the machine is needed for blocks, or for the result's second replica.
     if (cluster.now - peer.incarnation_began_at <
             cluster.standings.of(name, change.health, cluster.now).probation &&
-        has_healthier_member_than(change, name) &&
+        has_healthier_member_than(cluster.record, change, name) &&
         !(situation.wanted_for_result && situation.wanted_for_result(name, change.health))) {
       continue;
     }
@@ -194,12 +198,23 @@ void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochCh
       sample.sources.push_back(cluster.replicas.holders(shard));
   }
   const LinkMonitor::Findings findings = links_.review(samples, cluster.now);
-  for (const MachineId machine : findings.partitioned) {
-    standings_.add({Incident::Kind::cut_off, cluster.view.member(machine).node.name}, cluster.now);
-    change.evict(machine, "is cut off from another");
+  // Machines that only hold replicas cannot stand in for the last one that may work.
+  const auto must_stay = [&](MachineId machine) {
+    return change.view.member(machine).alive && cluster.may_work(machine) &&
+           change.view.count_alive() > 1 && count_able_to_work(cluster.record, change.view) == 1;
+  };
+  for (const MachineId found : findings.partitioned) {
+    for (const MachineId machine :
+         must_stay(found) ? links_.partitioned_from(found) : std::set{found}) {
+      standings_.add({Incident::Kind::cut_off, cluster.view.member(machine).node.name},
+                     cluster.now);
+      change.evict(machine, "is cut off from another");
+    }
   }
-  for (const MachineId machine : findings.returned)
-    change.evict(machine, "lost messages while it was cut off");
+  for (const MachineId machine : findings.returned) {
+    must_stay(machine) ? change.roll_back("messages were lost while a machine was cut off")
+                       : change.evict(machine, "lost messages while it was cut off");
+  }
   if (findings.must_roll_back)
     change.roll_back("messages were lost in a partition that has healed");
 }
@@ -210,8 +225,10 @@ void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round s
   bool is_finished = true;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (change.evicted[machine.value]) continue;
-    stores.push_back({machine, heartbeat.incarnation, heartbeat.progress.slowest.has_value(),
-                      heartbeat.store_failing, heartbeat.takes_replicas});
+    if (cluster.may_work(machine)) {
+      stores.push_back({machine, heartbeat.incarnation, heartbeat.progress.slowest.has_value(),
+                        heartbeat.store_failing, heartbeat.takes_replicas});
+    }
     is_finished = is_finished && heartbeat.progress.finished;
     // A machine without blocks need not be evicted. But a disk with a little room left passes each
     // probe, and would be asked for the same replica for ever.

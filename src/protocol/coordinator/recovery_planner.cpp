@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/launches.hpp"
 #include "protocol/plan_state.hpp"
 
 namespace bw {
@@ -10,9 +11,16 @@ namespace {
 
 using Kind = EpochChange::Kind;
 
+// If the work passes to another launch, no block stays where it is.
 BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& change) {
-  return cluster.view.started() ? change.lost_blocks(cluster.view.placement)
-                                : cluster.every_block();
+  const std::optional<LaunchId> launch = launch_for(cluster.record, change.view);
+  const auto is_out_of_launch = [&](const Placement::Range& range) {
+    return !may_work_for(launch, cluster.view.member(range.worker.machine).worker_group.ticket);
+  };
+  const Placement& placement = cluster.view.placement;
+  return cluster.view.started() && std::ranges::none_of(placement.ranges, is_out_of_launch)
+             ? change.lost_blocks(placement)
+             : cluster.every_block();
 }
 
 // Returns nothing if all that has to be restored has a live replica. Otherwise it returns every
@@ -68,6 +76,13 @@ Event event_for(const ClusterSnapshot& cluster, Kind kind, const BlockRanges& lo
 
 std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, EpochChange change,
                                             const Burdens& burdens) {
+  const Record& record = cluster.record;
+  awaits_word_ = change.is_needed() && change.view.count_alive() > 0 && record.commit &&
+                 !record.start_over && count_able_to_work(record, change.view) == 0;
+  if (awaits_word_) {
+    missing_.clear();
+    return std::nullopt;
+  }
   // A restore that is under way may lose its last source, without any need for a new epoch.
   const auto is_restoring = [](const Heartbeat& one) { return !one.needs.empty(); };
   if (!change.is_needed() && !cluster.is_any_present(is_restoring)) {
@@ -116,6 +131,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
 
   Record next = cluster.record;
   next.generation = next.generation + 1;
+  if (change.kind == Kind::rollback) next.launch = launch_for(cluster.record, view);
   next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
   next.start_over = StartOver::not_asked;
   next.outsiders.clear();

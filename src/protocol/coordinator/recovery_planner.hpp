@@ -21,6 +21,8 @@ class RecoveryPlanner {
 
   bool is_paused() const { return !missing_.empty(); }
   const BlockRanges& missing() const { return missing_; }  // the blocks that it is paused for
+  // Whether the job is paused because no machine that is left may go on from its commit.
+  bool awaits_word() const { return awaits_word_; }
 
  private:
   void pause(const ClusterSnapshot& cluster, const BlockRanges& missing);
@@ -29,6 +31,7 @@ class RecoveryPlanner {
 
   Host& host_;
   BlockRanges missing_;
+  bool awaits_word_ = false;
 };
 
 }  // namespace bw

@@ -44,7 +44,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
   const Progress total = known_progress(cluster);
   std::string no_room = why_out_of_room(cluster);
   const bool is_paused = !situation.missing.empty() || !no_room.empty() ||
-                         !situation.full_stores.empty() || situation.awaits_second_store;
+                         !situation.full_stores.empty() || situation.awaits_second_store ||
+                         situation.awaits_word;
   const JobState state = job_state(cluster, is_paused, total.recovering);
   const bool is_news = state != status_.state || status_.epoch != cluster.view.epoch;
   if (!is_news && !is_due(cluster.now)) return;
@@ -70,7 +71,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .no_room = std::move(no_room),
              .heard = cluster.detector.count_heard(),
              .cannot_write = situation.cannot_write,
-             .awaits_second_store = situation.awaits_second_store};
+             .awaits_second_store = situation.awaits_second_store,
+             .awaits_word = situation.awaits_word};
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
   } else {

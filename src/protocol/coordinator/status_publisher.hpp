@@ -18,6 +18,7 @@ class StatusPublisher {
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;
     bool awaits_second_store = false;
+    bool awaits_word = false;
     Standstill::Demands demands{};
   };
 

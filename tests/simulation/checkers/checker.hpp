@@ -46,13 +46,14 @@ std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory:
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
 std::unique_ptr<Checker> check_staging(const Truth& truth);   // the same, beside the outputs
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
+std::unique_ptr<Checker> check_launches(const Truth& truth);  // no work of two launches is mixed
 std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
-  for (const auto make :
-       {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
-        check_lead, check_restores, check_garbage, check_staging, check_recovery, check_liveness}) {
+  for (const auto make : {check_merges, check_replicas, check_commits, check_rounds, check_pauses,
+                          check_outcomes, check_lead, check_restores, check_garbage, check_staging,
+                          check_recovery, check_launches, check_liveness}) {
     checkers.push_back(make(truth));
   }
   return checkers;

@@ -33,6 +33,10 @@ class Pauses : public Checker {
              "the job waits for a second store after it has begun");
       return;
     }
+    if (coordinator_status.awaits_word) {
+      expect(world_.hardware.draws_tickets, "a job of one launch waits for a word");
+      return;
+    }
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
                !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
@@ -46,6 +50,7 @@ class Pauses : public Checker {
 
   void on_stuck(const CoordinatorStatus& coordinator_status) override {
     const Record& record = *world_.ledger.record();
+    if (coordinator_status.awaits_word) return;  // see launches.cpp
     if (coordinator_status.awaits_second_store) {
       for (Machine& one : world_.machines) {
         for (Machine& other : world_.machines) {

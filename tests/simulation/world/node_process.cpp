@@ -1,6 +1,7 @@
 #include "world/node_process.hpp"
 
 #include "base/require.hpp"
+#include "protocol/launches.hpp"
 #include "world/describe.hpp"
 #include "world/wire.hpp"
 
@@ -10,12 +11,16 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
     : Process(machine, machine.name, false),
       info(std::move(info)),
       booted(world.now()),
+      has_word(std::exchange(machine.is_given_word, false)),
       world_(world),
       ledger_(world, *this) {}
 
 void NodeProcess::start() {
   NodeHost& host = *this;
-  node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
+  Settings settings = world_.settings;
+  if (world_.hardware.draws_tickets) settings.ticket = draw_ticket(world_.ledger.record());
+  settings.ticket.is_trusted = has_word;
+  node_.emplace(*world_.plan, settings, info, machine.index == 0, host);
   std::optional<Record> known;
   std::optional<Address> peer;
   if (machine.would_be_greeted()) {

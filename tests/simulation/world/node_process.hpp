@@ -13,6 +13,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   const NodeInfo info;
   const Time booted;
+  const bool has_word;
 
   void start();
   const Record& record() const { return node_->record(); }

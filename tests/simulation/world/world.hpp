@@ -24,6 +24,7 @@ struct Hardware {
   std::uint32_t peers = 0;       // the first so many machines greet the others; see `--peers`
   bool stale_greetings = false;  // with any record that the ledger has ever held
   std::uint32_t datagrams_lost_percent = 0;  // 100 for a network that blocks them
+  bool draws_tickets = false;  // as in a job that is not closed; otherwise all are one launch
 };
 
 struct Violation {

@@ -1,0 +1,56 @@
+# Saved work belongs to one launch
+
+8 January 2027.
+
+## The problem, and how we knew
+
+A resume runs the analyst's program again, and so does a machine that returns. If the program then reads an edited setting, the answer mixes old and new, with status 0.
+We had tried to see every such change: by logging the files that callbacks open, by noting what they looked up, by running sampled steps of C++ jobs again in a trial, and by having machines report changes to each other.
+The open wrong answers rose from 8 to 19 while 259 bugs were fixed, many of them in those fixes. No check of arbitrary code can both miss no change and refuse no sound job.
+
+## The choice
+
+A job is closed if its fingerprint covers all that decides its answer. In any other job, work is used only by the launch that made it, or on the analyst's word. [The guide](../docs/resuming.md) has the rules. There are three parts.
+
+- **A ticket** for each process, which names its launch. `blockwork node` and `resume` draw it with one read of the ledger, before the program can read anything. Local machines and the steps of one `blockwork slurm` share a random one.
+- **The launch in the record.** The epoch that first places blocks gives the work to the launch with the most members. Blocks are placed only on that launch and on trusted processes, and the launch changes only in an epoch that has no commit and loads everything again. These are invariants 23 and 24.
+- **The gate** in the launcher refuses a commit or a result of another launch when nothing is running, and a saved result of an earlier job under `--jobs-dir`.
+
+## What a launch is
+
+The hard question was the machine that starts a little late. No machine may trust another's clock, so "together" has to be said in terms of the record.
+
+| option | what speaks against it |
+| --- | --- |
+| The members of the first epoch | A machine whose imports take 10 s longer than the others' would idle for the whole job. A script that was held up through a `--from-start` would pass for new. A program's second job would take a machine that had returned during the first |
+| Each process's age on its own clock, against the job's | The job's age must outlive coordinators, and the record holds no times |
+| An id that the operator passes to each machine | A machine that is brought back with the same command has the same id, which is the very case to catch |
+| A counter: "the record's launch, plus one" | Two machines that return an hour apart get the same number |
+| **What the record was when the command was given** | It costs each machine one read of the ledger |
+
+So all processes that find no blocks placed get the same ticket. A later one gets a hash of the record's launch and of its members' instances. Two such processes share a ticket only if no machine was admitted between their starts, as when a stopped job is resumed everywhere.
+That matters only where they may begin work of their own: in a job that has saved nothing, and in a program's next job after closed ones. There the largest group wins.
+
+What remains unproved is that settings are not edited between the commands of one launch, before its first callback. That is the same as giving two machines different copies of a file, and no ticket can see it.
+
+With `--peers`, a thousand machines must not all read the ledger. There a closed job draws no ticket. Any other draws it when the program reaches the job, which proves only that no work had begun by then, so the rule is stricter. The same goes for a machine whose ledger was silent at first.
+
+## `--from-start`
+
+It had a protocol of its own: two series of registers, by which a machine that had been away learnt whether its notes were of dropped work. Now it is one compare-and-swap, which raises `fresh_starts` and clears the launch.
+A ticket has the count that its process saw. One that was given the option, and finds a higher count, has been beaten to it and joins. One that was not given it leaves. A machine whose store has an older count is late, and ignores the option.
+Under `--jobs-dir` the count is the number of the start, so the ledger also knows the numbers that a restored directory has lost.
+
+## Machines that only hold replicas
+
+They are ordinary members that are never given blocks, so a job of two machines goes on committing after one has returned. Each rule of the form "there is another machine to try" had to count only those that may work: the blame for a failing callback, probation, full disks, and which end of a broken link is evicted.
+The first replica of the result is one that may give it.
+
+## How it is checked
+
+The simulator's seeds from 90,000,000,000 repeat the ordinary scenarios with a ticket drawn at each boot. Its checker goes by when each process was really started, and not by tickets. The operator answers the pause with `--unchanged`.
+Three planted bugs show that it can fail. `tests/cluster/test_identity.py` has the routes on real processes.
+
+## What it costs
+
+A job of the analyst's own code no longer resumes unasked, and a machine that returns to it does no work, until the author adds one line. A requeued Slurm job of that kind computes everything again.

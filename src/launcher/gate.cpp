@@ -1,0 +1,93 @@
+#include "launcher/gate.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/delivery.hpp"
+#include "launcher/ledger_client.hpp"
+#include "launcher/sequence_dir.hpp"
+#include "protocol/launches.hpp"
+
+namespace bw {
+namespace {
+
+// It is drawn as the library is loaded, so that children which the program forks share it.
+const Ticket local_ticket = ticket_of_a_new_launch();
+
+std::optional<Ticket> ticket_of_this_machine;
+bool is_word_void = false;
+
+// The program has been running for some time, so the record proves only that no launch had begun
+// before it started. Nor may a --from-start have come since, unless this process was given it too.
+Ticket draw_late(const Handover& handover) {
+  const NodeOptions& node = handover.first_node ? *handover.first_node : *handover.node;
+  std::optional<Ticket> ticket;
+  wait_for_ledger([&] { return (ticket = draw_ticket_for(node)).has_value(); },
+                  [] {
+                    throw JobFailed(
+                        "stopped by a signal while waiting for the ledger; give the same command "
+                        "again");
+                  });
+  if (ticket->launch != first_launch || (ticket->fresh_starts > 0 && !handover.from_start))
+    ticket->launch = ticket_of_a_new_launch().launch;
+  return *ticket;
+}
+
+}  // namespace
+
+bool is_said_to_be_unchanged() {
+  const char* value = std::getenv(unchanged_variable);
+  return value != nullptr && std::string_view(value) == "1";
+}
+
+std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
+  std::optional<SequenceDir> sequence;
+  if (!node.jobs_dir.empty()) sequence.emplace(node.jobs_dir);
+  const int job = sequence ? sequence->latest_job() : 1;
+  try {
+    LedgerClient ledger(sequence ? sequence->ledger_of(job, node.ledger) : node.ledger);
+    if (!ledger.refresh()) return std::nullopt;
+    const std::optional<Record>& record = ledger.latest().record;
+    Ticket ticket = draw_ticket(record ? &*record : nullptr, job);
+    if (sequence) ticket.fresh_starts = sequence->start();
+    return ticket;
+  } catch (const JobFailed&) {  // The launcher will say what is wrong with the record.
+    return ticket_of_a_new_launch();
+  }
+}
+
+Ticket ticket_of_a_new_launch() {
+  return {.launch = LaunchId(random_number()), .fresh_starts = Ticket::after_any_start};
+}
+
+Ticket own_ticket(const detail::Plan& plan) {
+  const Handover handover = Handover::from_environment();
+  if (!ticket_of_this_machine) ticket_of_this_machine = handover.ticket;
+  // A closed job needs none, but the program's next job may.
+  if (handover.node && !ticket_of_this_machine &&
+      (!plan.is_closed || !handover.node->jobs_dir.empty()))
+    ticket_of_this_machine = draw_late(handover);
+  Ticket ticket = ticket_of_this_machine.value_or(local_ticket);
+  ticket.is_trusted = plan.is_closed || (is_said_to_be_unchanged() && !is_word_void);
+  return ticket;
+}
+
+void join_new_launch(std::uint32_t fresh_starts) {
+  if (!ticket_of_this_machine) ticket_of_this_machine = Handover::from_environment().ticket;
+  if (ticket_of_this_machine && ticket_of_this_machine->fresh_starts != Ticket::after_any_start)
+    ticket_of_this_machine = {.launch = first_launch, .fresh_starts = fresh_starts};
+}
+
+void leave_own_launch() {
+  if (!ticket_of_this_machine) ticket_of_this_machine = Handover::from_environment().ticket;
+  if (ticket_of_this_machine) ticket_of_this_machine->launch = ticket_of_a_new_launch().launch;
+  is_word_void = true;
+}
+
+void refuse_saved_work(const std::string& resume, const std::string& from_start) {
+  throw BadInput(fmt::format(
+      "the job runs your own code, and {} whether what that reads has changed. The saved work is "
+      "kept. If nothing has changed: {} --unchanged. To compute it all again: {}",
+      words_of_the_gate, resume, from_start));
+}
+
+}  // namespace bw

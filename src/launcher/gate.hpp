@@ -1,0 +1,32 @@
+#pragma once
+
+// The one gate to saved work: a process uses a commit or a result of another launch only if the job
+// is closed, or on the analyst's word. Its ticket says which launch it belongs to. What a process
+// may do in a job that is running is decided in protocol/launches.hpp.
+
+#include "launcher/job_dir.hpp"
+
+namespace bw {
+
+// `--unchanged` sets it to 1.
+inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
+bool is_said_to_be_unchanged();
+
+// For `blockwork node` and `resume`, before the program can read anything. Returns nothing if the
+// ledger does not answer.
+std::optional<Ticket> draw_ticket_for(const NodeOptions& node);
+// For processes that are one launch by construction: local machines, or the steps of Slurm.
+Ticket ticket_of_a_new_launch();
+
+// The ticket of this process, for the job that it has come to. One that has none yet gets it now.
+Ticket own_ticket(const detail::Plan& plan);
+// Call it once this process has carried out its --from-start, or has joined that of another.
+void join_new_launch(std::uint32_t fresh_starts);
+// Call it if another's --from-start has come after this process started. Its word is then void.
+void leave_own_launch();
+
+// By these words, Slurm's command tells this refusal from others.
+inline constexpr std::string_view words_of_the_gate = "a new launch cannot tell";
+[[noreturn]] void refuse_saved_work(const std::string& resume, const std::string& from_start);
+
+}  // namespace bw

@@ -1,0 +1,46 @@
+#include "protocol/launches.hpp"
+
+namespace bw {
+
+// All who start before the work has a launch get the same ticket. Later ones share a ticket only if
+// no process was admitted between their starts, as when a stopped job is resumed on all machines.
+Ticket draw_ticket(const Record* record, int job) {
+  std::vector<NodeInstanceId> members;
+  const bool has_begun = record != nullptr && record->launch;
+  if (has_begun) {
+    for (const Member& member : record->view->members) members.push_back(member.node.instance);
+  }
+  Ticket ticket{.fresh_starts = record != nullptr ? record->fresh_starts : 0};
+  if (has_begun || job > 1) {
+    const LaunchId earlier = has_begun ? *record->launch : first_launch;
+    ticket.launch = LaunchId(digest_of(to_bytes(job, earlier, members)));
+  }
+  return ticket;
+}
+
+std::optional<LaunchId> launch_for(const Record& record, const View& view) {
+  if (record.commit && !record.start_over) return record.launch;
+  if (record.launch && count_able_to_work(record, view) > 0) return record.launch;
+  std::map<LaunchId, std::size_t> sizes;
+  for (const Member& member : view.members) {
+    if (member.alive) ++sizes[member.worker_group.ticket.launch];
+  }
+  if (sizes.empty()) return record.launch;
+  return std::ranges::max_element(sizes, {}, &decltype(sizes)::value_type::second)->first;
+}
+
+std::size_t count_able_to_work(const Record& record, const View& view) {
+  return std::ranges::count_if(view.members, [&](const Member& member) {
+    return member.alive && may_work_for(record.launch, member.worker_group.ticket);
+  });
+}
+
+void begin_new_launch(Record& record, std::uint32_t fresh_starts) {
+  record.outcome.reset();
+  record.health = {};
+  record.start_over = StartOver::as_new_job;
+  record.launch.reset();
+  record.fresh_starts = fresh_starts;
+}
+
+}  // namespace bw

@@ -1,0 +1,62 @@
+// In a job that is not closed, all work comes from processes that were started together, or that
+// have the analyst's word. This goes by when they were really started, and not by their tickets.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Launches : public Checker {
+ public:
+  explicit Launches(const Truth& truth) : Checker(truth, "launches") {}
+
+ private:
+  void on_record(const Record* before, const Record& after) override {
+    const View& view = *after.view;
+    if (!world_.hardware.draws_tickets || !view.started()) return;
+    if (before != nullptr && before->view->epoch == view.epoch) return;
+    if (!first_began_at_) first_began_at_ = world_.now();
+    const bool begins_anew = !after.commit && view.rolled_back == view.epoch;
+    if (begins_anew) {
+      began_at_ = world_.now();
+      is_of_first_launch_.reset();
+    }
+    for (const Placement::Range& range : view.placement.ranges) {
+      const NodeProcess& node = process_of(view.member(range.worker.machine));
+      if (node.has_word) continue;
+      expect(node.booted <= began_at_, "{} has blocks, but was started after their work began",
+             node.name);
+      const bool is_first = node.booted <= *first_began_at_;
+      expect(std::exchange(is_of_first_launch_, is_first).value_or(is_first) == is_first,
+             "{} shares the work with a process of another launch", node.name);
+    }
+  }
+
+  void on_stuck(const CoordinatorStatus& status) override {
+    if (!status.awaits_word) return;
+    expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
+    if (truth_.faults.hindered()) return;
+    for (Machine& machine : world_.machines) {
+      expect(!machine.up() || (!machine.node()->has_word && machine.node()->booted > began_at_) ||
+                 is_of_first_launch_ != true,
+             "the job waits for a word, though {} could go on", machine.name);
+    }
+  }
+
+  const NodeProcess& process_of(const Member& member) const {
+    return *std::ranges::find(world_.machine_named(member.node.name).nodes(), member.node.instance,
+                              [](const NodeProcess& node) { return node.info.instance; });
+  }
+
+  std::optional<Time> first_began_at_;
+  Time began_at_{};  // when the input was last loaded for all blocks
+  std::optional<bool> is_of_first_launch_;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_launches(const Truth& truth) {
+  return std::make_unique<Launches>(truth);
+}
+
+}  // namespace bw::sim
