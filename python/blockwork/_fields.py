@@ -50,21 +50,26 @@ def _would_round(values: np.ndarray) -> bool:
 
 
 def exactly(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
-    """Converts cells to the type that their array has declared, or that has NaN for its mask. Raises BadInput.
-
-    Only floats may be rounded, to narrower floats that have the range for them.
-    """
+    """Converts cells to the type that their array has declared, or that has NaN for its mask. Raises BadInput."""
     if values.dtype.kind in "fiu" and not np.can_cast(values.dtype, dtype):
         with np.errstate(all="ignore"):
-            converted = values.astype(dtype)
-        if values.dtype.kind == dtype.kind == "f" and np.array_equal(np.isinf(converted), np.isinf(values)):
-            return converted
-        if not np.array_equal(converted, values, equal_nan=True):
-            raise misdeclared(values)
+            if not np.array_equal(values.astype(dtype), values, equal_nan=True):
+                raise misdeclared(values)
     if dtype.kind == "f" and _would_round(values):
         raise BadInput("a masked array holds integers beyond 2**53, which would be rounded as its masked cells become "
                        "NaN: call .filled(value), or netCDF4's set_auto_mask(False) and read it into an array")
     return values.astype(dtype, copy=False)
+
+
+def rounded(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    """To the floats that their array has declared, since Dask lets a chunk be wider. Raises BadInput on overflow."""
+    if values.dtype.kind != "f" or np.can_cast(values.dtype, dtype):
+        return values
+    with np.errstate(all="ignore"):
+        converted = values.astype(dtype)
+    if (np.isinf(converted) != np.isinf(values)).any():
+        raise misdeclared(values)
+    return converted
 
 
 def misdeclared(values: np.ndarray) -> BadInput:

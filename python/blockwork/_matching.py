@@ -29,8 +29,9 @@ def _without_mask(array: Any) -> Any:
     """xarray would drop the mask of a variable of netCDF4, and round the integers of other masked arrays."""
     if np.ma.isMaskedArray(getattr(array, "_meta", None)):
         dtype = _sources.type_of(array)
-        return array.map_blocks(lambda chunk: _fields.exactly(_fields.unmasked(chunk), dtype), dtype=dtype,
-                                meta=np.empty((0,) * array.ndim, dtype))
+        convert = _fields.rounded if array.dtype.kind == "f" else _fields.exactly
+        return array.map_blocks(lambda chunk: _fields.exactly(convert(_fields.unmasked(chunk), dtype), dtype),
+                                dtype=dtype, meta=np.empty((0,) * array.ndim, dtype))
     is_masked = np.ma.isMaskedArray(array) or type(array).__module__.startswith("netCDF4")
     return _fields.unmasked(array[...]) if is_masked else array
 

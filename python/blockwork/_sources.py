@@ -74,8 +74,8 @@ class BroadcastReader:
         if 0 in shape:
             return np.empty(shape, self._dtype)
         cells = self._input.read_box(self._variable, *self._own_box(lower, upper))
-        if self._declared.kind == cells.dtype.kind == "f":  # Dask lets a chunk be wider than it has declared
-            cells = _fields.exactly(cells, self._declared)
+        if np.dtype(self._variable.dtype).kind == "f":  # and not integers that a mask or unpacking turns into floats
+            cells = _fields.rounded(cells, self._declared)
         # Results are given in the declared type, which may be narrower than the working one.
         if self._declared.kind != "f" and cells.dtype != self._declared and not _fields.can_hold(
                 self._declared, cells[cells == cells]):
