@@ -13,13 +13,15 @@ from typing import Any, TypeVar
 import numpy as np
 
 from ._datasets import Dataset, Variable
-from ._digest import Lookup, labels_of, without_remarks
+from ._digest import Lookup, cells_of, labels_of, without_remarks
+from ._errors import BadInput
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Class = TypeVar("Class", bound=type)
 
 # The methods of Job whose arguments change neither the answer nor the saved work.
-NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run"}
+NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run",
+             "self_contained"}
 _MAX_COPIED_BYTES = 1 << 20
 
 _present_call: contextvars.ContextVar[tuple] = contextvars.ContextVar("the call of the library")
@@ -36,7 +38,9 @@ def _as_given(value: Any) -> Any:
     package = str(type(value).__module__).partition(".")[0]
     if isinstance(value, (Variable, Dataset)) or (package in ("xarray", "dask", "zarr", "netCDF4", "h5py") and (
             hasattr(value, "shape") or hasattr(type(value), "data_vars"))):
-        return labels_of(value)  # its cells count as the job's input
+        # The cells of a field count as the job's input. But a threshold or the edges of bins may be a DataArray too.
+        cells = cells_of(value)
+        return labels_of(value), _as_given(cells) if type(cells) is np.ndarray and cells.ndim <= 1 else None
     return None if isinstance(value, Iterator) else value  # the grid or the plan has what it gave
 
 
@@ -82,18 +86,25 @@ def describes_its_steps(job_class: Class) -> Class:
 
 
 def library_call(function: Function) -> Function:
-    """For every public function that makes a `LibraryCall`."""
+    """For every public function that makes a `LibraryCall`. It adds the keyword `self_contained`."""
     @functools.wraps(function)
-    def call(*arguments: Any, **keywords: Any) -> Any:
-        outer = _present_call.set((function, arguments, keywords))
+    def call(*arguments: Any, self_contained: bool = False, **keywords: Any) -> Any:
+        if not isinstance(self_contained, (bool, np.bool_)):
+            raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
+        outer = _present_call.set((function, arguments, keywords, self_contained))
         try:
             return function(*arguments, **keywords)
         finally:
             _present_call.reset(outer)
 
+    signature = inspect.signature(function)
+    *named, options = signature.parameters.values()
+    word = inspect.Parameter("self_contained", inspect.Parameter.KEYWORD_ONLY, default=False, annotation=bool)
+    setattr(call, "__signature__", signature.replace(parameters=[*named, word, options]))
     return call  # type: ignore[return-value]
 
 
-def of_present_call() -> tuple:
-    """Raises LookupError outside a `library_call`."""
-    return _describe_call(*_present_call.get())
+def of_present_call() -> tuple[tuple, bool]:
+    """Its description, and whether it is said to be self-contained. Raises LookupError outside a `library_call`."""
+    function, arguments, keywords, is_self_contained = _present_call.get()
+    return _describe_call(function, arguments, keywords), is_self_contained

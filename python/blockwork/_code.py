@@ -1,7 +1,5 @@
 """Whose a piece of code is, which version of it is installed, and what its functions name."""
 
-import ast
-import base64
 import collections
 import contextlib
 import dis
@@ -13,7 +11,6 @@ import os
 import re
 import sys
 import sysconfig
-import warnings
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from types import CodeType
@@ -30,14 +27,6 @@ PACKAGES_OF_MEANS = {
     "ssl", "subprocess", "tempfile", "thread", "threading", "threadpoolctl", "tqdm", "urllib3"}
 
 
-def parse(source: str | bytes) -> list[ast.AST]:
-    """All of its nodes, or none if it is not Python."""
-    with warnings.catch_warnings(), contextlib.suppress(SyntaxError, ValueError):
-        warnings.simplefilter("ignore")  # the import has given them
-        return list(ast.walk(ast.parse(source)))
-    return []
-
-
 def instructions(code: CodeType) -> Iterator[dis.Instruction]:
     yield from dis.get_instructions(code)
     for inner in code.co_consts:
@@ -50,38 +39,21 @@ def names_in_code(code: CodeType) -> set[str]:
     return {step.argval for step in instructions(code) if step.opcode in dis.hasname}
 
 
-def attributes_set_by(code: CodeType) -> set[str]:
-    return {step.argval for step in instructions(code) if step.opname == "STORE_ATTR"}
-
-
 def texts_in_code(code: CodeType) -> set[str]:
     constants = [step.argval for step in instructions(code) if step.opname == "LOAD_CONST"]
     return {one for value in constants for one in (value if type(value) is tuple else [value]) if type(one) is str}
 
 
-def _passed_as_out(code: CodeType) -> set[tuple[Any, Any]]:
-    """Where each variable, or part of one, begins that is a call's last argument, `out`."""
-    found = {start for inner in code.co_consts if isinstance(inner, CodeType) for start in _passed_as_out(inner)}
-    steps = [step for step in dis.get_instructions(code) if step.opname != "EXTENDED_ARG"]
-    for last, names, call in zip(steps, steps[1:], steps[2:]):
-        names_keywords = names.opname == "KW_NAMES" or (names.opname, call.opname) == ("LOAD_CONST", "CALL_KW")
-        if names_keywords and code.co_consts[names.arg or 0][-1] == "out":
-            found.add((last.positions.lineno, last.positions.col_offset))
-    return found
-
-
 @functools.lru_cache(maxsize=1024)
 def uses_in_code(code: CodeType) -> dict[str, list[str]]:
     """For each use of a variable, what is done with it: "[] .get" for `a[i].get`, "[]=" for `a[i] = b`, "[] []+="
-    for `a[i] += b`, "in", "for" or "len"; and a last "out=" if that is passed as a call's last argument, `out`. The
-    steps of one expression are those that begin where the variable does."""
+    for `a[i] += b`, "in", "for" or "len". The steps of one expression are those that begin where the variable does."""
     signs = {"BINARY_SUBSCR": "[]", "BINARY_SLICE": "[]", "STORE_SUBSCR": "[]=", "STORE_SLICE": "[]="}
     found: dict[str, list[str]] = {}
     steps = list(instructions(code))
     chains: dict[Any, list[str]] = {}
     indexed = {step.positions for step in steps if step.opname in ("BINARY_SUBSCR", "BINARY_SLICE") or (
         step.opname == "BINARY_OP" and step.argrepr == "[]")}
-    outs = _passed_as_out(code)
     for step in steps:
         sign = f".{step.argval}" if step.opname in ("LOAD_ATTR", "LOAD_METHOD") else signs.get(step.opname)
         if sign == "[]=" and step.positions in indexed:
@@ -91,7 +63,7 @@ def uses_in_code(code: CodeType) -> dict[str, list[str]]:
     for before, step, following in zip(steps, steps[1:], steps[2:]):
         if step.opname.startswith(("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_FAST")) and isinstance(step.argval, str):
             start = step.positions.lineno, step.positions.col_offset
-            chain = " ".join([*chains.get(start, ()), *["out="] * (start in outs)])
+            chain = " ".join(chains.get(start, ()))
             if (before.opname, before.argval) == ("LOAD_GLOBAL", "len") and following.opname in ("PRECALL", "CALL"):
                 chain = "len"
             found.setdefault(step.argval, []).append(
@@ -204,25 +176,6 @@ def version_in(folder: str, package: str) -> str:
     return "".join(map(_hash_of_sources, sorted([*Path(folder).glob(package), *Path(folder).glob(f"{package}.*[yo]")])))
 
 
-@functools.cache
-def edits_in(folder: str, package: str) -> str:
-    """A hash of those of its files that were made to differ from what pip installed. This asks for the time of each."""
-    edits = hashlib.sha256()
-    for distribution, lines in _records_in(folder).get(package, ()):
-        for name, _, recorded in (line.partition(b",sha256=") for line in lines):
-            with contextlib.suppress(OSError):
-                modified = (file := Path(folder, os.fsdecode(name))).stat().st_mtime_ns
-                if modified > _installed_ns(folder, distribution) and recorded != (
-                        found := base64.urlsafe_b64encode(hashlib.sha256(file.read_bytes()).digest()).rstrip(b"=")):
-                    edits.update(name + found)
-    return edits.hexdigest()[:32]
-
-
-@functools.cache
-def _installed_ns(folder: str, distribution: str) -> int:
-    return os.stat(f"{folder}/{distribution}/RECORD").st_mtime_ns
-
-
 def _place_of(package: str) -> str | None:
     """Without importing it."""
     if package in sys.modules:
@@ -232,12 +185,6 @@ def _place_of(package: str) -> str | None:
     except (ImportError, ValueError):
         return None
     return spec and (spec.origin if spec.has_location else next(iter(spec.submodule_search_locations or ()), None))
-
-
-def folder_of(package: str) -> str | None:
-    """That of the installed packages in which an import would find it."""
-    found = installed_package(_place_of(package) or "")
-    return found and found[0]
 
 
 @functools.cache

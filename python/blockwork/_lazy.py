@@ -73,13 +73,7 @@ class Indexed(LazyArray):
         return self.array[tuple(map(slice, lower, upper))]
 
     def fingerprint(self) -> int:
-        without_repeats = tuple(slice(None) if stride else slice(1) for stride in self.array.strides)
-        return checksum_of_values(self.shape, checksum_of_numbers(self.array[without_repeats]))
-
-
-def checksum_of_numbers(array: Any) -> int | None:
-    """None for an array of anything else, whose bytes may be addresses."""
-    return checksum(np.asarray(array)) if array.dtype.kind in "biufc" else None
+        return checksum_of_values(digest_of(self.array))
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -302,7 +296,7 @@ class Expression(LazyArray):
 
     def fingerprint(self) -> int:
         return self._evaluate(lambda leaf: leaf.fingerprint(),
-                              lambda function, operands: checksum_of_values(digest_of(function), operands))
+                              lambda function, operands: checksum_of_values(digest_of((function, operands))))
 
 
 def _lazy_operands(node: LazyArray) -> list[LazyArray]:

@@ -66,7 +66,10 @@ class LibraryCall:
 
     def run(self, *derived: str, finish: Callable[[Result], None] | None = None) -> Result:
         """Runs the job. `derived` is what the call has taken from the cells of arguments that the job does not read."""
-        self.job._calls.append(_arguments.of_present_call())
+        description, is_self_contained = _arguments.of_present_call()
+        self.job._calls.append(description)
+        if is_self_contained:
+            self.job.self_contained()
         self.job._identity += derived
         return self.job.run(finish)
 

@@ -1,0 +1,163 @@
+"""A call of the library is closed if its fingerprint covers all that decides its answer, and only then."""
+
+import functools
+
+import dask
+import dask.array
+import h5py
+import numba
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from scipy import ndimage, special
+
+import blockwork as bw
+
+
+class Launched(Exception):
+    pass
+
+
+@pytest.fixture
+def sea(tmp_path, monkeypatch):
+    """Two files, opened as in the README. A job goes no further than its launch."""
+    def launch(job, options, identity, loose, times, rereadable, is_closed, *_):
+        raise Launched(is_closed, identity)
+
+    monkeypatch.setattr(bw.Job, "_launch", launch)
+    monkeypatch.chdir(tmp_path)
+    for month in 1, 2:
+        cells = ("time", "y", "x"), np.random.default_rng(month).random((4, 32, 32))
+        coords = dict(time=pd.date_range(f"2020-{month}", periods=4), y=np.arange(32.), x=np.arange(32.))
+        xr.Dataset(dict(u=cells, v=cells), coords).to_netcdf(
+            f"{month}.nc", encoding=dict(v=dict(dtype="i2", scale_factor=0.01, _FillValue=-1)))
+    with xr.open_mfdataset("?.nc") as both:
+        yield both
+
+
+def launch_of(call, *arguments, **keywords):
+    with pytest.raises(Launched) as launched:
+        call(*arguments, **keywords)
+    return launched.value.args
+
+
+def is_closed(call, *arguments, **keywords):
+    return launch_of(call, *arguments, **keywords)[0]
+
+
+def twice(cells):
+    return 2 * cells
+
+
+def like(sea, cells):
+    return xr.DataArray(cells, dims=sea.u.dims)
+
+
+FIELDS = {
+    "in memory": (True, lambda sea: sea.u.compute()),
+    "in memory, with chunks": (True, lambda sea: sea.u.compute().chunk(time=2) + 1),
+    "our own variable": (True, lambda sea: bw.open("1.nc", "v")),
+    "without Dask": (True, lambda sea: xr.open_dataset("1.nc").v[:, ::2]),
+    "read and kept": (True, lambda sea: ((u := xr.open_dataset("1.nc").u).values, u)[1]),
+    "the README's": (True, lambda sea: (sea.u**2 + sea.v**2) ** 0.5),
+    "masked": (True, lambda sea: sea.u.where(sea.v > 0.5).astype("f4")),
+    "a ufunc of SciPy": (True, lambda sea: special.erf(sea.u)),
+    "an anomaly": (True, lambda sea: sea.u - sea.u.mean("time")),
+    "a rolling mean": (True, lambda sea: sea.u.rolling(time=3).mean()),
+    "a running sum": (True, lambda sea: sea.u.cumsum("x").shift(y=1)),
+    "a derivative": (True, lambda sea: sea.u.differentiate("x")),
+    "a monthly anomaly": (True, lambda sea: sea.u.groupby("time.month") - sea.u.groupby("time.month").mean()),
+    "map_blocks": (False, lambda sea: like(sea, sea.u.data.map_blocks(twice))),
+    "apply_ufunc": (False, lambda sea: xr.apply_ufunc(twice, sea.u, dask="parallelized") + 1),
+    "a function in disguise": (False, lambda sea: like(sea, sea.u.data.map_blocks(
+        functools.wraps(np.gradient)(lambda cells: 2 * cells), dtype=float))),
+    "a ufunc of Python": (False, lambda sea: np.frompyfunc(twice, 1, 1)(sea.u).astype(float)),
+    "a ufunc of Numba": (False, lambda sea: numba.vectorize(["f8(f8)"])(twice).ufunc(sea.u)),
+    "another package's function": (False, lambda sea: like(sea, sea.u.data.map_blocks(
+        functools.partial(pytest.approx), dtype=float))),
+    "another reader": (False, lambda sea: like(sea, dask.array.from_array(h5py.File("1.nc")["u"], chunks=16))),
+}
+
+
+@pytest.mark.parametrize("field", FIELDS)
+def test_a_call_is_closed_unless_its_field_holds_other_code(sea, field):
+    expected, make = FIELDS[field]
+    assert is_closed(bw.quantile, make(sea), 0.5) == expected
+    assert is_closed(bw.quantile, make(sea), 0.5, self_contained=True)
+
+
+CALLS = {
+    "label": lambda sea: (bw.label, sea.u, 0.5, None, "x", 1, 1, {"v": sea.v}, "time", "labels.zarr"),
+    "reduce": lambda sea: (bw.reduce, sea.u, "mean", "time", None, "mean.nc"),
+    "reduce by month": lambda sea: (bw.reduce, sea.u, "mean", None, "time.month"),
+    "reduce by lazy groups": lambda sea: (bw.reduce, sea.u, "sum", None, (sea.v > 0.5).rename("fast")),
+    "histogram": lambda sea: (bw.histogram, sea.u),
+    "top": lambda sea: (bw.top, sea.u, 3),
+    "persistence": lambda sea: (bw.persistence, sea.u),
+    "advect": lambda sea: (functools.partial(bw.advect, step=pd.Timedelta("1h"), start=sea.time[1]),
+                           sea.u, sea.v, sea.x[2:4], 3),
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_every_call_without_a_function_is_closed(sea, call):
+    assert is_closed(*CALLS[call](sea))
+
+
+def test_a_second_field_counts_too(sea):
+    other = xr.apply_ufunc(twice, sea.v, dask="parallelized")
+    assert not is_closed(bw.label, sea.u, above=0.5, measure={"v": other})
+    assert not is_closed(bw.reduce, sea.u, "sum", by=(other > 1).rename("fast"))
+
+
+@pytest.mark.parametrize("function", [twice, functools.partial(ndimage.uniform_filter, size=3)])
+def test_map_overlap_needs_the_word(sea, function):
+    call = functools.partial(bw.map_overlap, function, sea.u, depth=dict(time=1, y=1, x=1), output="out.zarr")
+    (without, identity), (given, same) = launch_of(call), launch_of(call, self_contained=True)
+    assert (without, given, identity) == (False, True, same)
+    with pytest.raises(bw.BadInput, match="True or False"):
+        call(self_contained="no")
+
+
+def test_a_job_is_closed_until_it_has_a_callback(sea):
+    job = bw.Job.like(sea.u)
+    job.load(sea.u)
+    job.quantile(sea.v, 0.5)
+    assert is_closed(job.run)
+    job.merge(np.sum, np.add)
+    assert not is_closed(job.run)
+    job.self_contained()
+    assert is_closed(job.run)
+
+
+def of_dates(sea, day):
+    dates = xr.DataArray(pd.date_range(f"2020-1-{day}", periods=8), dims="time").chunk()
+    return sea.u.where(dates > sea.time.chunk())
+
+
+# Each gives two calls that differ only in what a fingerprint could overlook.
+VARIANTS = {
+    "a late digit": lambda sea, n: (bw.quantile, sea.u * np.array(1 + n * 1e-12), 0.5),
+    "a type with the same bytes": lambda sea, n: (
+        bw.quantile, sea.u * xr.DataArray(np.ones(32, "i8").view(["i8", "f8"][n - 1]), dims="x"), 0.5),
+    "dates": lambda sea, n: (bw.quantile, of_dates(sea, n), 0.5),
+    "a cell in memory": lambda sea, n: (bw.quantile, sea.u.compute().where(sea.x != n), 0.5),
+    "a selection": lambda sea, n: (bw.quantile, sea.u.isel(x=[0, n, 7]), 0.5),
+    "a window": lambda sea, n: (bw.quantile, sea.u.rolling(time=n + 1).mean(), 0.5),
+    "decoding": lambda sea, n: (bw.quantile, xr.open_dataset("1.nc", mask_and_scale=n == 1).v.astype(float), 0.5),
+    "a threshold that is a DataArray": lambda sea, n: (bw.label, sea.u, xr.DataArray(n / 4)),
+    "edges that are a DataArray": lambda sea, n: (bw.histogram, sea.u, xr.DataArray([0, n / 4, 1])),
+    "groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.x > n).rename("east")),
+    "lazy groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.v > n / 4).rename("fast")),
+    "a map of the output": lambda sea, n: (
+        bw.reduce, sea.u.assign_coords(depth=n * (sea.x + sea.y)), "sum", "time", None, "out.nc"),
+    "the names of groups": lambda sea, n: (
+        bw.reduce, sea.u.assign_coords(half=("x", np.repeat([0, n], 16))), "sum", None, "half", "out.nc"),
+}
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_the_fingerprint_of_a_closed_call_covers_what_decides_its_answer(sea, variant):
+    first, again, other = (launch_of(*VARIANTS[variant](sea, n)) for n in (1, 1, 2))
+    assert first[0] and first == again != other
