@@ -8,7 +8,7 @@ import functools
 import inspect
 import os
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -24,7 +24,14 @@ NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placemen
              "self_contained"}
 _MAX_COPIED_BYTES = 1 << 20
 
-_present_call: contextvars.ContextVar[tuple] = contextvars.ContextVar("the call of the library")
+
+class PresentCall(NamedTuple):
+    describe: Callable[[], tuple]  # for the fingerprint
+    rereadable: list[Any]  # the paths that tasks of Dask read
+    is_self_contained: bool
+
+
+_present_call: contextvars.ContextVar[PresentCall] = contextvars.ContextVar("the call of the library")
 
 
 def _as_given(value: Any) -> Any:
@@ -86,12 +93,16 @@ def describes_its_steps(job_class: Class) -> Class:
 
 
 def library_call(function: Function) -> Function:
-    """For every public function that makes a `LibraryCall`. It adds the keyword `self_contained`."""
+    """For every public function that makes a `LibraryCall`. It adds the keywords that they all have."""
     @functools.wraps(function)
-    def call(*arguments: Any, self_contained: bool = False, **keywords: Any) -> Any:
+    def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, **keywords: Any) -> Any:
         if not isinstance(self_contained, (bool, np.bool_)):
             raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
-        outer = _present_call.set((function, arguments, keywords, self_contained))
+        paths = list(rereadable) if isinstance(rereadable, (list, tuple)) else [rereadable]
+        if not all(isinstance(path, (str, os.PathLike)) for path in paths):
+            raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
+        outer = _present_call.set(PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
+                                              bool(self_contained)))
         try:
             return function(*arguments, **keywords)
         finally:
@@ -99,12 +110,12 @@ def library_call(function: Function) -> Function:
 
     signature = inspect.signature(function)
     *named, options = signature.parameters.values()
-    word = inspect.Parameter("self_contained", inspect.Parameter.KEYWORD_ONLY, default=False, annotation=bool)
-    setattr(call, "__signature__", signature.replace(parameters=[*named, word, options]))
+    added = [one for one in inspect.signature(call, follow_wrapped=False).parameters.values()
+             if one.kind is one.KEYWORD_ONLY]
+    setattr(call, "__signature__", signature.replace(parameters=[*named, *added, options]))
     return call  # type: ignore[return-value]
 
 
-def of_present_call() -> tuple[tuple, bool]:
-    """Its description, and whether it is said to be self-contained. Raises LookupError outside a `library_call`."""
-    function, arguments, keywords, is_self_contained = _present_call.get()
-    return _describe_call(function, arguments, keywords), is_self_contained
+def present_call() -> PresentCall:
+    """Raises LookupError outside a `library_call`."""
+    return _present_call.get()

@@ -46,7 +46,7 @@ def _has_only_known_code(digest: Digest) -> bool:
 
 def _is_in_memory(array: Any) -> bool:
     *_, leaf = next(stacks_under(array))
-    return isinstance(leaf, np.ndarray)
+    return isinstance(leaf, np.ndarray) or type(leaf).__module__.startswith("pandas.")  # as beneath a coordinate
 
 
 def _is_read_by_engine(opened: Any, files: Files) -> bool:

@@ -49,6 +49,8 @@ class LibraryCall:
         grid = grid or _input.grid_like(self.fields.sizes, [] if blocks else self.fields.chunk_boundaries(), blocks,
                                         ghost, periodic, windows, _options.run_options(options))
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
+        self.job._inputs = _arguments.present_call().rereadable
+        self.job._is_self_contained = _arguments.present_call().is_self_contained
         self.job._plan.load_nothing()
         self.job.name_steps(name)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
@@ -66,10 +68,7 @@ class LibraryCall:
 
     def run(self, *derived: str, finish: Callable[[Result], None] | None = None) -> Result:
         """Runs the job. `derived` is what the call has taken from the cells of arguments that the job does not read."""
-        description, is_self_contained = _arguments.of_present_call()
-        self.job._calls.append(description)
-        if is_self_contained:
-            self.job.self_contained()
+        self.job._calls.append(_arguments.present_call().describe())
         self.job._identity += derived
         return self.job.run(finish)
 

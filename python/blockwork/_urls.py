@@ -6,6 +6,7 @@ URL. An object with an option that we do not know is not recognised, and its own
 """
 
 import contextlib
+import ctypes
 import functools
 import json
 import os
@@ -43,7 +44,8 @@ def environment_for(words: Iterable[str]) -> Iterator[dict[str, str]]:
     urls = list(filter(is_url, words))
     used = {bucket: _aliases[bucket] for url in urls if (bucket := url.split("/")[2]) in _aliases}
     environment = {_ALIASES_VARIABLE: json.dumps(used)} if used else {}
-    with open(os.memfd_create("signed-urls"), "w") as file:
+    close_on_exec = 1  # conda's Python has no os.memfd_create, but the C library has
+    with open(ctypes.CDLL(None).memfd_create(b"signed-urls", close_on_exec), "w") as file:
         if signed := set(map(_engine.signed_url, urls)) - set(urls):
             print(*signed, sep="\n", file=file, flush=True)
             environment[_SIGNED_URLS_VARIABLE] = f"/proc/{os.getpid()}/fd/{file.fileno()}"

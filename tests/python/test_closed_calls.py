@@ -1,6 +1,7 @@
 """A call of the library is closed if its fingerprint covers all that decides its answer, and only then."""
 
 import functools
+import json
 
 import dask
 import dask.array
@@ -75,7 +76,7 @@ FIELDS = {
     "a ufunc of Python": (False, lambda sea: np.frompyfunc(twice, 1, 1)(sea.u).astype(float)),
     "a ufunc of Numba": (False, lambda sea: numba.vectorize(["f8(f8)"])(twice).ufunc(sea.u)),
     "another package's function": (False, lambda sea: like(sea, sea.u.data.map_blocks(
-        functools.partial(pytest.approx), dtype=float))),
+        h5py._hl.base.array_for_new_object, dtype=float))),
     "another reader": (False, lambda sea: like(sea, dask.array.from_array(h5py.File("1.nc")["u"], chunks=16))),
 }
 
@@ -150,10 +151,6 @@ VARIANTS = {
     "edges that are a DataArray": lambda sea, n: (bw.histogram, sea.u, xr.DataArray([0, n / 4, 1])),
     "groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.x > n).rename("east")),
     "lazy groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.v > n / 4).rename("fast")),
-    "a map of the output": lambda sea, n: (
-        bw.reduce, sea.u.assign_coords(depth=n * (sea.x + sea.y)), "sum", "time", None, "out.nc"),
-    "the names of groups": lambda sea, n: (
-        bw.reduce, sea.u.assign_coords(half=("x", np.repeat([0, n], 16))), "sum", None, "half", "out.nc"),
 }
 
 
@@ -161,3 +158,14 @@ VARIANTS = {
 def test_the_fingerprint_of_a_closed_call_covers_what_decides_its_answer(sea, variant):
     first, again, other = (launch_of(*VARIANTS[variant](sea, n)) for n in (1, 1, 2))
     assert first[0] and first == again != other
+
+
+@pytest.mark.parametrize("name, coordinate, by", [
+    ("depth", lambda n: (("y", "x"), np.full((4, 4), n)), None), ("half", lambda n: ("x", [0, 0, n, n]), "half")])
+def test_so_it_does_the_coordinates_of_its_output(tmp_path, name, coordinate, by):
+    def fingerprint(folder, n):
+        field = xr.DataArray(np.ones((2, 4, 4)), {name: coordinate(n)}, ("time", "y", "x"))
+        bw.reduce(field, "sum", None if by else "time", by, tmp_path / "out.nc", dir=tmp_path / folder, processes=1)
+        return json.loads((tmp_path / folder / "job.json").read_text())["fingerprint"]
+
+    assert fingerprint("first", 1) == fingerprint("again", 1) != fingerprint("other", 2)

@@ -28,7 +28,6 @@ PRELUDE = """
 import argparse, collections, dataclasses, datetime, functools, json, logging, pathlib, sys, threading, time, uuid
 import dask, dask.array as da, numba, numpy as np, pandas as pd, xarray as xr
 from scipy import interpolate, ndimage, sparse, spatial
-from blockwork._digest import digest_of
 import configparser, types, random as pyrandom, blockwork as bw, settings, zarr
 from scipy import stats
 import array, ctypes, decimal, enum, io, math, re, statistics, string, zoneinfo, model.inner.settings
@@ -50,8 +49,8 @@ class Limits:
     top = n
 
 def described(value):
-    (digest := bw._digest.Digest()).of(value)
-    return [digest_of(value), *digest.uncompared]
+    digest = bw._digest.Digest()
+    return [digest.of(value), *digest.uncompared]
 
 def helper(cells): return cells > n
 
@@ -90,7 +89,7 @@ lambda cells: helper(cells)
 lambda cells: cells > settings.n
 lambda cells: settings.limit(cells)
 lambda cells: cells > Limits.top
-lambda: (log, lock, random, np.random.rand(), n)
+lambda: (log, lock, n)
 lambda: (time.time() - started, time.perf_counter() - ticks, datetime.datetime.now() - today, n)
 lambda cells: cells.time > cutoff
 lambda: time.time() > deadline
@@ -150,11 +149,8 @@ functools.partial(helper, weights)
 Model(weights).__call__
 lambda name: table[name + "u"] if name in table else table.get(name)
 lambda: legacy.rand()
-lambda: unseeded.rand() + n
 lambda: own.random()
 from_text.random
-lambda: used.gauss()
-lambda: wild.random() + pyrandom.random() + stats.norm.rvs() + n
 np.random.default_rng([0, n])
 np.random.default_rng(0).spawn(3)[n]
 np.random.SeedSequence(n)
@@ -192,10 +188,6 @@ lambda: getattr(settings, key)
 (lambda: settings.n, lambda bounds: bounds.stop)
 lambda: globals()["n"]
 lambda: eval("n + 1")
-np.random.default_rng(2**127 + n)
-np.random.Generator(np.random.PCG64(0).jumped(n))
-np.random.Generator(np.random.MT19937(0).jumped(n))
-(np.random.Generator(np.random.SFC64()), np.random.Generator(np.random.Philox()), random.spawn(2), n)
 xr.DataArray(0, attrs=dict(remarks, positive=str(n)))
 xr.Dataset(attrs=dict(remarks, levels=[0, n]))
 lambda: dated.start
@@ -263,6 +255,21 @@ collections.ChainMap(dict(a=n))
 functools.singledispatch(helper)
 """.strip().splitlines()
 
+# These have a generator that the system may have seeded. The first depend on n by its seed, and the others besides.
+SEEDS_OUT_OF_SIGHT = """
+lambda: used.gauss()
+np.random.default_rng(2**127 + n)
+np.random.Generator(np.random.PCG64(0).jumped(n))
+np.random.Generator(np.random.MT19937(0).jumped(n))
+""".strip().splitlines()
+UNSEEDED = """
+lambda: (random, np.random.rand(), n)
+lambda: unseeded.rand() + n
+lambda: wild.random() + pyrandom.random() + stats.norm.rvs() + n
+(np.random.Generator(np.random.SFC64()), np.random.Generator(np.random.Philox()), random.spawn(2), n)
+""".strip().splitlines()
+VALUES += SEEDS_OUT_OF_SIGHT + UNSEEDED
+
 
 @pytest.fixture(scope="module")
 def digests(tmp_path_factory):
@@ -285,11 +292,11 @@ def test_two_machines_agree(digests):
 
 
 def test_another_setting_is_noticed(digests):
-    assert [value for value, (one, _, changed) in digests.items() if one == changed] == []
+    assert [value for value, (one, _, changed) in digests.items() if one == changed] == SEEDS_OUT_OF_SIGHT
 
 
-def test_all_of_those_can_be_compared(digests):
-    assert [(value, one[1:]) for value, (one, *_) in digests.items() if one[1:]] == []
+def test_all_of_those_can_be_compared_but_for_such_generators(digests):
+    assert [value for value, (one, *_) in digests.items() if one[1:]] == SEEDS_OUT_OF_SIGHT + UNSEEDED
 
 
 def test_a_variable_can_be_left_out(tmp_path):
@@ -360,17 +367,14 @@ def test_the_order_of_a_dataset_that_is_only_declared_does_not_count(tmp_path, r
 
 @pytest.mark.parametrize("prepared", [lambda ds: ds, lambda ds: 2 * ds, xr.Dataset.compute])
 @pytest.mark.parametrize("consolidated", [False, True])
-def test_the_order_in_which_a_zarr_store_is_listed_counts_only_if_it_can_be_seen(tmp_path, consolidated, prepared):
+def test_the_order_in_which_a_zarr_store_is_listed_counts_unless_it_is_chance(tmp_path, consolidated, prepared):
     xr.Dataset(dict(u=("x", [1]), v=("x", [2]))).to_zarr(tmp_path / "a.zarr", consolidated=consolidated, zarr_format=2)
     both = [prepared(xr.open_zarr(tmp_path / "a.zarr", consolidated=consolidated)[list(names)])
             for names in ("uv", "vu")]
 
-    def digests(helper):
-        return {digest_of(functools.partial(helper, one)) for one in both}
-
-    assert len(digests(lambda ds: ds.u)) == 1 + consolidated
-    assert len(digests(lambda ds: [name for name in ds])) == len(digests(lambda ds: ds.to_dataarray())) == 2
-    assert len({bw._digest.Digest().of(one) for one in both}) == 1 + consolidated  # as machines compare them
+    digests = [bw._digest.Digest() for _ in both]
+    assert len({digest.of(one) for digest, one in zip(digests, both)}) == 1 + consolidated
+    assert bool(digests[0].uncompared) != consolidated
 
 
 def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
@@ -451,9 +455,8 @@ def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
 
 @pytest.mark.parametrize("kind, statement", [
     ("memmap", "cells[:][0] = 5"), ("memmap", "cells[len(cells) - 1] = cells.nbytes"),
-    ("memmap", "np.add(2, 3, out=cells[:1])"), ("zarr", "cells[:] = cells.fill_value + 5"),
-    ("zarr", "cells[:] = cells.attrs.get('gain', 5)"), ("zarr", "cells[:] = 5; cells.attrs['done'] = True"),
-    ("memmap", "(lambda out: out.fill(5))(cells)")])
+    ("zarr", "cells[:] = cells.fill_value + 5"), ("zarr", "cells[:] = cells.attrs.get('gain', 5)"),
+    ("zarr", "cells[:] = 5; cells.attrs['done'] = True")])
 def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeypatch, kind, statement):
     monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
     exec(f"def store(_): {statement}", names := dict(np=np, cells=writable(kind, tmp_path / "cells")))
@@ -469,17 +472,19 @@ def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeyp
 
 @pytest.mark.parametrize("statement", [
     "put(out, source)", "put(values=source, to=out)", "put(out, abs(source[:]))", "pass_on(source, out)",
-    "both['out'][:] = both['source'][:]", "outs[0][:] = source"])
-def test_a_map_that_is_filled_by_a_helper_or_in_a_table_is_no_input(tmp_path, monkeypatch, statement):
+    "both['out'][:] = source[:]", "outs[0][:] = source", "np.add(source, 0, out=out[:])",
+    "(lambda to: to.fill(source[0]))(out)"])
+def test_a_map_that_is_filled_in_any_other_way_is_no_input_once_it_is_left_out(tmp_path, monkeypatch, statement):
     monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
     source, out = (writable("memmap", tmp_path / name) for name in ("source", "out"))
     exec(f"def put(to, values): to[:] = values\ndef pass_on(a, b): put(b, a)\ndef store(_): {statement}",
-         names := dict(source=source, out=out, outs=[out], both=dict(source=source, out=out)))
+         names := dict(source=source, out=out, outs=[out], both=dict(out=out)))
 
     def fingerprint(name):
         job = bw.Job(cells=1, blocks=1)
         job.load(lambda: 0)
         job.each(names["store"])
+        job.leave_out_of_fingerprint("out", "outs", "both")
         return fingerprint_of(tmp_path / name, job)
 
     first, again = fingerprint("first"), fingerprint("again")
@@ -601,14 +606,18 @@ ARGUMENTS = {
 }
 # These change no answer; or they are the census, which is a command, and the functions that start no job.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
-                 "run", "arguments", "census", "faces_to_cells", "open"}
+                 "run", "self_contained", "arguments", "census", "faces_to_cells", "open"}
 
 
 def test_every_argument_of_every_step_has_a_case():
     public = [getattr(owner, name) for owner, names in [(bw, bw.__all__), (bw.Job, dir(bw.Job))] for name in names
               if name[0] != "_" and name not in WITHOUT_STEPS]
-    assert {one.__qualname__: set(inspect.signature(one).parameters) - {"self", "options"}
-            for one in public if inspect.isroutine(one)} == {
+
+    def arguments_of(function):
+        common = {"self"} if "." in function.__qualname__ else {"options", "rereadable", "self_contained"}
+        return set(inspect.signature(function).parameters) - common
+
+    assert {one.__qualname__: arguments_of(one) for one in public if inspect.isroutine(one)} == {
         one.__qualname__: set(cases) for one, cases in ARGUMENTS.items()}
 
 
