@@ -42,4 +42,8 @@ def seeded_state(generator: Any) -> Any:
         return state if _has_short_key(state[1][:_WORDS]) else None
     bits = getattr(generator, "_bit_generator", generator)
     sequence = bits if isinstance(bits, np.random.SeedSequence) else bits.seed_seq
-    return (bits.state, getattr(sequence, "state", None)) if _has_short_seed(bits, sequence) else None
+    if _has_short_seed(bits, sequence):
+        return bits.state, getattr(sequence, "state", None)
+    # `np.random.seed` would have dropped the sequence, so any numbers will do. SciPy's distributions hold this one.
+    return "not seeded" if bits is np.random.get_bit_generator() and sequence is not None and (
+        isinstance(bits, np.random.MT19937)) else None

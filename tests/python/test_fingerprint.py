@@ -75,7 +75,6 @@ def figure():
 np.savez(table_file := uuid.uuid4().hex + ".npz", a=[n])
 remarks = dict(history=uuid.uuid4().hex, made=str(today), source=table_file)
 dated = xr.DataArray(0, attrs=dict(remarks, start=f"{n}2:00"))
-np.random.seed()
 key = "n"
 shared = functools.reduce(lambda pair, _: (pair, pair), range(60), n)
 """
@@ -478,7 +477,7 @@ def test_a_map_that_is_filled_in_any_other_way_is_no_input_once_it_is_left_out(t
     monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
     source, out = (writable("memmap", tmp_path / name) for name in ("source", "out"))
     exec(f"def put(to, values): to[:] = values\ndef pass_on(a, b): put(b, a)\ndef store(_): {statement}",
-         names := dict(source=source, out=out, outs=[out], both=dict(out=out)))
+         names := dict(np=np, source=source, out=out, outs=[out], both=dict(out=out)))
 
     def fingerprint(name):
         job = bw.Job(cells=1, blocks=1)
