@@ -35,7 +35,7 @@ def _command() -> str:
 # journal/joining-files.md.
 def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Dataset" = (), *,
            u: str | None = None, v: str | None = None, blocks: Sequence[int] | None = None,
-           output: str | os.PathLike | None = None, ignore_dates: bool = False,
+           output: str | os.PathLike | None = None, ignore_dates: bool = False, rereadable: Any = None,
            **options: Any) -> "pandas.DataFrame":
     """Lists every eddy core in an ocean's currents, and links them into tracks.
 
@@ -48,6 +48,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         output: a .csv, .nc or .zarr file in which to keep the catalog as well.
         ignore_dates: take the snapshots as given, although their dates fall or repeat, or those of u
             and v differ.
+        rereadable: the files or folders that tasks of Dask, as from `dask.delayed`, read for a Dataset.
+            They must not change while it is copied. A variable of up to 256 MB needs none.
         options: any other option of `blockwork census`, such as `smooth=8`, `ssh="adt"`,
             `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"` or `machines=3`. Run options on
             a script's command line take precedence.
@@ -66,13 +68,14 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     output = output and os.path.expanduser(output)
 
     def identity() -> str:
-        paths = _identity.input_files(_paths_of(files, options, is_node=True, cleanup=contextlib.ExitStack()))
+        paths = _identity.input_files(_paths_of(files, options, rereadable, is_node=True,
+                                                cleanup=contextlib.ExitStack()))
         stamps = [_engine.stamps_of(list(filter(os.path.exists, paths))),
                   [_engine.Dataset([url]).rereadable().stamps() for url in filter(_identity.is_url, paths)]]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
     written = [os.path.expanduser(path) for path in (options.get("labels"), output) if path]
-    return _node.run_command_as_job(identity, written, lambda: _catalog(files, output, options))
+    return _node.run_command_as_job(identity, written, lambda: _catalog(files, output, options, rereadable))
 
 
 def _check_arguments(files: Any, options: dict[str, Any]) -> None:
@@ -86,11 +89,12 @@ def _check_arguments(files: Any, options: dict[str, Any]) -> None:
         raise BadInput("the census's `blocks` are four counts, along time, depth, y and x, as in (8, 1, 2, 2)")
 
 
-def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any]) -> "pandas.DataFrame | None":
+def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any],
+             rereadable: Any) -> "pandas.DataFrame | None":
     """None if another machine has it."""
     command_line, shared_name = _options.from_command_line(), _node.shared_name()
     with contextlib.ExitStack() as cleanup:
-        paths = [*map(_identity.absolute, _paths_of(files, options, is_node=shared_name is not None, cleanup=cleanup))]
+        paths = [*map(_identity.absolute, _paths_of(files, options, rereadable, shared_name is not None, cleanup))]
         run_options = _options.run_options({name: options.get(name) for name in ("dir", "share_with")})
         if not (output or shared_name or run_options.dir or run_options.command):  # nothing could be resumed
             scratch = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
@@ -163,7 +167,7 @@ class _EarlierCensus:
                 json.dump([self._state(), outcome], file)
 
 
-def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
+def _paths_of(files: Any, options: dict[str, Any], rereadable: Any, is_node: bool,
               cleanup: contextlib.ExitStack) -> list[str | os.PathLike]:
     if not hasattr(files, "data_vars"):
         if hasattr(files, "dims"):
@@ -177,7 +181,7 @@ def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
         options["copy_of"] = list(dict.fromkeys(_provenance.input_paths([], [files])))  # no output may replace these
         return cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
 
-    return list(_census_input.files_for(files, options, folder_for_copy))
+    return list(_census_input.files_for(files, options, folder_for_copy, rereadable))
 
 
 def _read_csv(path: str | os.PathLike) -> "pandas.DataFrame":

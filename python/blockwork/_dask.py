@@ -53,7 +53,7 @@ def _kind(name: str) -> str:
 
 def _is_elementwise(function: Any) -> bool:
     if isinstance(function, np.ufunc):
-        return function.nout == 1 and function.signature is None
+        return function.nout == 1 and function.signature is None and not function.__name__.endswith("(vectorized)")
     return function in [*_OPERATORS, np.where, np.clip]
 
 
@@ -153,8 +153,7 @@ def _with_copies(part: Any) -> Any:
     from dask._task_spec import Task
 
     if type(array := _graphs.unboxed(part)) in (np.ndarray, np.ma.MaskedArray):
-        is_copied = array.flags.writeable and array.nbytes <= _MAX_COPIED_BYTES
-        return Task(getattr(part, "key", None), _copy_of, array) if is_copied else part
+        return Task(getattr(part, "key", None), _copy_of, array) if array.nbytes <= _MAX_COPIED_BYTES else part
     if type(part) is not Task:
         return part
     arguments = [_with_copies(one) for one in part.args]
@@ -237,7 +236,7 @@ def repeatable(array: Any) -> Any:
     return copying if data is array else array.copy(deep=False, data=copying)
 
 
-class _ComputedByDask(LazyArray):
+class ComputedByDask(LazyArray):
     """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
     next box is likely to lie in them too."""
 
@@ -309,7 +308,21 @@ class Translator:
             if translated.shape == self._array.shape:
                 return translated
         array, graph = self._array, self._graph_for(self._array.name)
-        return _ComputedByDask(type(array)(graph, array.name, array.chunks, meta=array._meta))
+        return ComputedByDask(type(array)(graph, array.name, array.chunks, meta=array._meta))
+
+    def selection(self, name: str) -> LazyArray | None:
+        """Of one layer, without computing anything."""
+        with contextlib.suppress(Exception):
+            return self._translate(name)[0]
+        return None
+
+    def slices(self) -> Iterator[tuple[list[View | Picked], Any]]:
+        """For each layer that takes a slice of files or of a formula: the views in it, and the graph beneath it."""
+        for name in self._graph.layers:
+            if _kind(str(name)) == "getitem" and (part := self.selection(name)):
+                nodes = part.nodes() if isinstance(part, Expression) else [part]
+                yield ([node for node in nodes if isinstance(node, (View, Picked))],
+                       types.SimpleNamespace(dask=self._graph.cull_layers([name])))
 
     def _graph_for(self, name: str) -> Any:
         """The layers that one needs, with the engine's reader and with what is computed already."""

@@ -85,7 +85,9 @@ def _paths_under(lazy: Any) -> Iterator[str]:
 def paths_of_leaf(lazy: Any) -> Iterator[str]:
     while isinstance(getattr(lazy, "base", None), np.ndarray):
         lazy = lazy.base
-    zarr_array = getattr(lazy, "_array", lazy)
+    store = getattr(zarr_array := getattr(lazy, "_array", lazy), "store", None)
+    while hasattr(store, "_store"):  # a wrapper that logs or caches
+        store = store._store
     if isinstance(lazy, np.memmap) and lazy.filename:
         yield os.fspath(lazy.filename)
     elif type(lazy).__module__.startswith("netCDF4"):
@@ -93,8 +95,10 @@ def paths_of_leaf(lazy: Any) -> Iterator[str]:
         yield from filter(os.path.exists, [part.group().filepath() for part in parts])
     elif type(lazy).__module__.startswith("h5py"):
         yield from filter(os.path.exists, [lazy.file.filename] if lazy else [])
-    elif root := getattr(getattr(zarr_array, "store", None), "root", None):
+    elif root := getattr(store, "root", None):
         yield os.path.join(root, zarr_array.path)
+    elif type(store).__name__ == "ZipStore":
+        yield os.fspath(store.path)
     elif isinstance(file := getattr(getattr(lazy, "datastore", None), "_filename", None), str) and os.path.exists(file):
         yield file
     elif arguments := getattr(getattr(getattr(lazy, "datastore", None), "_manager", None), "_args", None):

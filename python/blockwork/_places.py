@@ -50,6 +50,8 @@ def _of_store(store: Any) -> Iterator[str]:
         yield from _in_file_system(store.fs, store.path)
     elif hasattr(store, "root"):
         yield os.path.abspath(store.root)
+    elif type(store).__name__ == "ZipStore":
+        yield os.path.abspath(store.path)
     elif type(store).__name__ == "ObjectStore":
         kind, prefix = type(store.store).__name__, getattr(store.store, "prefix", None) or ""
         if kind == "LocalStore":

@@ -6,7 +6,6 @@ leaves every read of such an array to a `ReaderProcess` of its own.
 
 import contextlib
 import dataclasses
-import functools
 import pickle
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator
@@ -14,10 +13,7 @@ from typing import Any
 
 from . import _engine, _reader_process, _state
 from ._errors import BadInput, JobFailed, warn
-from ._openings import axes_as_opened
-from ._replaced import refuse_other_axes
-from ._stamps import (GONE, Chunks, Coordinate, Version, header_of, is_other_header, name_if_remote, place_of,
-                      without_secrets)
+from ._stamps import GONE, Chunks, Version, header_of, is_other_header, name_if_remote, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
@@ -51,7 +47,7 @@ def _is_other(etag: str, stamp: str) -> bool:
     return ("'etag'" in stamp or "'e_tag'" in stamp) and etag.strip('"') not in stamp
 
 
-def _pickled(value: Any) -> bytes:
+def pickle_of(value: Any) -> bytes:
     """Cloudpickle, which comes with Dask, can also send a class that the script defines."""
     with contextlib.suppress(ImportError):
         import cloudpickle
@@ -95,14 +91,14 @@ class RemoteInput(contextlib.AbstractContextManager):
         key = where if isinstance(where, (str, tuple)) else id(array)
         with _refusing(name := without_secrets(name)):
             listed_as = (path_of(array), f"{array.path}/") if is_watched and where is array else None
-            place = self._places.get(key) or _Place(name, _pickled(where), is_watched, listed_as)
+            place = self._places.get(key) or _Place(name, pickle_of(where), is_watched, listed_as)
             if not is_watched:
                 self._places[key] = place
             elif listed_as is None:
                 place.etag = self._etag_of(path_of(array) or "")
             # netCDF4's own variables have no pickle. Its library connects again, and their reads pass us by.
             if not type(array).__module__.startswith("netCDF4"):
-                self._arrays.append((array, _pickled(array), place))
+                self._arrays.append((array, pickle_of(array), place))
             elif not is_watched:
                 self._read_unseen[key] = place
 
@@ -116,7 +112,6 @@ class RemoteInput(contextlib.AbstractContextManager):
                 place.stamp, (place.whole_stamp, place.chunks) = stamp[0], whole
             for entry in {id(entry[2]): entry for entry in unwatched_by_engine}.values():
                 self._check_header(*entry)
-                refuse_other_axes(entry[0], entry[2].name, functools.partial(self._coordinates, *entry[1:]))
             if unwatched := [place.name for place in self._places.values() if not place.whole_stamp]:
                 warn(f"{unwatched[0]} cannot be watched for changes: make sure that nobody writes to it during the job")
             on_failure.pop_all()
@@ -128,10 +123,6 @@ class RemoteInput(contextlib.AbstractContextManager):
             then, now = header_of(array), self._reader.call(place.name, _reader_process.open_array, pickled)
         if is_other_header(then, now):
             raise BadInput(f"{place.name} was replaced after the script had opened it: open it again")
-
-    def _coordinates(self, pickled: bytes, place: _Place, names: list[str]) -> dict[str, Coordinate]:
-        with _refusing(place.name):
-            return self._reader.call(place.name, _reader_process.coordinates, pickled, names)
 
     def __exit__(self, *_: Any) -> None:
         self._reader.stop()
@@ -225,14 +216,12 @@ def refuse_replaced_files(arrays: Iterable[Any]) -> None:
             if not hasattr(array, "datastore") or not (name := name_if_remote(array)) or path_of(array):
                 continue
             try:
-                then, pickled = header_of(array), _pickled(array)
+                then, pickled = header_of(array), pickle_of(array)
                 now = reader.call(name, _reader_process.open_array, pickled)
-                stored = reader.call(name, _reader_process.coordinates, pickled, list(axes_as_opened(array) or ()))
             except Exception:  # only the script can open it
                 return
             if is_other_header(then, now):
                 raise BadInput(f"{name} was replaced after the script had opened it: open it again")
-            refuse_other_axes(array, name, lambda _, stored=stored: stored)
 
 
 def _refuse_writing(*_: Any, **__: Any) -> None:

@@ -103,14 +103,9 @@ class Variables:
                 values += [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
         return list(itertools.filterfalse(is_gone, values))
 
-    def reachable(self, without: Any = None) -> list[Any]:
-        """Also what those hold, at any depth: in containers, attributes, methods and the analyst's own modules.
-
-        `without` is a callback, of which one use is left out.
-        """
+    def reachable(self) -> list[Any]:
+        """Also what those hold, at any depth: in containers, attributes, methods and the analyst's own modules."""
         found = list(self.callbacks)
-        if places := [place for place, one in enumerate(found) if one is without]:
-            del found[places[0]]
         seen = set(map(id, found))
         for value in found:  # which grows
             for one in referents(value):

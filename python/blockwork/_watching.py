@@ -14,7 +14,6 @@ import numpy as np
 
 from . import _graphs, _identity, _stamps
 from ._errors import BadInput
-from ._replaced import refuse_other_axes
 from ._retries import repeated, repeated_async
 
 _DOCUMENTS = "zarr.json", ".zarray"
@@ -226,8 +225,6 @@ class Watch:
         opened = _stamps.header_of(array)
         if _stamps.is_other_header(opened, present):
             raise BadInput(f"{_name_of(array)} was replaced after the script had opened it: open it again")
-        refuse_other_axes(array, _name_of(array),
-                          lambda axes: repeated(lambda: _stamps.coordinates_beside(array, axes)))
         if is_rewritten and (present == opened or not names):
             yield False
         elif is_rewritten and None in then.values():  # those are land, unless it is still being written anew

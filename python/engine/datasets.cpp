@@ -6,7 +6,7 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
-#include <atomic>
+#include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
@@ -24,9 +24,6 @@ using Numbers = std::vector<std::int64_t>;
 using Names = std::vector<std::string>;
 using Counts = std::map<std::string, std::int64_t>;
 using Target = nb::ndarray<nb::c_contig, nb::device::cpu>;
-
-// A worker checks its input whenever it has loaded all its blocks, and does so on other threads.
-std::atomic<std::uint64_t> checks_left_to_python = 0;
 
 Numbers numbers_of(const bw::Coords& coords) { return {coords.begin(), coords.end()}; }
 
@@ -164,17 +161,17 @@ void bind_dataset(nb::module_& module) {
              for (const bw::Rereadable& part : parts) all = std::move(all) + part;
              new (self) bw::Rereadable(std::move(all));
            })
-      .def_static("checked_by_python",  // so the engine compares them only between launches
+      .def_static("as_of_now",
                   [](const Names& paths) {
                     bw::Rereadable input;
                     const std::vector<bw::FileStamp> stamps = bw::FileStamp::of(paths);
-                    for (std::size_t i = 0; i < paths.size(); ++i) {
+                    for (std::size_t i = 0; i < paths.size(); ++i)
                       input.inspected.emplace_back(paths[i], stamps[i]);
-                      input.checks.emplace(paths[i], [] { ++checks_left_to_python; });
-                    }
                     return input;
                   })
-      .def_static("checks_left_to_python", [] { return checks_left_to_python.load(); })
+      .def("check_unchanged", bw::detail::check_unchanged)
+      .def("compare_in_this_worker",
+           [](const bw::Rereadable& self) { bw::detail::further_input_of_worker() = self; })
       .def("paths",
            [](const bw::Rereadable& input) {
              Names paths = input.files;

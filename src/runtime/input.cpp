@@ -213,6 +213,11 @@ void detail::check_unchanged(const Rereadable& input) {
   }
 }
 
+Rereadable& detail::further_input_of_worker() {
+  static Rereadable input;
+  return input;
+}
+
 void check_inspected_input(const detail::Plan& plan) {
   if (plan.rereadable) detail::check_unchanged(*plan.rereadable);
 }

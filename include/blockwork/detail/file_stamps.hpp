@@ -40,4 +40,9 @@ FileStamp stamp_of_listing(const Listing& listing);
 // Throws BadInput, naming it, if one of the inspected files has changed.
 void check_unchanged(const Rereadable& input);
 
+// What this worker compares besides the plan's re-readable files, whenever it compares those. It is
+// for input that callbacks may read by themselves, which even a job that is not re-readable has.
+// Set it as the worker starts.
+Rereadable& further_input_of_worker();
+
 }  // namespace bw::detail

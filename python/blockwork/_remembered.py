@@ -1,0 +1,238 @@
+"""Compares the coordinates that an array of xarray remembers with those that its files hold now.
+
+xarray loads coordinates as it opens a file, but reads cells later. If a forecast has moved on meanwhile, new cells
+would get old dates. So unless its files are older than the process, the array must agree with them, or else another
+array on the same opening must. See journal/declared-input.md.
+"""
+
+import contextlib
+import dataclasses
+import functools
+import gc
+import os
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from . import _age, _reader_process, _stamps
+from ._errors import BadInput
+from ._identity import stacks_under
+from ._lazy import NOT_RECOGNISED, Picked, View
+from ._packing import PACKING
+from ._remote import pickle_of
+from ._retries import repeated
+from ._stamps import Coordinate
+from ._xarray import Files, name_of, path_of
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class _Axis:
+    """A dimension of an array that xarray has opened, with the coordinate that its file has now."""
+
+    leaf: Any
+    path: str
+    dims: tuple[str, ...]  # all of that array
+    dim: str
+    stored: Coordinate
+
+
+def _holds_dates(coordinate: Any) -> bool:
+    return " since " in str(coordinate.attrs.get("units")) or (not isinstance(coordinate, Coordinate) and (
+        coordinate.dtype.kind == "M" or (coordinate.dtype.kind == "O" and hasattr(coordinate, "dt"))))
+
+
+def _decoded_like(ours: Any, stored: Coordinate, time_unit: str) -> np.ndarray:
+    import xarray
+
+    times: Any = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
+    if ours.dtype.kind == "M":
+        times.time_unit = time_unit
+    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", *stored), decode_times=times,
+                                                 decode_timedelta=ours.dtype.kind == "m",
+                                                 mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
+
+
+def _has_other_epoch(ours: Any, stored: Coordinate) -> bool:
+    """Of dates that xarray has left as numbers. The libraries differ in which zeros of a text they keep."""
+    own, theirs = (str(one.attrs.get("units")).replace("\0", "") for one in (ours, stored))
+    return " since " in own and own != theirs
+
+
+def _keys(values: np.ndarray) -> list[Any]:
+    return [one if one == one else None for one in values.ravel().tolist()]
+
+
+def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
+    """The files of a series may differ in how their latitudes were rounded."""
+    return ours.size == theirs.size and (_keys(ours) == _keys(theirs) or (
+        not is_exact and ours.dtype.kind == "f" and np.allclose(ours, theirs, rtol=2. ** -22, atol=0, equal_nan=True)))
+
+
+def _paths_in(view: View | Picked) -> set[str]:
+    return {path for path, *_ in (view.view if isinstance(view, Picked) else view).stored.segments()}
+
+
+def _is_selected_by(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> bool:
+    """Whether the files have our values at the very positions that the view takes from them."""
+    values, is_exact = ours.values.ravel(), _holds_dates(ours)
+    for path, dims, lower, upper, origin, axes in (view.view if isinstance(view, Picked) else view).stored.segments():
+        if path not in theirs or dim not in dims:
+            continue
+        here, indexes = values, np.array([origin[stored_axis := dims.index(dim)]])
+        if stored_axis in axes:
+            axis = axes.index(stored_axis)
+            along = view.positions[axis] if isinstance(view, Picked) else np.arange(view.shape[axis])
+            if len(along) != len(values):
+                return False
+            is_here = (lower[axis] <= along) & (along < upper[axis])
+            here, indexes = values[is_here], indexes + along[is_here] - lower[axis]
+        if (indexes >= len(theirs[path])).any() or not _is_equal(here, theirs[path][indexes], is_exact):
+            return False
+    return True
+
+
+def _arrays_in(source: Any) -> Iterator[Any]:
+    import xarray
+
+    if isinstance(source, xarray.Dataset):
+        yield from (source[name] for name, one in source.data_vars.variables.items() if not one._in_memory)
+    elif isinstance(source, xarray.DataArray) and not source.variable._in_memory:
+        yield source
+
+
+def _leaves(lazy: Any) -> list[Any]:
+    return [stack[-1] for stack in stacks_under(lazy)]
+
+
+class _Comparison:
+    def __init__(self, files: Files, reader: _reader_process.ReaderProcess) -> None:
+        self._files, self._reader = files, reader
+        self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
+        self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
+        self._is_old = functools.cache(_age.is_old)
+
+    def check(self, array: Any) -> None:
+        axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
+        for dim in dict.fromkeys(axis.dim for axis in axes):
+            doubted = [axis for axis in axes if axis.dim == dim]
+            if not (names := self._names_for(array, doubted)):
+                continue
+            doubted = min((self._doubted(array, array[name], doubted, is_strict=False) for name in names), key=len)
+            for other in self._others_on(doubted) if doubted else ():
+                leaves = set(map(id, _leaves(other.variable._data)))
+                if shared := [axis for axis in doubted if id(axis.leaf) in leaves]:
+                    doubted = [axis for axis in doubted if id(axis.leaf) not in leaves] + self._doubted(
+                        other, other[dim], shared, is_strict=True)
+                if not doubted:
+                    break
+            if doubted:
+                raise BadInput(f"{doubted[0].path} was replaced after xarray had opened it, as its coordinate {dim!r} "
+                               "shows: open it again. (If it is the script that has changed or regrouped that "
+                               "coordinate, keep the Dataset as it was opened in a variable of its own.)")
+
+    def _axes_of(self, leaf: Any) -> list[_Axis]:
+        """Those whose coordinates may have changed since the opening."""
+        if id(leaf) not in self._axes:
+            self._axes[id(leaf)] = axes = []
+            is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
+            path = name_of(leaf)
+            if not path or (not is_zarr and (self._is_old(path) or self._files.has_etag_as_opened(leaf))):
+                return axes
+            dims, place = self._files.dims_of(leaf), os.path.dirname(path) if is_zarr else path
+            for dim in dims:
+                if is_zarr and self._is_old(path) and self._is_old(f"{place}/{dim}", True):
+                    continue
+                key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
+                if key not in self._stored:
+                    self._stored[key] = self._files.coordinate(leaf, dim) or self._read_by_library(leaf, path, dim)
+                if stored := self._stored[key]:
+                    axes.append(_Axis(leaf, path, dims, dim, stored))
+        return self._axes[id(leaf)]
+
+    def _read_by_library(self, leaf: Any, path: str, dim: str) -> Coordinate | None:
+        if type(leaf).__name__ == "ZarrArrayWrapper":
+            return repeated(lambda: _stamps.coordinates_beside(leaf._array, [dim])).get(dim)
+        if self._files.is_inspected(leaf):
+            return None
+        if _stamps.place_of(leaf):  # the script's own handle remembers the old file, but workers open the new one
+            with contextlib.suppress(Exception):  # only the script can open it, and a job is refused for that
+                return self._reader.call(path, _reader_process.coordinates, pickle_of(leaf), [dim]).get(dim)
+        return _stamps.coordinates_beside(leaf, [dim]).get(dim)
+
+    @staticmethod
+    def _names_for(array: Any, axes: list[_Axis]) -> list[Any]:
+        """The coordinates of which one should be that of these axes. Dates always count, but any other that the script
+        has computed or has taken from another file is its own statement, and no memory of this one."""
+        dim, dims, are_dates = axes[0].dim, axes[0].dims, _holds_dates(axes[0].stored)
+        paths = {axis.path for axis in axes}
+        may_be_renamed = are_dates or len(dims) == array.ndim
+        names = [dim] if dim in array.coords else [
+            name for name in array.dims if may_be_renamed and name in array.coords and name not in dims]
+        return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
+            are_dates or ("dtype" in ours.encoding and ours.encoding.get("source", axes[0].path) in paths))]
+
+    @staticmethod
+    def _others_on(axes: list[_Axis]) -> Iterator[Any]:
+        """The script's arrays that have this coordinate as it was read from some file."""
+        import xarray
+
+        for other in gc.get_objects():
+            if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
+                if axes[0].dim in other.coords and "dtype" in other[axes[0].dim].encoding:
+                    yield from (one for one in _arrays_in(other) if axes[0].dim in one.coords)
+
+    def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
+        """Those that the coordinate `ours` of an array does not show to be as they were opened."""
+        other_epoch = [] if any(not _has_other_epoch(ours, axis.stored) for axis in axes) else axes
+        # Fractions of a day are rounded by the unit that the script asked for, which need not be the one that it got.
+        for unit in ("ns", "us", "ms", "s") if ours.dtype.kind == "M" else ("",):
+            theirs = {}
+            for axis in axes:
+                with contextlib.suppress(OverflowError, *NOT_RECOGNISED):
+                    if (values := _decoded_like(ours, axis.stored, unit)).dtype.kind == ours.dtype.kind:
+                        theirs[axis.path] = values.astype(ours.dtype)
+            if not (axes := self._differing(array, ours, axes, theirs, is_strict)):
+                break
+        return other_epoch or axes
+
+    def _differing(self, array: Any, ours: Any, axes: list[_Axis], theirs: Mapping[str, np.ndarray],
+                   is_strict: bool) -> list[_Axis]:
+        def as_opened(axis: _Axis) -> np.ndarray:
+            """Snapshots may have been appended."""
+            return theirs[axis.path][:axis.leaf.shape[axis.dims.index(axis.dim)]]
+
+        are_dates = _holds_dates(ours)
+        axes = [axis for axis in axes if (
+            not _is_equal(ours.values, as_opened(axis), are_dates) if axis.path in theirs else is_strict or are_dates)]
+        if not axes:
+            return axes
+        dim = axes[0].dim
+        whole, parts = self._files.selections_in(array)
+        if whole:
+            return [] if _is_selected_by(whole, ours, dim, theirs) and theirs else axes
+        # Dask computes it. So either it has all of a file's values, in order, or it has those of one of its slices.
+        places = {key: place for place, key in enumerate(_keys(ours.values))}
+        found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
+        axes = [axis for axis in axes if -1 in found.get(axis, [-1]) or found[axis] != sorted(found[axis])]
+        for views, beneath in parts if axes else ():
+            if agreeing := [view for view in views if _paths_in(view) & theirs.keys()
+                            and _is_selected_by(view, ours, dim, theirs)]:
+                others = set().union(*map(_paths_in, views)).difference(*map(_paths_in, agreeing))
+                leaves = set(map(id, _leaves(beneath)))
+                axes = [axis for axis in axes if id(axis.leaf) not in leaves or axis.path in others]
+        if axes and not (are_dates or is_strict) and places.keys() <= {
+                key for values in theirs.values() for key in _keys(values)}:
+            return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next
+        return axes
+
+
+def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
+    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with their files."""
+    sources = [one for one in sources if str(type(one).__module__).startswith("xarray.")]
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
+        comparison = _Comparison(files, reader)
+        for source in {id(one): one for one in sources}.values():
+            for array in _arrays_in(source):
+                comparison.check(array)
