@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _graphs
+from . import _graphs, _opaque
 from ._datasets import Variable
 from ._digest import Digest, cells_of
 from ._identity import stacks_under
@@ -24,8 +24,6 @@ _PACKAGES = {
     __package__, "bottleneck", "builtins", "cftime", "collections", "copy", "copyreg", "cytoolz", "dask", "datetime",
     "dateutil", "decimal", "flox", "fractions", "functools", "itertools", "math", "numbagg", "numpy", "operator",
     "opt_einsum", "pandas", "pathlib", "pytz", "scipy", "toolz", "xarray", "zoneinfo"}
-# Dask's layers that have no inputs, and that neither read nor call anything.
-_PLAIN_SOURCES = "original-", "array-", "xarray-", "ones", "zeros", "full", "arange", "linspace"
 
 
 def _is_known(code: Any) -> bool:
@@ -67,14 +65,14 @@ def _functions_of(translated: Any) -> list[Any]:
 def _is_covered(source: Any, files: Files) -> bool:
     if isinstance(source, (Variable, str, os.PathLike)):  # only a callback could read a declared path
         return True
+    if _opaque.is_dask_array(cells := cells_of(source)) and _opaque.has_opaque_source(cells):
+        return False
     if isinstance(translated := files.view_of(source), (Expression, Indexed, Picked, View)):
         (digest := Digest()).of(_functions_of(translated))  # the job's own digest has not looked inside
         return _has_only_known_code(digest)
-    cells = cells_of(source)
     if not hasattr(cells, "dask"):
         return _is_in_memory(cells)
-    sources = [str(name) for name, inputs in cells.dask.dependencies.items() if not inputs]
-    return translated is not None and all(name.startswith(_PLAIN_SOURCES) for name in sources) and all(
+    return translated is not None and all(
         _is_in_memory(one) or _is_read_by_engine(one, files) for one in _graphs.arrays_under(cells))
 
 
