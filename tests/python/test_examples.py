@@ -28,7 +28,7 @@ def test_an_unchanged_example_is_the_same_job_in_another_process(jobs, example):
     program = [sys.executable, example] if example.suffix == ".py" else [BUILD / "bin" / example.stem]
     job = jobs.spawn([*program, "--processes", "2", "--dir", "job"], jobs.folder / "job")
     assert job.wait() == 0 and "fingerprint" not in job.stderr, job.stderr
-    assert jobs.resume(job).wait() == 0, jobs.latest.stderr
+    assert jobs.resume(job, "--unchanged").wait() == 0, jobs.latest.stderr
 
 
 @pytest.mark.parametrize("name", ["first_job.py", "first_job.cpp"])

@@ -204,7 +204,8 @@ FILES = {
     "in a hidden folder": ("value = lambda: float(np.loadtxt(os.path.expanduser('~/.tides/1')))",
                            lambda gain: {"home/.tides/1": f"{gain}", "$HOME": "~/home"}),
     "read on a full disk": ("import resource\n" + returning(
-        "room, most = resource.getrlimit(resource.RLIMIT_FSIZE)", "resource.setrlimit(resource.RLIMIT_FSIZE, (0, most))",
+        "room, most = resource.getrlimit(resource.RLIMIT_FSIZE)",
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (0, most))",
         "gain = float(open('gain.txt').read())", "resource.setrlimit(resource.RLIMIT_FSIZE, (room, most))",
         "return gain"), file("gain.txt")),
     **{f"a database, {how}": (f"import sqlite3\nvalue = lambda: next(sqlite3.connect({name}).execute("
@@ -274,7 +275,7 @@ ENVIRONMENT = {
     "exported": ("os.environ['GAIN'] = str(setting)\n" + output_of("echo $GAIN"), setting),
     **{f"exported only in launch {n}": (f"if setting == {n}: os.environ['GAIN'] = str(setting)\n"
                                         + output_of(f"echo ${{GAIN:-{3 - n}}}"), setting) for n in (1, 2)},
-    "inherited in place of a default": ("os.environ.setdefault('GAIN', '1')\n" + output_of("echo $GAIN"), unset_at_first),
+    "inherited, not the default": ("os.environ.setdefault('GAIN', '1')\n" + output_of("echo $GAIN"), unset_at_first),
     **{f"{command}, {first}": (output_of(command), with_program(PRINTS_GAIN, world))
        for command in ("./model", "echo ${GAIN:-1}", 'GAIN=${GAIN:-1}; echo "$GAIN"')
        for first, world in [("set", variable("GAIN")), ("unset", unset_at_first)]},
@@ -324,7 +325,7 @@ PACKAGES = {
                                     on_search_paths),
     "a module that only a library calls": (
         "sys.path.append('group')\nimport ocean, xarray\nvalue = lambda: xarray.DataArray(0).gain",
-        lambda gain: {"group/ocean.py": f"import xarray\nxarray.register_dataarray_accessor('gain')(lambda _: {gain})"}),
+        lambda n: {"group/ocean.py": f"import xarray\nxarray.register_dataarray_accessor('gain')(lambda _: {n})"}),
     "a package's cache": ("import physics\nphysics.cached()\nvalue = lambda: physics.cached()", with_physics()),
     **{statement: (f"import physics\n{statement}\nvalue = lambda: physics.gain()", with_physics()) for statement in (
         "physics.GAIN = setting", "setattr(physics, 'GAIN', setting)", "old = physics.set_gain(setting)",

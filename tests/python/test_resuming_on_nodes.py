@@ -169,14 +169,13 @@ def test_a_changed_job_passes_from_the_start(jobs, history):
 def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
     kill_after_b_went_on_alone(jobs)
     (jobs.folder / "shares/1").write_text("2")
-    for name in "last-record", "epoch-record":  # so that it cannot tell what it has missed
-        (jobs.folder / "a" / name).unlink(missing_ok=True)
+    (jobs.folder / "a/last-record").unlink()  # so that it cannot tell what it has missed
     assert_right_or_refused(jobs, resume(jobs, "a", "--from-start"))
 
 
 @pytest.mark.parametrize("options", [[], ["--from-start"]], ids=["plain", "from-start"])
 @pytest.mark.parametrize("name", "ab")
-def test_a_machine_that_returns_with_another_value_neither_uses_it_nor_stops_the_other(jobs, monkeypatch, name, options):
+def test_a_machine_that_returns_with_another_value_neither_uses_it_nor_stops_the_job(jobs, monkeypatch, name, options):
     nodes = dict(zip("ab", start_and_commit(jobs)))
     nodes.pop(name).kill()
     survivor, = nodes.values()
