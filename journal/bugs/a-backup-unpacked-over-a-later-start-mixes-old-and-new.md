@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Each beginning of the notes has a random name, which stands in them and on an empty file beside them. If there is a file with another name, a resume of saved work is refused. `--from-start` and `--unchanged` get past that.
 
-**Test.** `test_resuming_scripts.py::test_a_backup_that_is_unpacked_over_a_later_start_is_refused`
+**Test.** `test_from_start.py::test_a_backup_that_is_unpacked_over_a_later_start_is_refused`
 
 **Cost.** One more file in the job's directory, and one listing of that at a resume.
 

@@ -1,6 +1,6 @@
 # What a script caches or exports about one launch refuses a resume
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for caches and exported variables](resume-misses-what-a-script-has-cached-or-exported.md), which brought it. That fix stays, since it ended wrong answers.
 
@@ -13,10 +13,10 @@ or a lazy Dataset of a file that the script writes anew.
 For variables, we built a preload that notes each `getenv`, so that only those which are read would count. It saw nothing when dash, bash, Python, Perl or awk read a variable, since they copy the environment. So it would have passed a changed `GAIN`, and was dropped.
 For the other cached values no fix is possible: a count of cores may size a pool, or divide a sum, and the two jobs hold the same.
 
-**To avoid it.** Name the function or the variable in `job.leave_out_of_fingerprint`, or resume with `--unchanged`.
+**Fix.** What a script exports is no longer compared, and neither are the contents of its caches. [The job is not closed](../closed-calls.md), so it needs the analyst's word like any other that has callbacks. That refusal is no bug: it keeps what was saved, and names a remedy of one step.
 
-**Test.** `test_resuming.py::test_what_the_script_caches_or_exports_about_one_launch_does_not_count`, which is expected to fail for the variable. For the folder, also `test_what_the_script_puts_into_a_cached_folder_counts` and the one after it.
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`, in the rows "what the script exports" and "what it caches".
 
 **Review.** A reviewer changed what a cached folder holds in a subfolder, a hidden file, a link and a file of 2 MB, and then its parent and its suffix. All six were refused.
 
-**Cost.** None.
+**Cost.** A job with callbacks needs `--unchanged`, or `job.self_contained()`, to be resumed.

@@ -10,6 +10,6 @@ Group: identity. Kind: crash. Rank: 3. State: fixed.
 
 **Fix.** They are plain, and are told by their identity.
 
-**Test.** In `test_resuming.py`: `test_the_names_in_a_workers_environment_are_plain_texts`
+**Test.** In `test_resuming.py`: `test_the_names_in_a_workers_environment_are_plain_texts` (deleted with the watchers, which it tested)
 
 **Cost.** None.

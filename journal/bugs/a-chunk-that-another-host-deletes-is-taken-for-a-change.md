@@ -12,4 +12,4 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **To avoid it.** Have Zarr store such chunks, by `zarr.config.set({"array.write_empty_chunks": True})` before the array is opened. Or start from an empty array.
 
-**Test.** `test_resuming_scripts.py::test_or_set_a_chunk_of_it_to_the_fill_value`, which is expected to fail.
+**Test.** `test_scratch_on_nodes.py::test_or_set_a_chunk_of_it_to_the_fill_value`, which is expected to fail.

@@ -10,6 +10,6 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** An exported name does not count if it ends in `_PID`, `_NUM_WORKERS`, `_TEMPORARY_DIRECTORY` or `API_KEY`, or begins with `MALLOC_`. It still does if a callback reads it in Python. [Other names](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) are still refused.
 
-**Test.** In `test_resuming.py`: `test_what_differs_in_each_launch_and_decides_nothing_does_not_count`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Cost.** A change to a variable of such a name is missed if only a program or compiled code reads it.

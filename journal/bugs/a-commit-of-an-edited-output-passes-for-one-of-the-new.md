@@ -12,7 +12,7 @@ It then went on from the commit, and gave the edited file's answer with status 0
 **Fix.** An unfinished job goes on with an output that has been written again only with `--unchanged`, which the refusal names. Once the old file is gone, nothing tells one that was edited from one that was only removed.
 A job whose result is saved needs no such word.
 
-**Test.** `test_resuming_scripts.py::test_a_commit_that_came_of_an_edited_output_is_not_taken_for_one_of_the_new`, and the one before it.
+**Test.** `test_resumed_input.py::test_a_commit_that_came_of_an_edited_output_is_not_taken_for_one_of_the_new`, and the one before it.
 
 **Review.** A reviewer read the fix, and killed a script that renames the output before its reader. Each of eight resumes asked for `--unchanged`, but in four [the other machine was refused outright](a-renamed-output-is-unknown-to-a-machine-that-waited.md).
 

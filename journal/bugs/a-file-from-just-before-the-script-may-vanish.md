@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** That second is allowed only where the file's time is a whole second.
 
-**Test.** In `test_resuming.py`: `test_a_file_counts_that_was_made_just_before_the_script_began`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** They are part of each commit. The next state that a worker saves takes that worker's new stamps, and the names that its tasks have written, and keeps them (`State::take_task_files`). A worker that restores the state inherits them.
 Hosts may have copies of their own, so an inherited stamp counts only if the file, or a link on the way to it, has changed since this host's launch, and has another size or time.
 
-**Test.** `test_resuming_scripts.py::test_a_file_that_tasks_have_read_on_one_machine_may_not_change` and `test_but_a_survivor_may_have_its_own_copy_of_what_a_lost_machine_had_read`
+**Test.** `test_resuming_on_nodes.py::test_a_file_that_tasks_have_read_is_not_mixed_with_its_successor`
 
 **Review.** With 2 GB of states going through the disk, the survivor refused a changed file and finished on an unchanged one. A folder that is renamed into place [still goes unseen](some-changes-to-the-files-of-tasks-go-unseen.md).
 A script that writes its own input anew, with the same cells, was refused when its second machine was resumed 4 s after the first: that is a change since the first one's launch.

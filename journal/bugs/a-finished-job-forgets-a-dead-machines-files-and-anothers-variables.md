@@ -13,7 +13,7 @@ So it did after a change to a variable of the environment that only the other ma
 Each part has its epoch, and a machine reads only those since its own first epoch, which `--from-start` drops with its other notes. Listings and absent files are left out, since a callback may be about to make such a file.
 Each launch also notes short hashes of its own environment, but for the variables of the login and the batch system. Another's variable counts unless this machine has all along had another value. [Some cases are left](a-finished-job-is-refused-only-where-its-file-was-read.md).
 
-**Test.** `test_resuming_scripts.py::test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_variable`, and the three after it.
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`.
 
 **Review.** A reviewer ran a job that reads a new file in each round. It outlived an etcd that was paused five times, and a bucket that reset or stalled requests. With etcd paused or dead, SIGTERM ended it within 19 s.
 Five variables of which each machine had its own value, such as `SLURMD_NODENAME` and `LOCAL_RANK`, refused no resume under `--jobs-dir`; Slurm itself was not run.

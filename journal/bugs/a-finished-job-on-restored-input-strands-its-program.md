@@ -10,7 +10,7 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Fix.** The machine that saves a result also notes that fingerprint under one without the files' versions, with their paths and the job's place. A resume that finds it asks for `--unchanged`, and then goes on under the old fingerprint. The word is needed once, and never overrules a version that stands for contents.
 
-**Test.** `test_resuming_scripts.py::test_so_is_a_script_on_a_node_whose_finished_job_has_read_that_input`
+**Test.** `test_resumed_input.py::test_so_is_a_script_on_a_node_whose_finished_job_has_read_that_input`
 
 **Review.** A reviewer changed a small input's cells after a script's first job had read it on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. A script that replaced its input between two equal jobs, under the old size and time, got the new answer.
 

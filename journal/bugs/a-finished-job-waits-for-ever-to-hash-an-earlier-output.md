@@ -10,7 +10,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** Each piece of 4 MB has the deadline of input. If one misses it, the job goes on without the hash.
 
-**Test.** `test_resuming_scripts.py::test_a_job_ends_although_an_earlier_output_cannot_be_read_for_its_hash`
+**Test.** `test_resumed_input.py::test_a_job_ends_although_an_earlier_output_cannot_be_read_for_its_hash`
 
 **Review.** A reviewer ran the test, removed a NetCDF and a Zarr output of 10 MB under a stopped script, and resumed it. It went on if the output was written again the same.
 It was refused if the first, a middle or the last cell differed. No hang was tried but the test's, which is in the first piece of a single file.

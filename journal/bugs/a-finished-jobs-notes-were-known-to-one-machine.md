@@ -12,7 +12,7 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 Machines may have files or copies of their own, so another's note counts only for a file that is here, and was touched after that machine's launch. `--unchanged` waives the notes that no longer hold, for all machines.
 A report of a change is now read before a finished job's result too. `blockwork slurm` prints a node's refusal even if the others give an answer. [Some cases are left](a-finished-job-is-refused-only-where-its-file-was-read.md).
 
-**Test.** `test_resuming_scripts.py::test_a_finished_job_is_refused_by_a_machine_that_had_not_read_the_changed_file`, and the four after it. `test_slurm.py::test_a_refusal_is_shown_although_the_others_give_the_answer`.
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`. `test_slurm.py::test_a_refusal_is_shown_although_the_others_give_the_answer`.
 
 **Review.** On a real Slurm, an edited file and a new link were each refused in three of three resumes. [A removed file or a swapped folder gave the old answer](slurm-gives-a-result-that-one-node-has-refused.md) in three of six.
 With the ledger in etcd and in S3, and notes of 8,000 files that take several registers, the other machine refused a change, and went on after a restore or `--unchanged`.

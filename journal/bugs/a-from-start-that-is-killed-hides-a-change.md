@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The notes stay until the ledger shows that the saved work is dropped, as they already did for other nodes.
 
-**Test.** `test_resuming_scripts.py::test_a_from_start_that_is_killed_before_it_acts_does_not_hide_a_change`
+**Test.** `test_from_start.py::test_a_from_start_that_is_killed_before_it_acts_does_not_hide_a_change`
 
 **Cost.** None.
 

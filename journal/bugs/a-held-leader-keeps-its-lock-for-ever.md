@@ -10,7 +10,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** A replaced leader that has an exclusive lock in `/proc/locks` exits with status 1 once it has seen that its successor lives. That frees the lock, as a death would.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_with_a_file_locked_does_not_keep_its_successor_waiting`
+**Test.** `test_between_jobs.py::test_a_machine_that_stalls_with_a_file_locked_does_not_keep_its_successor_waiting`
 
 **Review.** A reviewer paused the leader with a lock of `lockf`, and within an exclusive transaction of SQLite. It left with status 1, and its successor finished the end once.
 

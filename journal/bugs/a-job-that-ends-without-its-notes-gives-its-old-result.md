@@ -13,7 +13,7 @@ The file was edited, and a resume gave the old answer with status 0 (promises 6 
 The job gives its answer, but a resume on that host is refused until `--unchanged` or `--from-start` is given. To hold the result back would have paused a job whose answer is right.
 The mark is the host's own, so [the other machines can still give the result](a-finished-job-is-refused-only-where-its-file-was-read.md). So can a host whose disk refused the rename too.
 
-**Test.** `test_resuming.py::test_nor_is_a_result_given_again_if_its_notes_were_never_written` and `test_the_user_can_vouch_for_such_a_result`
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`
 
 **Cost.** The resume of such a job needs `--unchanged` even if nothing has changed.
 

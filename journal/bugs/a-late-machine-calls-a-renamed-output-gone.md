@@ -12,7 +12,7 @@ The machine that does not hold the result comes only then. After 30 s it exits w
 **Fix.** A machine that has written an output again shows a sign of life beside that job's leases while it runs the script's code, until it reaches a job that must run. One that sees the sign change goes past the job, as it does if the next is running.
 A sign that an earlier launch has left does not change, so an output that was removed after an earlier resume is still called gone.
 
-**Test.** `test_resuming_scripts.py::test_so_does_one_that_comes_only_after_the_rename`
+**Test.** `test_between_jobs.py::test_so_does_one_that_comes_only_after_the_rename`
 
 **Cost.** Four small writes a second on that one machine, and only after it has written an output again.
 

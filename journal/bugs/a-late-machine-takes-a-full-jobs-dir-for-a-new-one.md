@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A machine that cannot save its result leaves an empty file, `unsaved`, which counts as such a trace.
 
-**Test.** `test_resuming_scripts.py::test_but_not_a_late_machine_whose_jobs_dir_was_too_full_for_the_result`
+**Test.** `test_between_jobs.py::test_but_not_a_late_machine_whose_jobs_dir_was_too_full_for_the_result`
 
 **Review.** A reviewer killed both nodes between two jobs, with `unsaved` in place of the result, and made room again. A resume gave the saved answer, and `--from-start` computed it again. A new `--jobs-dir` on a used ledger is still refused.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A second timer signals the main thread.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_is_held_back_although_a_thread_ran_its_job`
+**Test.** `test_between_jobs.py::test_a_machine_that_stalls_is_held_back_although_a_thread_ran_its_job`
 
 **Review.** A reviewer ran the whole script on one thread, and each job on a thread of its own. The leader was replaced between two jobs, and its successor lived or was killed. The end was finished once each time.
 

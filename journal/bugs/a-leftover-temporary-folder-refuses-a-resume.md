@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Nothing is noted as absent in a folder that the worker itself has had from `tempfile`. No other launch looks there.
 
-**Test.** `test_resuming.py::test_what_a_callback_has_left_in_its_temporary_folder_is_no_change`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Review.** A reviewer had callbacks copy, link and compile in temporary folders. [Removing one hid changed input](removing-a-temporary-folder-hides-changed-input.md), and [links in one were misjudged](input-behind-a-temporary-link-is-missed.md). Neither came of this fix.
 

@@ -9,7 +9,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 **Cause.** A launcher notes a `--from-start` beside the ledger before it changes the record. The machine that had been away took the note for a start that was over, and began its node on the old record.
 
 **Attempts.** We had a launcher that finds a note of the record's present version change the record itself. That mended this case, and in five orderings a reviewer saw both machines stay.
-But `test_nor_if_another_has_died_before_it_could_obey_the_option` then failed: the late machine started over, with the right answer, where that test demands a refusal. One of five such runs took over 100 s, and we did not find out why. So the fix was undone.
+But `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each` then failed: the late machine started over, with the right answer, where that test demands a refusal. One of five such runs took over 100 s, and we did not find out why. So the fix was undone.
 
 **Fix.** [Saved work now belongs to one launch](../launches.md): `--from-start` is one change of the record, with no note beside it that could be mistaken for that change.
 

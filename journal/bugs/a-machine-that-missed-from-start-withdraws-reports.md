@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** A launch that finds saved work in the ledger after it has dealt with the option is a plain resume, whether or not its own notes are dropped.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_has_missed_a_from_start_heeds_the_report_of_a_later_change`
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`
 
 **Cost.** None.
 

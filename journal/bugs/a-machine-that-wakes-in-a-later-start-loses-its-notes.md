@@ -11,6 +11,6 @@ A plain resume of the first machine alone went on from the commit with the new f
 
 **Fix.** A launcher asks whether its start has been dropped whenever it sees a new epoch, and then exits with 1, as it already did at the end of that job.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_wakes_in_the_first_job_of_a_later_start_leaves_it`
+**Test.** `test_from_start.py::test_a_machine_that_wakes_in_the_first_job_of_a_later_start_leaves_it`
 
 **Cost.** One look into `--jobs-dir` for each epoch. Such a machine no longer helps with the first job until it is resumed.

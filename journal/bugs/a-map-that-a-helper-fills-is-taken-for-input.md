@@ -11,7 +11,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 **Fix.** A map is followed into a function that is called by its name, or is a lambda, and into a dict or a list that is indexed. If all that is done with it there is to assign to it, it is no input.
 Any other use, as through an object's attribute, still makes it input, since taking the doubtful ones for output would bring back the wrong answer. The failure then names `leave_out_of_fingerprint`.
 
-**Test.** `test_fingerprint.py::test_a_map_that_is_filled_by_a_helper_or_in_a_table_is_no_input`, and the last case of `test_an_array_whose_cells_are_only_assigned_to_is_no_input`.
+**Test.** `test_fingerprint.py::test_a_map_that_is_filled_in_any_other_way_is_no_input_once_it_is_left_out`, and the last case of `test_an_array_whose_cells_are_only_assigned_to_is_no_input`.
 
 **Review.** A reviewer had a callback read a map in 26 ways beside filling one: by keyword, alias, closure, swapped arguments, and tables. A change to the map was missed in none.
 

@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** So it does beneath that prefix.
 
-**Test.** In `test_resuming.py`: `test_a_module_counts_wherever_its_bytecode_is_kept`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A namesake of up to 1 MB is also compared with the earlier directory's name in place of the present one.
 
-**Test.** `test_resuming.py::test_a_file_in_the_scripts_new_directory_may_hold_the_name_of_that`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** The copy's time is made from the object's URL and version, and so is the same everywhere. The copy is private to its process, and is no longer among the files that the engine watches.
 
-**Test.** `test_resuming_scripts.py::test_a_job_that_reads_a_netcdf_result_in_a_bucket_is_resumed_after_a_kill`, and the two after it.
+**Test.** `test_resumed_input.py::test_a_job_that_reads_a_netcdf_result_in_a_bucket_is_resumed_after_a_kill`, and the two after it.
 
 **Review.** The first case passes. A resume is refused if the object was replaced and only a callback's closure holds the array. A census of two such results finds as many eddies as one of the original file, and its script can be resumed. It needs `stagger=`, and on separate machines it is refused, as any Dataset is that a script has put together.
 

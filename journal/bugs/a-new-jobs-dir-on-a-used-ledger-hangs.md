@@ -11,7 +11,7 @@ Group: scripts. Kind: hang. Rank: 2. State: fixed.
 **Fix.** A result is saved before it is published. So a machine that took no part, is not resumed, and finds the job published with no trace of that in its `--jobs-dir`, exits with 2, as it does without one.
 Later jobs have the keys `sst.job-2` and so on, and a `--job` of that form is refused.
 
-**Test.** `test_resuming_scripts.py::test_a_new_jobs_dir_is_refused_on_the_ledger_of_a_finished_program`, and the one after it.
+**Test.** `test_between_jobs.py::test_a_new_jobs_dir_is_refused_on_the_ledger_of_a_finished_program`, and the one after it.
 
 **Review.** A reviewer ran both first cases again, and saw the test of `sst-2` hang on the build before the fix. That build's script was stopped in its second job, with the ledger in a bucket: this one refused it, and the old one then went on from the commit.
 A late machine [was refused if the directory had been full](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md), which was mended.

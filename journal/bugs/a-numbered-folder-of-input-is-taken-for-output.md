@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** An old folder in which the job has written nothing holds input, whatever its name is like.
 
-**Test.** In `test_resuming.py`: `test_a_new_day_counts_though_the_output_has_like_names`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** A resume may need `--unchanged` if only another host has written in such a folder.

@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Only its parameters are, and the variables that get their values from those.
 
-**Test.** In `test_resuming.py`: `test_what_a_package_notes_for_itself_is_no_setting`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Review.** A reviewer called the setters of matplotlib, pandas, NumPy, xarray and Dask before a job. It was resumed.
 

@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** Each launch notes its working directory, and a file beneath an earlier one is also compared with its namesake beneath the present one. Times count only for the same inode or the same real path.
 Folders and absent files are still compared only where they were.
 
-**Test.** In `test_resuming.py`: `test_a_relative_path_counts_by_what_it_finds_in_the_directory_to_which_the_script_changes`, `test_a_link_counts_that_now_leads_to_a_file_of_the_same_size_and_times`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer resumed from other directories, under an empty environment, and after `python -c` and IPython's `%run`: all went on. Two nodes ran in two directories. [A namelist in a new directory](a-namelist-in-a-new-working-directory-refuses-a-resume.md) was refused.
 

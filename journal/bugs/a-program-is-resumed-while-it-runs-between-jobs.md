@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Once a job is done, the program holds a lock in its directory until it exits, or until a job fails or is stopped. A resume is refused meanwhile.
 
-**Test.** `test_resuming_scripts.py::test_a_program_is_not_resumed_while_it_runs_between_two_jobs`
+**Test.** `test_between_jobs.py::test_a_program_is_not_resumed_while_it_runs_between_two_jobs`
 
 **Review.** A reviewer gave jobs temporary directories on a FUSE mount, [which could no longer be removed](program-lock-keeps-a-directory-from-being-removed.md). That was mended.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Fix.** A note counts for a finished job only if the saved result has that identity.
 
-**Test.** `test_resuming_scripts.py::test_so_it_may_although_it_was_once_refused_for_skipping_it_unfinished`
+**Test.** `test_between_jobs.py::test_so_it_may_although_it_was_once_refused_for_skipping_it_unfinished`
 
 **Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 

@@ -10,6 +10,6 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A worker notes it when it makes such a file, which is then no longer compared.
 
-**Test.** `test_resuming.py::test_what_a_callback_has_made_again_is_output_from_then_on`.
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`.
 
 **Cost.** None. If only another machine has made the file again, a change after the job's end still needs `--unchanged`.

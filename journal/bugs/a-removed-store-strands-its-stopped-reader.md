@@ -11,7 +11,7 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 **Fix.** It is hashed before its reader starts. A job that is stopped notes that the output still has its stamp, and is then resumed unasked.
 One that was killed or failed, or whose input had lost its stamp, [may have read other contents](a-commit-of-an-edited-output-passes-for-one-of-the-new.md), and needs `--unchanged`.
 
-**Test.** `test_resuming_scripts.py::test_a_store_that_is_removed_while_its_reader_is_stopped_is_the_same_input`, and the one after it.
+**Test.** `test_resumed_input.py::test_a_store_that_is_removed_while_its_reader_is_stopped_is_the_same_input`, and the one after it.
 
 **Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 

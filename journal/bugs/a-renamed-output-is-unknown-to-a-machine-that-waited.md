@@ -11,7 +11,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 **Fix.** Before its script goes on, the writer leaves the outputs' inodes in `job-sequence/`. A machine that finds an output gone from its path remembers that inode instead.
 The first launch does so too, so that all machines number the outputs alike. An inode only says which input is hashed: whether that is the same is still decided by its contents.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_knows_an_output_that_another_has_written_again_and_renamed`
+**Test.** `test_between_jobs.py::test_a_machine_knows_an_output_that_another_has_written_again_and_renamed`
 
 **Review.** A reviewer gave two machines disks of their own, so that an input of the second job had, on one, the inode of the other's output. The job was killed and resumed, and gave the right answer.
 

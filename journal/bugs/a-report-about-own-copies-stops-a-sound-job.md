@@ -16,6 +16,6 @@ It is left for larger ones. Hashing runs at about 2 GB/s from memory, but a work
 
 **Test.** `test_identity.py::test_a_machine_that_returns_with_other_values_holds_replicas_and_gives_no_result`.
 
-**Review.** A reviewer turned the hashing of copies off. The case of 8 MB then fails, as does `test_a_later_copy_of_a_large_file_that_another_machine_had_read_is_no_change`. Their sleep only makes the files old enough, so a slow host does no harm.
+**Review.** A reviewer turned the hashing of copies off. The case of 8 MB then fails, as does `test_resuming_on_nodes.py::test_an_unchanged_job_passes_with_the_users_word`. Their sleep only makes the files old enough, so a slow host does no harm.
 
 **Cost.** On separate machines, each worker reads up to 256 MB more in each launch of a job: 0.1 s from memory.

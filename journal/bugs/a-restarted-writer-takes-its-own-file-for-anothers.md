@@ -13,7 +13,7 @@ It is what [the fix for a writer that stalls](a-stalled-writer-takes-its-own-fil
 **Fix.** Before it publishes, a holder notes the summary of each sealed draft in its store, with the run and the epoch. A later launch takes a file that matches such a note for its own.
 It is still refused, and rightly, if the other holder's `finish` has added to the output: this file lacks that.
 
-**Test.** `test_resuming_scripts.py::test_so_does_one_that_is_killed_and_started_again`, and the next for the files that must be refused.
+**Test.** `test_between_jobs.py::test_so_does_one_that_is_killed_and_started_again`, and the next for the files that must be refused.
 
 **Review.** A reviewer killed a writer of two outputs after the first rename, and after the second, and started it again, alone or with the other machine. All four scripts ended rightly. The killed writer's disk kept its staging areas, and after the first rename it had only that output.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Whoever writes such a file notes its path, size and time in the shared directory. A resume refuses one that has been replaced, and a holder of the result writes one again that is gone.
 
-**Test.** `test_resuming_scripts.py::test_a_resume_on_separate_machines_sees_to_files_that_are_written_whole`
+**Test.** `test_between_jobs.py::test_a_resume_on_separate_machines_sees_to_files_that_are_written_whole`
 
 **Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The program's end ends that wait too.
 
-**Test.** `test_resuming_scripts.py::test_nor_does_a_machine_that_returns_while_the_script_ends_elsewhere`
+**Test.** `test_between_jobs.py::test_nor_does_a_machine_that_returns_while_the_script_ends_elsewhere`
 
 **Review.** A reviewer read the change and ran the first case again, which passed.
 

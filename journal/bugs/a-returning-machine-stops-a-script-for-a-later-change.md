@@ -11,7 +11,7 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 **Fix.** The report names its job. A program that has run since before that job began passes over it. The report stands for any later resume.
 The machine that returns is still refused. A census, which runs in a process of its own, still stops for such a report.
 
-**Test.** `test_resuming_scripts.py::test_but_a_machine_that_returns_does_not_stop_a_script_that_has_run_since_before_the_change`
+**Test.** `test_resuming_on_nodes.py::test_nor_does_it_stop_a_script_that_has_gone_on_to_its_next_job`
 
 **Review.** A reviewer only read the change.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** It is not excused if it has seen the program end after this job, and so is being asked to repeat that end.
 
-**Test.** `test_resuming_scripts.py::test_new_stores_do_not_call_a_program_done_whose_last_output_is_gone`
+**Test.** `test_between_jobs.py::test_new_stores_do_not_call_a_program_done_whose_last_output_is_gone`
 
 **Review.** A reviewer ran the first case again, and it passed. The cost below is real: where the last job only printed its answer, a machine that had come after the end exited with 2 on the repeat, and with 0 before the fix. The holders printed the answer again. Where the job had an output that it could see, it exited with 0.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** A program is executed again only if its standard input is a device, such as a terminal or `/dev/null`. Nothing shows whether a pipe has been read.
 
-**Test.** `test_resuming_scripts.py::test_it_is_not_run_again_unasked_if_it_may_have_used_up_its_standard_input`
+**Test.** `test_between_jobs.py::test_it_is_not_run_again_unasked_if_it_may_have_used_up_its_standard_input`
 
 **Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 

@@ -16,6 +16,6 @@ Only the place in the script at which each job was made could tell them apart, a
 
 **The remedy.** Make the `Job` before skipping it. Or start the script in a new directory, where it skips the same job and loses nothing.
 
-**Test.** `test_resuming_scripts.py::test_a_script_may_skip_its_finished_job_although_no_later_one_had_begun` and the one after it, which shows the remedy.
+**Test.** `test_between_jobs.py::test_a_script_may_skip_its_finished_job_although_no_later_one_had_begun` and the one after it, which shows the remedy.
 
 **Cost.** None.

@@ -15,8 +15,8 @@ A file that was opened by `bw.open` or xarray had its time in the script's own d
   A resume takes a file with the same hash for the same input. Where it came from would not be enough, since `finish` may write other cells the second time.
 - The digest of a re-readable job names a file by its place among those that the engine compares, and not by its time. The time still counts for any other file, and if two files have one name and size.
 
-**Test.** `test_resuming_scripts.py::test_a_script_that_tidies_its_outputs_is_resumed`, `test_so_is_one_that_had_opened_the_output_that_it_removes` and `test_an_output_of_many_chunks_is_the_same_input_when_written_again`.
-`test_an_output_that_is_written_again_with_another_cell_is_other_input` and `test_inputs_of_one_name_and_size_may_not_change_places` guard against accepting too much.
+**Test.** `test_resumed_input.py::test_a_script_that_tidies_its_outputs_is_resumed`, `test_resumed_input.py::test_so_is_one_that_had_opened_the_output_that_it_removes` and `test_resumed_input.py::test_an_output_of_many_chunks_is_the_same_input_when_written_again`.
+`test_resumed_input.py::test_an_output_that_is_written_again_with_another_cell_is_other_input` and `test_resumed_input.py::test_inputs_of_one_name_and_size_may_not_change_places` guard against accepting too much.
 
 **Review.** A reviewer ran the first case again, and all its scripts were resumed. Then the second writing was made to differ: in one cell, also with the old size and time, in a scale factor, and by swapped or missing chunks of Zarr.
 The reader took a path, or a variable of `bw.open`, xarray, netCDF4 or Zarr. Each was refused, also with `--unchanged`, and was resumed once the old bytes were back. A file of the same name and size in another folder was refused too.

@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** It counts if the loop's body assigns to a variable that the test passes to a call.
 
-**Test.** In `test_resuming.py`: `test_a_new_day_counts_though_the_output_has_like_names`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** A worker parses each file of the analyst's from which a look is made.

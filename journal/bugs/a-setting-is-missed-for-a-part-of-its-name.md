@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Only whole words match. PATH, HOME, HOST, TERM, COLOR and TEMP match only in the usual names of the login's variables.
 
-**Test.** In `test_resuming.py`: `test_a_packages_variable_counts_though_its_name_is_like_one_of_the_login`, `test_a_setting_counts_though_its_name_is_like_one_about_the_machine`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer resumed under the variables of another login and allocation. [`NCPUS` was refused](what-decides-nothing-refuses-a-resume.md), which is fixed.
 

@@ -17,6 +17,6 @@ Starting the steps again was not built. The lock lasts for as long as the machin
 
 **To avoid it.** Write under a name of your own, with the process id in it, and rename the file. Otherwise resume.
 
-**Test.** `test_resuming_scripts.py::test_a_script_outlives_a_stall_while_it_writes_netcdf_itself`, which is expected to fail with `--by-slurm`.
+**Test.** `test_between_jobs.py::test_a_script_outlives_a_stall_while_it_writes_netcdf_itself`, which is expected to fail with `--by-slurm`.
 
 **Review.** A reviewer gave such a script its cases on standard input, and [got a wrong answer](a-script-that-resumes-itself-finds-its-input-used-up.md), which was mended. By the code it cannot loop, since each new start takes another stall. A notebook was not tried.

@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The record counts the starts. A node that sees the count change does not take that record, and its launcher exits with status 1, and names the command with which to join.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_through_a_start_from_the_start_does_not_join_it`
+**Test.** `test_from_start.py::test_a_machine_that_stalls_through_a_start_from_the_start_does_not_join_it`
 
 **Cost.** The record has a new field. A machine that was left running must be resumed.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A file that is still as this process has published it will do too.
 
-**Test.** `test_resuming_scripts.py::test_a_writer_that_stalls_with_a_folder_of_its_own_catches_up`
+**Test.** `test_between_jobs.py::test_a_writer_that_stalls_with_a_folder_of_its_own_catches_up`
 
 **Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 

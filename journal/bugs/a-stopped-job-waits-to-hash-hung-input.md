@@ -10,7 +10,7 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** After a signal, all hashes together have 5 s. Those that were taken by then are kept.
 
-**Test.** `test_resuming_scripts.py::test_a_job_whose_input_cannot_be_read_stops_without_its_hash`
+**Test.** `test_resumed_input.py::test_a_job_whose_input_cannot_be_read_stops_without_its_hash`
 
 **Review.** A reviewer read the change, and ran its test twelve times on two busy cores. [A later hash](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) had no deadline at all.
 

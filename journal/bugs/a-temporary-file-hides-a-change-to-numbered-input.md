@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The series of temporary names is `<temporary>`.
 
-**Test.** `test_resuming.py::test_a_temporary_file_does_not_make_output_of_the_numbered_input_beside_it`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer tried other names that fall into one series. [The folders `L2` and `L3` did](a-numbered-folder-of-input-is-taken-for-output.md), which is fixed.
 

@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Of a copy, those count that the copying function names. `string`, `configparser` and `collections` read on behalf of their caller.
 
-**Test.** In `test_resuming.py`: `test_a_variable_counts_that_is_taken_from_a_copy_or_by_a_template`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** None.

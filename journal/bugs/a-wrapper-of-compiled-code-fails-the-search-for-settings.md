@@ -10,6 +10,6 @@ Group: identity. Kind: crash. Rank: 2. State: fixed.
 
 **Fix.** Such a function is passed over, like any other that has no source.
 
-**Test.** `test_resuming.py::test_a_script_may_call_a_wrapper_of_a_compiled_function`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** It always takes the ledger's.
 
-**Test.** `test_resuming_scripts.py::test_a_writer_that_stalls_just_after_publishing_takes_part_in_the_next_job`
+**Test.** `test_between_jobs.py::test_a_writer_that_stalls_just_after_publishing_takes_part_in_the_next_job`
 
 **Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 

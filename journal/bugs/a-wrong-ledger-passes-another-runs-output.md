@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** A saved result names its run. A ledger with another run, or without the publication, is refused as having gone back.
 
-**Test.** `test_resuming_scripts.py::test_another_ledger_vouches_for_no_finished_jobs_output`
+**Test.** `test_between_jobs.py::test_another_ledger_vouches_for_no_finished_jobs_output`
 
 **Review.** A reviewer ran the first case again, and it no longer shows the bug. No sound ledger was refused in [113 runs of scripts under faults](stalled-leader-runs-the-scripts-end-too.md), all with a directory ledger.
 

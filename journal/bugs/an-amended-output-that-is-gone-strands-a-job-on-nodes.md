@@ -11,7 +11,7 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 **Fix.** An earlier output that has no seal that counts is hashed before the job that reads it begins, as it is on local machines when that job ends. The hash is kept in the shared directory under the output's stamp, so the leader spares the others the reading.
 If it is written again with the same bytes, the job keeps its first fingerprint. If only attributes differ, the refusal names them, and `--unchanged` goes on. That does not cover other cells, nor another scale factor.
 
-**Test.** `test_resuming_scripts.py::test_on_separate_machines_an_output_that_is_written_again_is_the_same_input`, `test_on_separate_machines_too_other_attributes_take_the_users_word` and the one after it.
+**Test.** `test_resumed_input.py::test_on_separate_machines_an_output_that_is_written_again_is_the_same_input`, `test_resumed_input.py::test_on_separate_machines_too_other_attributes_take_the_users_word` and the one after it.
 
 **Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 

@@ -11,6 +11,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** Each launch notes the contents of the files that are newer than the record and differ from it. A file that is older than the record is still taken to be what pip installed.
 The record of a distribution with a dot in its name no longer counts by the files that say how it was installed, which was found by reading.
 
-**Test.** In `test_resuming.py`: `test_an_edit_to_a_package_counts_though_it_was_made_before_the_job`, `test_the_installers_remarks_do_not_count`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`, `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Cost.** Each launch asks for the time of every file of the loaded packages, and not only a resume. It reads those that are newer than the record, as in a copied environment.

@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Each output's versions are compared by its own times.
 
-**Test.** `test_resuming_scripts.py::test_nor_if_another_of_the_jobs_inputs_is_written_again_meanwhile`
+**Test.** `test_resumed_input.py::test_nor_if_another_of_the_jobs_inputs_is_written_again_meanwhile`
 
 **Review.** A reviewer read the fix, and found no fault. No other trigger was tried.
 

@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** It deletes them afterwards. If the option was ignored and the job is stopped with a commit, it compares them first, and is refused for a change.
 
-**Test.** `test_resuming_scripts.py::test_a_from_start_that_is_ignored_does_not_pass_over_a_change`
+**Test.** `test_resuming_on_nodes.py::test_a_from_start_that_is_ignored_does_not_pass_over_a_change`
 
 **Review.** A reviewer read the change, and ran the script that first showed the bug, which passes.
 

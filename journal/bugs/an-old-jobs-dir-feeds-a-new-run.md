@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** A saved result counts only if its job's ledger holds the run that made it. The first job's is checked even if the program skips that job. Otherwise the machine exits with 2, and asks for a new `--jobs-dir`. A `resume`, whose store has the notes, still goes on if that ledger is empty, and fails if it holds another run.
 
-**Test.** `test_resuming_scripts.py::test_a_new_run_is_not_given_the_results_in_an_old_jobs_dir`
+**Test.** `test_between_jobs.py::test_a_new_run_is_not_given_the_results_in_an_old_jobs_dir`
 
 **Review.** A reviewer ran the first case again, and it passed. Machines that joined a script between its jobs, in its second job, after its end and after a `--from-start` all exited with 0, with the ledger in a directory and in a bucket.
 

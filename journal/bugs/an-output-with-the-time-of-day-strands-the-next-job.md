@@ -15,7 +15,7 @@ The same bytes were refused too wherever the file's time was still in the script
 - A Python job that depends on an earlier output has a second, loose identity. That names the output by its number in the program, and an earlier `Result` by the fingerprint with which its job began.
   The engine compares all files that such a job can reach, and falls back on the loose identity if the first has changed.
 
-**Test.** `test_resuming_scripts.py::test_an_output_with_the_time_of_day_in_it_is_the_same_input`, and the three after it.
+**Test.** `test_resumed_input.py::test_an_output_with_the_time_of_day_in_it_is_the_same_input`, and the three after it.
 
 **Review.** A reviewer swapped two outputs of one name and had both written again. The resume was refused, also with `--unchanged`.
 

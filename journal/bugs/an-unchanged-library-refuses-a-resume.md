@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** A library of up to 1 MB that the script loads counts by the parts that are loaded. A library or a program that a worker notes counts by its contents, up to 1 GB.
 
-**Test.** In `test_resuming.py`: `test_a_library_that_the_script_compiles_in_a_new_folder_counts_by_its_code`, `test_a_large_library_that_a_callback_loads_may_be_installed_again`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer resumed a job whose callbacks run a program of several MB, which went on. The hashing of small libraries was only read.
 

@@ -12,7 +12,7 @@ another program read a file that was copied there, where the batch system gives 
 **Fix.** The variables that name a folder for caches or temporary files describe the login. If the last launch's `TMPDIR` is gone, what was in it is compared with what is in the new one.
 A temporary file is compared without the name of its folder.
 
-**Test.** In `test_resuming.py`: `test_the_scratch_folder_of_a_batch_system_may_be_another_in_each_launch`, `test_the_folder_for_the_caches_of_matplotlib_may_be_another_in_each_launch`, `test_a_temporary_file_may_name_its_own_folder`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`, `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer gave a package its input by `SEA_TEMP_DIR`, and [this fix hid the change](a-setting-is-missed-for-a-part-of-its-name.md). After that was mended, 24 unchanged jobs were resumed with another `TMPDIR`, `MPLCONFIGDIR`, `NUMBA_CACHE_DIR` and `PATH`.
 

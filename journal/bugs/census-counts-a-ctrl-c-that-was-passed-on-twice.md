@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The script passes on SIGINT only when it gets that for the second time.
 
-**Test.** `test_resuming_scripts.py::test_nor_does_a_census_count_it_twice`
+**Test.** `test_stopping_scripts.py::test_nor_does_a_census_count_it_twice`
 
 **Cost.** After a SIGTERM it takes two Ctrl-Cs to quit at once.

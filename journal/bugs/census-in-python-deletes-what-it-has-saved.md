@@ -10,6 +10,6 @@ Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** In a script the census is one of the program's jobs, and such a catalog lies in its directory.
 
-**Test.** `test_resuming_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved`
+**Test.** `test_stopping_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved`
 
 **Cost.** A script's census leaves a directory, as its other jobs do.

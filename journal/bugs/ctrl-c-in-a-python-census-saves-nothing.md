@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** Outside notebooks, SIGINT is passed on to the census as SIGTERM is.
 
-**Test.** `test_resuming_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved`
+**Test.** `test_stopping_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved`
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Group: scripts. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** They go through `wait_for_ledger`, which says what it waits for, and names the resume after a signal.
 
-**Test.** `test_resuming_scripts.py::test_ctrl_c_ends_a_wait_for_the_ledger_of_a_finished_job`
+**Test.** `test_stopping_scripts.py::test_ctrl_c_ends_a_wait_for_the_ledger_of_a_finished_job`
 
 **Cost.** None.

@@ -12,7 +12,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 which outlives each of them. Once all blocks have read, every worker stamps the files again. Two stamps of one file refuse the job before its output is published, unless a task has written that file.
 All hosts learn of the change before one raises it: at first only the finder did, which was quarantined for that, and the other finished the job. See `_task_files.py`.
 
-**Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route` and the five that follow it; `test_resuming_scripts.py::test_a_file_that_tasks_have_read_on_one_machine_may_not_change`
+**Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route` and the five that follow it; `test_resuming_on_nodes.py::test_a_file_that_tasks_have_read_is_not_mixed_with_its_successor`
 
 **Review.** A reviewer had tasks write logs, caches and scratch files in 13 ways, each in a job, for a mean and for the census's copy. [Eight ways were refused](scratch-files-of-tasks-are-refused-as-changed.md) in at least one of those,
 and [what programs read for a mean](the-script-does-not-see-what-its-tasks-programs-read.md) was not watched. On two separate machines, a job with a log, a cache and a scratch file outlived either one, and a change to one machine's own copy was refused on both.

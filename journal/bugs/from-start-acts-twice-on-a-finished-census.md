@@ -10,6 +10,6 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** The request is cleared at the first launch, and [a start is begun only once](refused-from-start-drops-the-commits.md).
 
-**Test.** `test_resuming_scripts.py::test_a_finished_census_is_not_started_again_when_its_writer_dies`
+**Test.** `test_from_start.py::test_a_finished_census_is_not_started_again_when_its_writer_dies`
 
 **Cost.** None.

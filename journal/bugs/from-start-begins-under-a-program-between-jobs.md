@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** A leader that renews its lease counts too, and the machine waits for the ledger. The wait was added by reading, and has no test.
 
-**Test.** `test_resuming_scripts.py::test_from_start_is_ignored_while_another_machine_is_between_jobs`
+**Test.** `test_from_start.py::test_from_start_is_ignored_while_another_machine_is_between_jobs`
 
 **Cost.** Up to 4 s at such a resume.

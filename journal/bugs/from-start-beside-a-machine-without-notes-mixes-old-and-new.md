@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 **Fix.** A machine that ignores the option drops its notes only if nothing is saved, or if the registers `from-start-*` show that another has obeyed it since this one left. Otherwise the launch is a plain resume: it is refused for a change, and tells the others.
 Once all have stopped, `--from-start` acts.
 
-**Test.** `test_resuming_scripts.py::test_nor_does_one_that_is_ignored_because_a_machine_without_that_note_is_running`, and the one after it.
+**Test.** `test_resuming_on_nodes.py::test_a_machine_that_returns_with_another_value_neither_uses_it_nor_stops_the_job`, and the one after it.
 
 **Review.** A reviewer ran both cases again. With a new disk all three machines are refused; with one that had been away the answer is right.
 But `from-start-*` [proved too little](from-start-mixes-old-and-new-if-the-first-launcher-dies.md), so the machine now reads `started-over-*`.

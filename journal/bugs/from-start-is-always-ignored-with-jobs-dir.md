@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** That caller reads the value. A ledger that is too slow to tell counts as a running program, so that nothing is dropped on a guess.
 
-**Test.** `test_resuming_scripts.py::test_from_start_drops_the_commit_of_nodes_that_were_stopped`
+**Test.** `test_from_start.py::test_from_start_drops_the_commit_of_nodes_that_were_stopped`
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** It also keeps `epoch-record`, a synced copy of the first record of each epoch, which names the same members.
 
-**Test.** `test_resuming_scripts.py::test_from_start_acts_after_a_loss_of_power`
+**Test.** `test_from_start.py::test_from_start_acts_after_a_loss_of_power`
 
 **Cost.** One synced write on each separate machine at each epoch.

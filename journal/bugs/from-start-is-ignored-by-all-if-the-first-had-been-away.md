@@ -13,6 +13,6 @@ One without a copy still cannot tell, and says that it ignores the option.
 
 **Test.** `test_operator.py::test_from_start_acts_on_a_machine_that_has_missed_only_a_plain_resume`. `test_from_start_on_every_machine_acts_once` guards the other case.
 
-**Review.** A reviewer ran the first case again, and the commit was dropped. `test_a_from_start_that_is_ignored_does_not_pass_over_a_change` now deletes the machine's copies of the record, without which it would obey the option; it asserts what it did before.
+**Review.** A reviewer ran the first case again, and the commit was dropped. `test_resuming_on_nodes.py::test_a_from_start_that_is_ignored_does_not_pass_over_a_change` now deletes the machine's copies of the record, without which it would obey the option; it asserts what it did before.
 
 **Cost.** One synced write beside the ledger at each `--from-start` on separate machines, and one read for each earlier one.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** It says so too, as [the guide](../../docs/paused.md#nothing-is-running) promises.
 
-**Test.** `test_resuming_scripts.py::test_stores_from_before_a_start_from_the_start_say_that_they_ignore_the_option`
+**Test.** `test_from_start.py::test_stores_from_before_a_start_from_the_start_say_that_they_ignore_the_option`
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** `--from-start` marks all later jobs, and a marked job that differs is replaced. On separate machines it begins a new *start*, in which later jobs have new ledgers and stores.
 
-**Test.** `test_resuming_scripts.py::test_from_start_reaches_a_later_job_through_another_stop`, and `test_nodes_go_on_with_a_later_job_that_has_failed_and_can_start_again`
+**Test.** `test_from_start.py::test_from_start_reaches_a_later_job_through_another_stop`, and `test_resuming_scripts.py::test_nodes_go_on_with_a_later_job_that_has_failed_and_can_start_again`
 
 **Cost.** The staging area of a later job that is replaced while it is unfinished stays beside its output, until it is deleted by hand.

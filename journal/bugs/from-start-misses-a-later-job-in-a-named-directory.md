@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** That directory has a file `named-job-*` for each of the others. They are marked too, if they still hold a job of this program.
 
-**Test.** `test_resuming_scripts.py::test_from_start_reaches_a_later_job_in_a_named_directory_through_another_stop`
+**Test.** `test_from_start.py::test_from_start_reaches_a_later_job_in_a_named_directory_through_another_stop`
 
 **Cost.** One synced file for each such job.
 

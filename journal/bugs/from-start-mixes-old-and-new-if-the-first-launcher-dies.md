@@ -11,7 +11,7 @@ The first was then given `--from-start` too. It ignored the option, dropped its 
 
 **Fix.** The notes are dropped only if [`started-over-*`](notes-of-dropped-work-stop-a-sound-job.md) says that it has done so.
 
-**Test.** `test_resuming_scripts.py::test_nor_if_another_has_died_before_it_could_obey_the_option`.
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`.
 
 **Review.** A reviewer started a job over twice on one machine, and killed it. The machine that had been away was then given `--from-start`: it was not refused for its old notes, and gave the right answer.
 

@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** It holds the machine's first store.
 
-**Test.** `test_resuming_scripts.py::test_from_start_can_be_added_to_the_command_that_a_node_prints_in_a_later_job`
+**Test.** `test_from_start.py::test_from_start_can_be_added_to_the_command_that_a_node_prints_in_a_later_job`
 
 **Cost.** None.
 

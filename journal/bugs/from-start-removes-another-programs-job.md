@@ -10,6 +10,6 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** It must have the same command too. Otherwise the resume is refused.
 
-**Test.** `test_resuming_scripts.py::test_from_start_leaves_another_programs_job_in_a_named_directory`
+**Test.** `test_from_start.py::test_from_start_leaves_another_programs_job_in_a_named_directory`
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** What lies behind a link that the script or the job has made is noted by its real path. The hooks log that too, for when the link is gone. `os.link` notes its source first. A hard link by another program is [still missed](resume-mixes-what-a-callback-looks-up.md).
 
-**Test.** In `test_resuming.py`: `test_input_that_a_callback_puts_into_a_temporary_folder_counts`, `test_a_folder_that_is_listed_by_a_temporary_link_counts`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer turned a lasting link to another file. [That was missed if their times were equal](a-path-leads-to-another-file-and-resume-misses-it.md), which is fixed.
 

@@ -10,6 +10,6 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** A file there counts if the analyst's code opens it, or gives its path to the function that does. `/run/media` counts like any folder, which has no test.
 
-**Test.** In `test_resuming.py`: `test_a_file_counts_however_it_is_opened`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Cost.** A key that a callback reads by itself, and that is renewed, has to be named in `leave_out_of_fingerprint`.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** While the engine runs a job or opens files for the main thread, SIGINT is noted on its way to Python's default handler (`base/interrupt.hpp`). Requests that have taken over a second then fail as if they had timed out, and Python raises KeyboardInterrupt. A script's own handler, and a job that is saving before it stops, cut no request short.
 
-**Test.** `test_resuming_scripts.py::test_ctrl_c_ends_a_wait_for_an_object_store`
+**Test.** `test_stopping_scripts.py::test_ctrl_c_ends_a_wait_for_an_object_store`
 
 **Cost.** After Ctrl-C, a slow store may be left with drafts. A read of cells by the script itself, from a store that fell silent after `bw.open`, is not covered.

@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The names that Python's `tempfile` or the `mktemp` command makes in one folder are one series.
 
-**Test.** `test_resuming.py::test_the_notes_do_not_grow_with_the_temporary_files_of_callbacks`
+**Test.** `test_the_notes_do_not_grow_with_the_temporary_files_of_callbacks` (deleted with the watchers, which it tested)
 
 **Review.** A reviewer put input beside temporary files, and left some behind. The fix [hid a change to numbered input](a-temporary-file-hides-a-change-to-numbered-input.md), and [refused a resume for a leftover](a-leftover-temporary-folder-refuses-a-resume.md). Both are fixed.
 

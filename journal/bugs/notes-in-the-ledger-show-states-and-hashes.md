@@ -11,7 +11,7 @@ That was seen in a directory, whose registers are private. An etcd or a bucket g
 
 **Fix.** They are encrypted and authenticated under the job's secret. A report whose notes cannot be decrypted counts as one without notes. A finished job whose notes cannot be is refused.
 
-**Test.** `test_resuming_scripts.py::test_the_notes_in_the_ledger_mean_nothing_without_the_secret`, `test_identity.py::test_its_report_shows_no_blocks_state_to_those_who_can_read_the_ledger`, `Secret.DecryptsOnlyWhatItHasEncrypted`
+**Test.** `test_the_notes_in_the_ledger_mean_nothing_without_the_secret` (deleted with the watchers, which it tested), `test_identity.py::test_its_report_shows_no_blocks_state_to_those_who_can_read_the_ledger`, `Secret.DecryptsOnlyWhatItHasEncrypted`
 
 **Review.** A reviewer ran two nodes with an etcd, and with a bucket. On both, the machine that had not read a file resumed the finished job, refused it once the file had changed, and gave the result with `--unchanged` and again without. Reports of a running job were not tried there.
 

@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Once `--from-start` has changed the record, it leaves the dropped version beside the ledger. A machine that finds a change drops its notes if it has seen no later version, and has not been a member since. The older register `from-start-*` would not do: it is written before the record changes, and its writer may die in between. If the writer dies before the new one is written, the machine is refused as before.
 
-**Test.** `test_resuming_scripts.py::test_notes_of_work_that_was_dropped_while_their_machine_was_away_do_not_count`
+**Test.** `test_resuming_on_nodes.py::test_a_changed_job_passes_from_the_start`
 
 **Review.** The first case passes. With the ledger in etcd and in a bucket, the machine that was away was accepted, and the answer was right. With etcd it was still refused after one more change to the file.
 

@@ -12,7 +12,7 @@ The resume mixed old and new, with status 0.
 **Fix.** A worker writes what it has kept before it says that its blocks are saved, or finished. If the disk still refuses, `AllSaved` says so, and the node takes that for a failed write of its store.
 So no state is committed without its notes, and the job goes on as on any full disk.
 
-**Test.** `test_resuming.py::test_a_file_counts_though_the_disk_was_full_when_it_was_read` and `test_nothing_is_committed_while_the_notes_cannot_be_written`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused` and `test_nothing_is_committed_while_the_notes_cannot_be_written` (deleted with the watchers, which it tested)
 
 **Cost.** One more field in a message from a worker to its own node. A disk with room for states but none for notes counts as full.
 

@@ -10,8 +10,8 @@ Group: identity. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** The checksum is read through a descriptor that the process already has, if there is one.
 
-**Test.** In `test_resuming.py`: `test_a_callbacks_database_keeps_its_rows_when_it_is_noted`
+**Test.** In `test_resuming.py`: `test_a_callbacks_database_keeps_its_rows_when_it_is_noted` (deleted with the watchers, which it tested)
 
-**Review.** By reading, a file in one of the script's temporary folders was still opened and closed for its checksum. It now goes the same way: `test_nor_does_the_checksum_of_a_temporary_file_end_a_lock`.
+**Review.** By reading, a file in one of the script's temporary folders was still opened and closed for its checksum. It now goes the same way: `test_nor_does_the_checksum_of_a_temporary_file_end_a_lock` (deleted with the watchers, which it tested).
 
 **Cost.** A look at the process's descriptors for each file that is hashed.

@@ -2,7 +2,7 @@
 
 Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** A reviewer, when `test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved` failed on a busy host, in 2 of 18 runs.
+**Found by.** A reviewer, when `test_stopping_scripts.py::test_a_census_saves_when_it_is_stopped_and_keeps_what_it_has_saved` failed on a busy host, in 2 of 18 runs.
 
 **How it showed.** The census said "saving before it stops", and ended at once with no round saved.
 
@@ -11,7 +11,7 @@ That order was inferred from the log, which rules out the other reasons to stop 
 
 **Fix.** A process counts its parent's signals apart from all others, and takes the greater count.
 
-**Test.** `test_resuming_scripts.py::test_one_ctrl_c_saves_also_if_a_parent_passes_it_on_first`
+**Test.** `test_stopping_scripts.py::test_one_ctrl_c_saves_also_if_a_parent_passes_it_on_first`
 
 **Review.** A reviewer sent the two signals to a script in `bw.census`, and [it still counted two](census-counts-a-ctrl-c-that-was-passed-on-twice.md). `timeout -s INT` sends SIGINT twice itself, and so may still end a job at once; its default, SIGTERM, does not count twice.
 

@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 **Fix.** The machine reports the change beside the ledger of the job that was stopped, where the others look for reports, and withdraws it when it next gets that far.
 That needs a Python job, and a later one that has begun. [The rest is open](a-finished-job-is-refused-only-where-its-file-was-read.md).
 
-**Test.** `test_resuming_scripts.py::test_a_change_that_one_machine_sees_in_a_finished_job_stops_the_next`
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`
 
 **Review.** A reviewer brought a machine back to a script that had never stopped. [That stopped it](a-returning-machine-stops-a-script-for-a-later-change.md), which is fixed.
 

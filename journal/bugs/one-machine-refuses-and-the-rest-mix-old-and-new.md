@@ -13,7 +13,7 @@ The machine withdraws its report when it finds the file restored; `--unchanged` 
 A machine that is [absent from the resume](resume-mixes-what-a-callback-looks-up.md) still compares nothing. One that reports late may find that the others have
 committed work on the new file. They then refuse the restored one, and the job must start from the start.
 
-**Test.** `test_resuming_scripts.py::test_a_change_that_only_one_machine_can_see_stops_them_all`, and `test_so_it_does_if_they_are_resumed_together_or_that_one_is_late`. `test_no_block_runs_after_another_machine_has_reported_a_change` shows that a report is read before the start.
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`.
 
 **Review.** The script that first showed the bug passes. A reviewer brought a machine back to a running job with another environment. [That stopped the sound job](one-machines-view-stops-a-sound-job.md), which is fixed for Python, and [for C++](a-report-that-cannot-be-examined-stops-a-sound-job.md).
 

@@ -14,7 +14,7 @@ So a file that has been restored no longer needs the machine that reported it ei
 [A later fix](a-report-that-cannot-be-examined-stops-a-sound-job.md) examines the samples of C++, and notes of over 1 MB.
 [A report still holds](a-report-about-own-copies-stops-a-sound-job.md) if each machine has its own copy of a noted file that is too large to hash, since the copies' times differ. The saved work is kept.
 
-**Test.** `test_resuming_scripts.py::test_a_change_that_is_only_in_one_machines_view_does_not_stop_the_others`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
+**Test.** `test_resuming_on_nodes.py::test_a_machine_that_returns_with_another_value_neither_uses_it_nor_stops_the_job`. By hand: a folder that is hidden from the returning machine, a file that has really changed, and one that was restored.
 
 **Review.** A reviewer resumed two machines together after a file of one was removed, or edited with its size and time kept, and after a variable that one had read was set on both. Both were refused each time.
 

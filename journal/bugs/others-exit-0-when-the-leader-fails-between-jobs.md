@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A leader that exits with another status than 0 says so there. The others then exit with 1, and name that machine and the command that resumes. That takes the ending back, so all machines join the later jobs.
 
-**Test.** `test_resuming_scripts.py::test_no_machine_exits_with_0_if_the_program_fails_between_two_jobs`
+**Test.** `test_between_jobs.py::test_no_machine_exits_with_0_if_the_program_fails_between_two_jobs`
 
 **Review.** A reviewer had a script on three machines fail after its first job, then after its second, and resumed it each time. All exited with 1 both times, and with 0 at last. `test_a_script_that_kills_its_machine_is_not_tried_on_every_one` now expects 1 in place of 0 of the last machine, and is as strict.
 

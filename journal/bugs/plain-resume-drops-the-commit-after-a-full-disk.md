@@ -10,6 +10,6 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** [A new start is begun only after the checks](refused-from-start-drops-the-commits.md), and the shared directory records that. Once it has begun, no machine changes the ledger for it.
 
-**Test.** `test_resuming_scripts.py::test_a_store_that_could_not_note_the_new_start_does_not_start_again`
+**Test.** `test_from_start.py::test_a_store_that_could_not_note_the_new_start_does_not_start_again`
 
 **Cost.** None.

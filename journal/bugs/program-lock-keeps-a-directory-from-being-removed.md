@@ -10,7 +10,7 @@ Group: scripts. Kind: crash. Rank: 3. State: fixed.
 
 **Fix.** A directory that the script's code names is locked itself, so that no file in it is open.
 
-**Test.** `test_resuming_scripts.py::test_a_directory_that_the_code_names_is_locked_without_a_file_in_it_being_open`
+**Test.** `test_between_jobs.py::test_a_directory_that_the_code_names_is_locked_without_a_file_in_it_being_open`
 
 **Review.** A reviewer ran two jobs in temporary directories on a local disk, with a forked pool and a subprocess after each, and then a third job. Nothing failed. No network file system was tried.
 

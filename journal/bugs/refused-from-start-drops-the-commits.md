@@ -10,7 +10,7 @@ Group: scripts. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** Those only choose the next start. The first job's launcher begins it, after it has compared the store's and the ledger's fingerprints: it changes the ledger, and then writes `begun`. No machine works on a start before that.
 
-**Test.** `test_resuming_scripts.py::test_a_from_start_that_is_refused_keeps_the_commits`, and `test_several_jobs.py::test_a_from_start_under_slurm_that_is_refused_deletes_nothing`
+**Test.** `test_from_start.py::test_a_from_start_that_is_refused_keeps_the_commits`, and `test_several_jobs.py::test_a_from_start_under_slurm_that_is_refused_deletes_nothing`
 
 **Review.** A reviewer stopped a `--from-start` under Slurm before its first job. It named `resume --from-start`, which computed both jobs again; a plain resume kept the first one's result.
 

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** The identity, the dependencies and the outputs are checked before the role is tried.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_is_refused_between_jobs_does_not_end_the_program`
+**Test.** `test_between_jobs.py::test_a_machine_that_is_refused_between_jobs_does_not_end_the_program`
 
 **Cost.** None.

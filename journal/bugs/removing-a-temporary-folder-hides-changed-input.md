@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** A path begins at the call's `dir_fd`. The event of `os.open` leaves that out, so a worker wraps the function. An exclusive open of an old file is no write.
 
-**Test.** In `test_resuming.py`: `test_input_that_a_callback_puts_into_a_temporary_folder_counts`, `test_a_file_counts_however_it_is_opened`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer's callbacks copied, walked and removed trees, and ran git, a shell and asyncio's subprocess with their own `env`. They worked, and were resumed. [A class could not hold `os.open`](what-decides-nothing-refuses-a-resume.md), which is fixed.
 

@@ -13,10 +13,10 @@ A resume that finds the same size, time and hash goes on under the old fingerpri
 Without a hash, the refusal names the file and `resume --unchanged`, which now vouches for a file with its old size and time. It never overrules a hash that differs.
 A seal was not used: it says what was written, and not what the job has read.
 
-**Test.** `test_resuming_scripts.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
+**Test.** `test_resumed_input.py::test_a_job_whose_input_was_restored_from_a_backup_is_resumed`, and the three after it.
 
 **Review.** A reviewer changed the cells, coordinates or scale of NetCDF, Zarr and NumPy input under its old size and time, in 16 cases. Each resume was refused, and went on from the commit once the old contents were back. With the input's storage paused, [a stop took over 45 s](a-stopped-job-waits-to-hash-hung-input.md), which was mended.
 
 **Cost.** Up to 64 MB are read when such a job ends. Larger input, a job that was killed, a first job that has finished and separate machines need `--unchanged`.
 [A Python job that is not re-readable](some-restored-input-still-strands-a-job.md) was mended later. On separate machines, a script whose finished job has read a small restored file goes on with `--unchanged`
-(`test_so_is_a_script_on_separate_machines_whose_finished_job_has_read_that_input`). On a shared file system that [was mended later](a-finished-job-on-restored-input-strands-its-program.md).
+(`test_resumed_input.py::test_so_is_a_script_on_separate_machines_whose_finished_job_has_read_that_input`). On a shared file system that [was mended later](a-finished-job-on-restored-input-strands-its-program.md).

@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** One of the result's holders writes it again, under a lease, while the others wait. If none has begun in 30 s, they fail and name the file. A machine that finds others at work further on leaves the file alone.
 
-**Test.** `test_resuming_scripts.py::test_a_resume_writes_a_finished_jobs_output_again_if_it_is_gone`
+**Test.** `test_between_jobs.py::test_a_resume_writes_a_finished_jobs_output_again_if_it_is_gone`
 
 **Review.** A reviewer deleted one of a job's two outputs, while a later job on two nodes read the other. The resume went on from the later job's commit.
 

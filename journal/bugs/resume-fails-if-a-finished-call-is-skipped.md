@@ -10,6 +10,6 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** A value's type is saved as a hash of its name, and all of Blockwork's modules are hashed.
 
-**Test.** `test_resuming.py::test_a_script_may_skip_a_call_that_it_has_finished`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Cost.** The format of saved states changes. Older ones are refused by their fingerprint.

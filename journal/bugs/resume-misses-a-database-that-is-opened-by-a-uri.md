@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Its path is noted.
 
-**Test.** `test_resuming.py::test_a_database_that_a_callback_opens_by_a_uri_counts`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer opened databases in memory, a temporary one, a new one, and one by `file://localhost`. Each job ran. No resume was tried.
 

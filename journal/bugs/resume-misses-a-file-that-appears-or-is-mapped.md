@@ -11,7 +11,7 @@ such as a chunk of Zarr that was all fill, or that matches its `glob` in the wor
 
 **Fix.** A file that is opened for both is output only if it has changed by the time a state is saved. An absent file is noted, and so are the matches of a pattern in a folder whose listing is not. Neither counts if callbacks write into that folder.
 
-**Test.** `test_resuming.py::test_a_file_that_has_appeared_counts`, `test_a_database_that_a_callback_opens_counts`, and the case "a mapped file" of `test_a_change_is_refused_and_the_commit_is_kept`. Against false refusals, `test_what_callbacks_look_for_and_then_write_is_no_change`.
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`, and the case "a mapped file" of `test_resuming_after_changes.py::test_a_change_to_the_fingerprint_is_refused_whatever_the_user_says`, `test_resuming_after_changes.py::test_what_the_digest_cannot_see_into_keeps_a_job_open`. Against false refusals, `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`.
 
 **Review.** A reviewer found that [a database's URI](resume-misses-a-database-that-is-opened-by-a-uri.md) was missed, and that a new folder for `glob('days_*/1')` [still is](resume-mixes-what-a-callback-looks-up.md).
 

@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Every module of the analyst's that is loaded at the launch is a dependency, by its name and its source.
 
-**Test.** In `test_resuming.py`: `test_a_module_counts_that_only_a_library_calls`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer edited a module that no callback uses, and the resume asked for `--unchanged`. That breaks no promise: none allows another program, and the same edit beside the script has always made it another job.
 

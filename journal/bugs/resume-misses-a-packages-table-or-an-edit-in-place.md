@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** All recorded files count. A resume is also refused if one has been written since the earlier launch, and is not what pip installed.
 
-**Test.** In `test_resuming.py`: `test_a_packages_table_counts`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer undid an edit, moved an older file into place, and repeated a patch. [All three went wrong](an-edit-to-a-package-is-judged-by-its-time.md), which is fixed.
 

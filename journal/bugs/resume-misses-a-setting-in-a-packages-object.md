@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** `_settings.py` also follows them into the attributes of an object or a class that the package holds, and for calls whose result is used. Most such calls are no setters, so the function must be named like one, as `set_gain`, `configure` or `init` are.
 What it keeps counts only if code that the callbacks may reach names it, so the path of a log does not. Nor does a logger's level, or a table that also describes the machine, as Zarr's options do.
 
-**Test.** In `test_resuming.py`: `test_a_setting_that_a_package_keeps_in_an_object_counts` and the two tests after it.
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`.
 
 **Review.** A reviewer ran the search on every setter of some thirty packages, among them NumPy, SciPy, pandas, xarray, Dask, Zarr and Matplotlib. It raised nothing.
 Scripts that gave their process's number or their `TMPDIR` to the options of those packages were resumed from another login.

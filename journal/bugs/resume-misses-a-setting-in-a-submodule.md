@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** It follows them to any depth. Of a module that is passed on, or of `globals()`, every entry counts whose name the analyst's code has at hand.
 
-**Test.** `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`, `test_fingerprint.py::test_another_setting_is_noticed`
+**Test.** `test_resuming_after_changes.py::test_a_change_to_the_fingerprint_is_refused_whatever_the_user_says`, `test_resuming_after_changes.py::test_what_the_digest_cannot_see_into_keeps_a_job_open`, `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`, `test_fingerprint.py::test_another_setting_is_noticed`
 
 **Review.** A reviewer put the setting into an installed package instead, where [it can still be missed](resume-misses-a-setting-inside-a-package.md).
 

@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** A partial counts by its arguments, whatever its name. The other two count by their values where the analyst's code holds them in a variable or an attribute.
 
-**Test.** Three cases of `test_resuming.py::test_a_change_is_refused_and_the_commit_is_kept`.
+**Test.** Three cases of `test_resuming_after_changes.py::test_a_change_to_the_fingerprint_is_refused_whatever_the_user_says`, `test_resuming_after_changes.py::test_what_the_digest_cannot_see_into_keeps_a_job_open`, `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`.
 
 **Review.** A reviewer tried twelve more holders. Numba's and NumPy's `vectorize` and `toolz.curry` were noticed; [nine were not](resume-misses-a-value-in-a-future-a-store-or-a-ufunc.md), and are fixed.
 

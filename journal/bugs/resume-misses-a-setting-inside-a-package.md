@@ -1,6 +1,6 @@
 # A resume can miss a setting that an installed package stores for the script
 
-Group: identity. Kind: wrong answer. Rank: 2. State: open.
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Found by.** A reviewer of the fingerprint's fixes, by changing a setting between a stop and a resume.
 
@@ -8,7 +8,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 **Cause.** The globals of an installed package's functions do not count. They are mostly caches and facts about the machine, and would have every resume refused.
 
-**Attempts.** Most of it is fixed. Python keeps no record of who has assigned to a global, but the analyst's source shows it. `_settings.py` finds what that source assigns to or updates in a package, such as `physics.GAIN` or `physics.TABLE["u"]`,
+**Attempts.** What follows was built first, and has been deleted. Python keeps no record of who has assigned to a global, but the analyst's source shows it. `_settings.py` finds what that source assigns to or updates in a package, such as `physics.GAIN` or `physics.TABLE["u"]`,
 and the globals into which a function that it calls as a statement puts its arguments, as `physics.set_gain(2)` does. Those that hold a number, a text, an array or a plain table are dependencies of the job.
 An argument is followed through three further calls that are statements too. Over 12,798 public functions of installed packages, that added 16 globals, 12 of them of f2py.
 [Methods, and calls whose result is used](resume-misses-a-setting-in-a-packages-object.md), are followed too if they are named like setters. For other names they are not, since those mostly fill caches.
@@ -19,10 +19,10 @@ Then we counted the numbers that the script passes to a library's setters. That 
 Values cannot decide it: a start time and a seed both differ between launches, and callbacks read both.
 Two fixes are left to try: following constructors, and reading back the variables of an f2py module that the script assigns to. The second would have the flaw of the setters. For the rest we know of none.
 
-**To avoid it.** Pass such a setting to `add_to_fingerprint`, or take it from the command line. A package that was installed with `pip install -e` counts as your own code.
+**Fix.** [Saved work now belongs to one launch](../launches.md), unless the job is [closed](../closed-calls.md). So such a resume is refused, whatever its callbacks read, until it has `--unchanged` or `--from-start`.
 
-**Test.** `test_resuming.py::test_a_setting_that_a_compiled_library_keeps_counts`, which is expected to fail; for what is fixed, `test_a_setting_that_a_package_passes_on_counts`, `test_a_setting_that_only_an_installed_package_names_counts`, `test_a_setting_counts_however_it_is_put_into_a_package_and_its_caches_do_not`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`, in the rows of `PACKAGES`, and in "a library's setting".
 
 **Review.** A reviewer gave the search 4,880 public functions of installed packages. [It failed on ten](a-wrapper-of-compiled-code-fails-the-search-for-settings.md), which is fixed. A job that sets options of xarray, pandas and NumPy was resumed.
 
-**Cost.** The analyst's modules are parsed once more. A resume is refused for such a setting even if no callback uses it; `leave_out_of_fingerprint` takes its name.
+**Cost.** A job with callbacks needs `--unchanged`, or `job.self_contained()`, to be resumed.

@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** The worker notes each program that it starts, and the hooks note those that a shell starts. A library that a callback asks for by its bare name, and gets from `LD_LIBRARY_PATH`, is looked up there again, as a program is in `PATH`.
 What a static program reads is [still not seen](resume-mixes-what-a-callback-looks-up.md).
 
-**Test.** In `test_resuming.py`: `test_a_static_program_counts` and `test_so_does_another_version_of_it_on_the_search_path`.
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`.
 
 **Review.** A reviewer started programs from a thread with a small stack, and under GCC's sanitizers. Only [a signal handler's stack was too small](the-hooks-of-getenv-and-execve-change-a-program.md). The search for a library was read, and not attacked.
 

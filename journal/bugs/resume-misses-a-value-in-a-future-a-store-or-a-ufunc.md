@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The functions beneath a ufunc or a C callback are in the fingerprint. What the others hold is a dependency, since machines may differ in it. Of a decorator, its public numbers, texts and arrays count.
 
-**Test.** In `test_resuming.py`: `test_a_change_is_refused_and_the_commit_is_kept`
+**Test.** `test_resuming_after_changes.py::test_a_change_to_the_fingerprint_is_refused_whatever_the_user_says`, `test_resuming_after_changes.py::test_what_the_digest_cannot_see_into_keeps_a_job_open`, `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer resumed unchanged jobs with four of Numba's decorators and a store for output. [Three other kinds were refused](what-decides-nothing-refuses-a-resume.md), and [a cache's contents were missed](resume-misses-what-a-script-has-cached-or-exported.md). Both are fixed.
 

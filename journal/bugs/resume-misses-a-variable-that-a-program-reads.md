@@ -12,7 +12,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 from the text of the command, but for those in single quotes and those that it assigns to. A variable counts only if the program has the launch's value of it, and not if it describes the login, the machine or a runtime, or names a scratch folder.
 [Not seen](resume-mixes-what-a-callback-looks-up.md) are the variables that a script file or a shared library reads.
 
-**Test.** In `test_resuming.py`: `test_an_inherited_variable_that_a_program_or_a_command_reads_counts` and `test_but_not_one_that_the_callback_sets_or_that_describes_the_launch`. No test runs a Fortran program.
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused` and `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`. No test runs a Fortran program.
 
 **Review.** A reviewer ran Python, Perl, awk, gzip, Git, Make, GCC, Java, Node and Go from callbacks, most of them as copies outside the system's folders, and resumed with another terminal, locale, `PATH` and `TMPDIR`. The jobs went on.
 Programs with threads, `fork`, an early `getenv` or GCC's sanitizers gave the same output under the hooks. [Some others did not](the-hooks-of-getenv-and-execve-change-a-program.md).

@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** An exported variable is compared with the present value, even if that is inherited. A worker that starts a program notes the names in the environment, and a resume is refused if an exported one is gone, or if it exports one that was absent.
 A variable that the first launch had inherited [was fixed later](resume-misses-a-variable-that-a-program-reads.md). [Still not seen](resume-mixes-what-a-callback-looks-up.md) is one that comes or goes and that only compiled code in the worker reads.
 
-**Test.** In `test_resuming.py`: `test_a_variable_for_a_program_counts_that_only_one_launch_exports`, `test_so_does_one_that_a_resume_inherits_in_place_of_the_scripts_default`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer killed and resumed scripts whose callbacks start programs, and that had set a variable, used `setdefault`, or imported Matplotlib. All went on. One that exported a variable only in work that the resume skipped was refused, as the cost says.
 

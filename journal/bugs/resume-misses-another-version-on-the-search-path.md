@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Such a library is compared with a new one of the same name, and a program with what `PATH` now finds. A worker notes each library that it loads.
 
-**Test.** In `test_resuming.py`: `test_another_version_that_the_search_path_finds_counts`, `test_a_library_that_a_callback_loads_by_its_name_counts`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer compiled a library at each launch, and installed one again. A changed one was refused, but [so were unchanged ones](an-unchanged-library-refuses-a-resume.md), which is fixed.
 

@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** Both are dependencies: the first 1,000 results of each such function of the analyst's that callbacks name, and each variable that differs from what the script inherited. Variables about the login, and paths into scratch or into a package, are passed over.
 One that a later launch lacks is taken to be for work that it has skipped. [A package's own cache](resume-mixes-what-a-callback-looks-up.md) is still not seen.
 
-**Test.** In `test_resuming.py`: `test_what_the_script_leaves_for_a_callback_to_find_counts`
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused`
 
 **Review.** A reviewer resumed 29 unchanged jobs with caches, from another directory and allocation: 24 went on, with datasets, connections, figures and pools among them. [Five were refused](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md).
 So was [a script with a cluster of Dask](a-cluster-of-dask-in-the-script-refuses-a-resume.md), and [a variable of only one launch](resume-misses-a-variable-that-only-one-launch-exports.md) was missed. Two nodes of a first launch may differ in both.

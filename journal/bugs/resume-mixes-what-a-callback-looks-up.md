@@ -1,6 +1,6 @@
 # A resume can miss a change to what a callback looks up by a route that is not watched
 
-Group: identity. Kind: wrong answer. Rank: 2. State: open.
+Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Found by.** A reviewer, in the search of c3405da.
 
@@ -8,7 +8,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: open.
 
 **Cause.** The fingerprint is made before any callback runs.
 
-**Attempts.** Most of it is fixed. Workers note what callbacks look up, and each host refuses a resume if any of it has changed. That covers:
+**Attempts.** What follows was built first, and has been deleted. Workers note what callbacks look up, and each host refuses a resume if any of it has changed. That covers:
 
 - The files that Python opens, and those that compiled code and other programs open. `python/open_log/` stands in for the C library's `open` and `fopen`: by `LD_PRELOAD` in a program, and by
   redirecting the calls of the worker's own libraries. `ptrace` would have shut out debuggers, seccomp would have broken setuid programs, and fanotify needs root.
@@ -41,10 +41,9 @@ What is left:
 Fixes that are left to try: ask the loader which libraries a program would get now; search the analyst's script files for variables, as commands are searched; hook `getenv` and the listings in the analyst's own libraries; watch cffi's loads;
 and make a callback wait for the ledger, as above. None of those was built. For the other routes we know of no fix that refuses no unchanged job.
 
-**To avoid it.** Declare such files and folders in `load(..., rereadable=)`, and pass such variables to `add_to_fingerprint`.
+**Fix.** [Saved work now belongs to one launch](../launches.md), unless the job is [closed](../closed-calls.md). So such a resume is refused, whatever its callbacks read, until it has `--unchanged` or `--from-start`.
 
-**Test.** `test_resuming.py::test_what_a_callback_finds_by_a_route_that_is_not_watched_counts` and `test_what_a_callback_finds_by_other_routes_that_are_not_watched_counts`, and `test_resuming_scripts.py::test_a_stopped_job_is_refused_although_the_reader_of_a_changed_file_is_absent`, which are expected to fail. For what is fixed: `test_a_file_that_a_callback_has_another_program_read_counts`,
-`test_what_a_callback_finds_by_another_route_counts`, `test_a_file_that_compiled_code_opens_counts`, and the other tests of that file.
+**Test.** `test_resuming_after_changes.py::test_a_change_that_no_fingerprint_sees_is_right_or_refused` and `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`.
 
 **Review.** A reviewer changed what callbacks read in other ways. xarray's `load_dataset` was noticed; [a mapped file, a database and a file that had appeared](resume-misses-a-file-that-appears-or-is-mapped.md) were not.
 A later reviewer stopped and resumed 18 unchanged jobs, six of them also without root: matplotlib, numba, xarray with NetCDF and Zarr, SQLite, git, a compiler, Java and shell tools.
@@ -53,6 +52,4 @@ a temporary file with the time in it (`savemat`), a file opened with "w+" that h
 and a finished job whose callback had looked for a result that the script wrote later. Of eight kinds of call that were timed, `os.path.exists` lost most: a job that does nothing else took 2.6 s, and not 1.0.
 [The third search](../reviews/third-search-of-identity.md) found and closed more routes.
 
-**Cost.** A worker hashes each small file that it opens, once. One of over 1 MB counts by its size and times, so the resume needs `--unchanged` if it was only copied or touched. An audit hook adds a call to `id()` and the like. The job's directory has a new file, `noted-dependencies`.
-Each open in compiled code takes about six more calls to the system. A program that a callback starts has `LD_PRELOAD`, `ASAN_OPTIONS` and `BLOCKWORK_OPEN_LOG` in its environment; one for 32 bits, or in a container, prints that it ignores the library.
-To keep it out, give the program a copy of `os.environ` without `LD_PRELOAD`.
+**Cost.** A job with callbacks needs `--unchanged`, or `job.self_contained()`, to be resumed.

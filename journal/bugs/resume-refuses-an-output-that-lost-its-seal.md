@@ -10,6 +10,6 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** A resume drops that objection for a file that the ledger's summary still describes. A write-protected one is kept in the same way. A later job that reads the restored file [is still refused](restored-backup-cannot-be-resumed.md).
 
-**Test.** `test_resuming_scripts.py::test_a_published_output_that_may_not_be_replaced_does_not_stop_a_resume`
+**Test.** `test_from_start.py::test_a_published_output_that_may_not_be_replaced_does_not_stop_a_resume`
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Group: scripts. Kind: lost data. Rank: 2. State: fixed.
 **Fix.** [The file is compared by its bytes](a-script-that-tidies-its-outputs-cannot-be-resumed.md), at any size. The old one is hashed before it is put aside, so the second job may also have been killed.
 To keep the file and run `finish` would add to it twice, and to pass over `finish` would lose whatever it sets in the script.
 
-**Test.** `test_resuming_scripts.py::test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed` and `test_so_is_a_large_one_whose_reader_was_killed`.
+**Test.** `test_resumed_input.py::test_a_job_that_reads_an_output_to_which_finish_has_added_is_resumed` and `test_resumed_input.py::test_so_is_a_large_one_whose_reader_was_killed`.
 
 **Review.** A reviewer ran the first case again, and it was resumed. A killed reader was refused if `finish` then set another cell, even with the old time and `--unchanged`, and went on from its commit once the cell was back.
 

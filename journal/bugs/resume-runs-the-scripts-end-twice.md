@@ -10,6 +10,6 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** Slurm's command clears the mark, so under it one that is there is this call's. By hand, each ending has a number, and a machine repeats only one that it has seen before. Any other says where the program has ended.
 
-**Test.** `test_several_jobs.py::test_under_slurm_a_node_that_comes_after_the_end_does_not_run_it_again`, and `test_resuming_scripts.py::test_a_machine_that_is_resumed_late_does_not_run_the_end_again`
+**Test.** `test_several_jobs.py::test_under_slurm_a_node_that_comes_after_the_end_does_not_run_it_again`, and `test_between_jobs.py::test_a_machine_that_is_resumed_late_does_not_run_the_end_again`
 
 **Cost.** By hand, a holder that was dead when the program ended must be started twice to repeat the end.

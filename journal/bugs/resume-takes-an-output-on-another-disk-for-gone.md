@@ -12,7 +12,7 @@ They had exited with status 1 after 30 s: "is gone, and no machine that holds th
 **Fix.** Each machine notes in the shared directory whether it could see a job's outputs once they were published. One that could not, and holds no result, follows the program to the next job, as it did the first time.
 One that has no note, since it was killed first or is new, waits 30 s for a holder to write them, and then follows with a warning.
 
-**Test.** `test_resuming_scripts.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`
+**Test.** `test_between_jobs.py::test_a_resume_does_not_take_an_output_on_another_machines_disk_for_gone`
 
 **Review.** A reviewer removed the first job's output from a disk that three stopped machines shared. The resume wrote it again, and went on from the commit. The test fails without the fix.
 

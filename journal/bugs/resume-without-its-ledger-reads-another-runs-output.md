@@ -10,6 +10,6 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** A job that has outputs is not passed unless its ledger holds a run. The message names both remedies: the right ledger, or `--from-start`.
 
-**Test.** `test_resuming_scripts.py::test_nor_does_it_go_past_an_output_without_the_ledger_that_describes_it`
+**Test.** `test_between_jobs.py::test_nor_does_it_go_past_an_output_without_the_ledger_that_describes_it`
 
 **Cost.** Such a resume is refused even if the file is the right one, since nothing can tell.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 1. State: fixed.
 
 **Fix.** The connection is used for the record only if it was opened for that job.
 
-**Test.** `test_resuming_scripts.py::test_a_second_call_on_etcd_does_not_start_from_the_first_ones_record`
+**Test.** `test_between_jobs.py::test_a_second_call_on_etcd_does_not_start_from_the_first_ones_record`
 
 **Cost.** None.

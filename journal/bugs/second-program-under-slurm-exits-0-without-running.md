@@ -10,7 +10,7 @@ Group: scripts. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** It compares them, and another job is refused with status 2. Under Slurm, so is any program on a machine that has seen the ending, and the refusal says to call `blockwork slurm` for each.
 
-**Test.** `test_resuming_scripts.py::test_another_program_does_not_take_the_end_of_an_earlier_one_for_its_own`, `test_a_second_program_on_a_machine_of_slurms_is_refused`
+**Test.** `test_between_jobs.py::test_another_program_does_not_take_the_end_of_an_earlier_one_for_its_own`, `test_between_jobs.py::test_a_second_program_on_a_machine_of_slurms_is_refused`
 
 **Review.** A reviewer ran the first case again under Slurm, and it no longer shows the bug. A machine that came after the same script's end still exited with 0. Both tests fail without the fix.
 

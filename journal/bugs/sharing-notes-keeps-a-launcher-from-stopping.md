@@ -10,7 +10,7 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** It looks for the end in growing steps, and makes no further call of these registers after a signal. The same job now ends in 10 s. A call that is under way at the signal is still waited for.
 
-**Test.** `test_resuming_scripts.py::test_a_resume_does_not_read_back_all_the_notes_left_at_earlier_commits`. The signal was tried by hand.
+**Test.** `test_a_resume_does_not_read_back_all_the_notes_left_at_earlier_commits` (deleted with the watchers, which it tested). The signal was tried by hand.
 
 **Review.** A reviewer resumed two nodes on chains padded to eight lengths from 1 to 64 parts. New notes went to the first free place, SIGTERM stopped both, and the next resume gave the right answer. A slow ledger was not tried again.
 

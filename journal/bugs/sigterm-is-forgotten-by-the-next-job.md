@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** The count lasts. A program that was asked to stop begins no other job, and names its resume.
 
-**Test.** `test_resuming_scripts.py::test_a_signal_is_not_forgotten_when_its_job_ends_first`
+**Test.** `test_stopping_scripts.py::test_a_signal_is_not_forgotten_when_its_job_ends_first`
 
 **Cost.** A script that catches the `JobFailed` of a stop cannot run another job.

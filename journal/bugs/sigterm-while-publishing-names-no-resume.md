@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A signal that would have killed it now ends it with status 1 and the command. It still ends at once, since the result is saved. A handler of the program's own is left in place.
 
-**Test.** `test_resuming_scripts.py::test_sigterm_while_a_job_is_published_names_the_command_that_resumes`
+**Test.** `test_stopping_scripts.py::test_sigterm_while_a_job_is_published_names_the_command_that_resumes`
 
 **Review.** A reviewer read the change and ran the first script again, which passes. By reading, the handler would wait on a standard error that is a full pipe.
 

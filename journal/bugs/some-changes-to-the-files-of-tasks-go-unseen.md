@@ -21,6 +21,6 @@ A survivor takes a file that is older than its launch for its own copy.
 
 **To avoid it.** Open the files with xarray.
 
-**Test.** `test_changed_input.py::test_nor_if_the_file_changes_at_once_or_the_program_is_not_watched` and `test_resuming_scripts.py::test_a_folder_with_other_cells_that_is_renamed_into_place_is_no_such_copy`, which are expected to fail.
+**Test.** `test_changed_input.py::test_nor_if_the_file_changes_at_once_or_the_program_is_not_watched` and `test_resuming_on_nodes.py::test_a_file_that_tasks_have_read_is_not_mixed_with_its_successor`, which are expected to fail.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Fix.** Such a job always has a `LooseIdentity`, which leaves the versions of those files to the engine. So they are compared as [re-readable input is](restored-backup-cannot-be-resumed.md): by a hash if the stop left one, and otherwise on `--unchanged`. Separate machines use it too.
 
-**Test.** `test_resuming_scripts.py::test_so_is_one_that_is_not_rereadable`, and the three after it.
+**Test.** `test_resumed_input.py::test_so_is_one_that_is_not_rereadable`, and the three after it.
 
 **Review.** A reviewer changed a small input's cells under a stopped job on two nodes, with a new time and with the old one. Each resume was refused, even with `--unchanged`, and went on from the commit once the old file was back. So it was with and without `--jobs-dir`. Both tests on a lone node fail on the build before the fix.
 

@@ -12,7 +12,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 If it fires and there is a successor, the script's thread waits in the handler. It goes on if the program reaches another job or it has taken the role back, and the process exits if the program has ended.
 The stall is then like a death, and the end must still be safe to repeat.
 
-**Test.** `test_resuming_scripts.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, and the one after it.
+**Test.** `test_between_jobs.py::test_a_machine_that_stalls_in_the_end_does_not_finish_it_after_its_successor`, and the one after it.
 
 **Review.** A reviewer paused the leader with a file locked, in the middle of writing NetCDF, and before its successor was paused too. [The first](a-held-leader-keeps-its-lock-for-ever.md) and [the third](two-leaders-that-stall-in-turn-both-finish.md) were mended, and [the second](a-stall-while-a-script-writes-netcdf-fails-it.md) is open.
 [A job that was run from a thread](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) escaped the fix, which was mended too. An end that cannot be repeated, such as a plain `mkdir`, now fails on both.

@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A machine counts only those that come after its own start.
 
-**Test.** `test_resuming_scripts.py::test_any_number_of_stops_between_two_jobs_does_no_harm`
+**Test.** `test_between_jobs.py::test_any_number_of_stops_between_two_jobs_does_no_harm`
 
 **Cost.** None.

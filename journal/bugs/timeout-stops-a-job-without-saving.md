@@ -10,7 +10,7 @@ Group: scripts. Kind: lost data. Rank: 3. State: fixed.
 
 **Fix.** A SIGINT from a parent in the job's own process group does not count within a second of the last. A script in `bw.census` cannot tell who sent one, and goes by the group and the time.
 
-**Test.** `test_resuming_scripts.py::test_a_signal_that_timeout_sends_twice_is_one_request`
+**Test.** `test_stopping_scripts.py::test_a_signal_that_timeout_sends_twice_is_one_request`
 
 **Review.** A reviewer stopped the drill three times with the real `timeout -s INT`, and it saved each time. The change to `bw.census` was only read.
 

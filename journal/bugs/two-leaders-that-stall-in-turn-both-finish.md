@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A replaced leader watches the lease as any other machine does, and claims it again before it goes on.
 
-**Test.** `test_resuming_scripts.py::test_the_end_is_finished_once_if_the_successor_stalls_in_it_too`
+**Test.** `test_between_jobs.py::test_the_end_is_finished_once_if_the_successor_stalls_in_it_too`
 
 **Review.** A reviewer woke a replaced leader and then killed its successor, between two jobs. The first went on, and finished the end once.
 

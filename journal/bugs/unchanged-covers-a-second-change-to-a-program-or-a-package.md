@@ -13,8 +13,8 @@ one in a new working directory, a temporary file, a program on the search path, 
 on another machine or in a worker that dies before it has noted that. A new note for another machine's file goes into the ledger, beside the waiver. One for its variable stays with the machine that was given the option:
 machines that have values of their own would otherwise refuse each other's in turn. [That leaves some cases](resume-mixes-what-a-callback-looks-up.md).
 
-**Test.** In `test_resuming.py`: `test_nor_the_return_of_a_file_that_was_removed` and the five tests after it. In `test_resuming_scripts.py`: `test_the_users_word_does_not_cover_a_second_change_to_what_another_machine_had_read`
-and `test_nor_to_a_variable_although_each_machine_may_vouch_for_its_own_value`.
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`. In `test_resuming_on_nodes.py::test_an_unchanged_job_passes_with_the_users_word`
+and the same table.
 
 **Review.** A reviewer removed a cache that a callback then made again, which [refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md). The notes in the ledger were read, and tried only by their tests.
 

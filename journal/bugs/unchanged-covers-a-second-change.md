@@ -12,7 +12,7 @@ So it was for a file that had appeared, a folder's listing, and a variable of th
 **Fix.** The launcher notes those things as they are when the user vouches for them (`Dependencies.renew`).
 [A later fix](unchanged-covers-a-second-change-to-a-program-or-a-package.md) renews the note on a file that was removed or lies in an earlier working directory, a program, a package that only callbacks import, and a note that only another machine holds.
 
-**Test.** `test_resuming.py::test_nor_a_second_change_to_the_same_thing`.
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`.
 
 **Review.** A reviewer vouched for a new match of a pattern, a folder that was removed, a new folder, a new file of 3 MB, and a file that had become a link. Each job then resumed without the option.
 With many files, [it was very slow](unchanged-takes-the-square-of-the-files.md).

@@ -10,7 +10,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Each note is tried beside those of the earlier directories.
 
-**Test.** `test_resuming.py::test_the_users_word_lasts_for_another_file_in_the_scripts_new_directory`.
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`.
 
 **Review.** A reviewer read the change and ran its test, and tried no other trigger.
 

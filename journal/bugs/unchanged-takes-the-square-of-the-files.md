@@ -10,7 +10,7 @@ Group: identity. Kind: hang. Rank: 3. State: fixed.
 
 **Fix.** It tries them all in one pass. That resume now takes 6 s.
 
-**Test.** `test_resuming.py::test_what_is_noted_again_is_not_compared_with_each_output`, which counts steps and not seconds.
+**Test.** `test_what_is_noted_again_is_not_compared_with_each_output` (deleted with the watchers, which it tested), which counts steps and not seconds.
 
 **Review.** A reviewer read the fix and found no flaw, but ran nothing.
 

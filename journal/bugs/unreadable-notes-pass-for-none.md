@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** `read_file` gives nothing after an error. A launch that would go on from earlier work is refused if its notes are there and cannot be read.
 
-**Test.** `test_resuming.py::test_notes_that_cannot_be_read_do_not_pass_for_none`
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`
 
 **Cost.** If the notes are unreadable for good, the resume needs `--unchanged`.
 

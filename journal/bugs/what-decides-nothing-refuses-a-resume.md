@@ -11,6 +11,6 @@ And in a callback, a class that held `os.open` or `os.stat` raised TypeError, si
 
 **Fix.** Start times are left out there as they are among variables, and so are loggers and progress bars of any class. The order does not count. The list has `NCPUS`, `NTHREADS` and `JOB_NAME`. The stand-ins do not bind.
 
-**Test.** In `test_resuming.py`: `test_what_differs_in_each_launch_and_decides_nothing_does_not_count`
+**Test.** `test_resuming.py::test_an_unchanged_job_passes_with_the_users_word`
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** A machine that has a member's name, but another store, compares the notes in a sequence too. Each variable must then have a value that some machine has noted.
 A machine of a new name cannot be told from a late one with values of its own, and [is left as it was](a-finished-job-is-refused-only-where-its-file-was-read.md).
 
-**Test.** `test_resuming_scripts.py::test_but_after_its_store_was_wiped_it_must_have_a_value_that_was_noted` and `test_and_so_is_the_last_job_of_a_program_that_has_ended`
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`
 
 **Cost.** A wiped machine needs `--unchanged` if it has its own value of a variable that only the others' callbacks had read. That is [an open bug](a-wiped-machine-takes-its-own-variable-for-a-change.md).

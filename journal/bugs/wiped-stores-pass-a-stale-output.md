@@ -10,7 +10,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** A machine that took no part in the run compares those notes before it points to the output. If the output is gone, the job is still computed again or refused, as before.
 
-**Test.** `test_resuming_scripts.py::test_so_it_is_by_machines_whose_stores_were_wiped`
+**Test.** `test_resuming_on_nodes.py::test_a_change_that_one_machine_had_read_is_right_or_refused_on_each`
 
 **Review.** The first case passes. A late machine exits with 0 if the script writes the same file anew on each machine, or removes it after the job. If the script changes it after the job, that machine exits with 2, and with 0 after `--unchanged`.
 A changed variable, and a program's last job under `--jobs-dir`, [still passed, and are mended](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md). Copies on separate disks, and wiped stores under Slurm, were not tried.

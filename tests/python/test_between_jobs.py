@@ -599,10 +599,13 @@ def test_so_does_the_status_of_a_node(jobs):
     assert "blockwork resume" not in blockwork("status", jobs.folder / "a").stdout
 
 
-@pytest.mark.known_issue("a-script-that-skips-its-latest-job-is-refused")
 def test_a_script_may_skip_its_finished_job_although_no_later_one_had_begun(jobs):
+    """But only in a new directory, since in the old one it looks like a script whose first job has been edited."""
     kill_between_jobs(jobs, 'os.path.exists("ones.nc") or ones("ones.nc")')
-    assert printed(jobs, ["resume", "job"]) == "began anew\n"
+    refused = blockwork("resume", jobs.folder / "job")
+    assert refused.returncode == 2 and "now skips a finished job can do so there" in refused.stderr, refused.stderr
+    again = start(jobs, "--dir another")
+    assert (again.wait(), again.stdout) == (0, "began anew\n"), again.stderr
 
 
 def test_it_may_if_it_makes_that_job_first(jobs):
