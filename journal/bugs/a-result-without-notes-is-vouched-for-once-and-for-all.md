@@ -12,7 +12,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Test.** `test_resuming.py::test_the_users_word_covers_one_launch`
 
-**Cost.** Every resume of that result needs `--unchanged`. the same table had expected a plain one to pass, and now gives the option each time.
+**Cost.** Every resume of that result needs `--unchanged`.
 
 **Review.** On one machine, a reviewer resumed twice with `--unchanged`, and the mark stayed. A plain resume was then refused, both before and after an edit, and named both remedies. `--from-start` gave the new answer. The test passed five times of five on two cores.
 By the code, the mark is removed and then made again, so a launcher that is killed between the two loses it. That was not tried.

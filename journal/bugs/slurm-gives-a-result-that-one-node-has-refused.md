@@ -11,7 +11,7 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** Slurm's nodes all see the job's directory. So another's note counts in full for any path on that file system. And if the latest job was already done when the call began, a node that has refused it for a change ends the call with status 2 and no answer.
 A node that has not got that far when the answer comes is not waited for, which [leaves some cases](a-finished-job-is-refused-only-where-its-file-was-read.md).
 
-**Test.** `test_several_jobs.py::test_under_slurm_any_node_refuses_a_finished_job_whose_file_is_gone`, and the one after it.
+**Test.** `test_several_jobs.py::test_under_slurm_a_finished_job_is_refused_until_it_is_vouched_for`, and the one after it.
 
 **Review.** A reviewer resumed finished jobs on three nodes of Slurm, whose callbacks had listed a folder and looked for an absent file, or had made, read and removed a scratch file, themselves or by a program. None was refused.
 

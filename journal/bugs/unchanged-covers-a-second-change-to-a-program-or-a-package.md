@@ -13,8 +13,7 @@ one in a new working directory, a temporary file, a program on the search path, 
 on another machine or in a worker that dies before it has noted that. A new note for another machine's file goes into the ledger, beside the waiver. One for its variable stays with the machine that was given the option:
 machines that have values of their own would otherwise refuse each other's in turn. [That leaves some cases](resume-mixes-what-a-callback-looks-up.md).
 
-**Test.** `test_resuming.py::test_the_users_word_covers_one_launch`. In `test_resuming_on_nodes.py::test_an_unchanged_job_passes_with_the_users_word`
-and the same table.
+**Test.** `test_resuming.py::test_the_users_word_covers_one_launch` and `test_resuming_on_nodes.py::test_an_unchanged_job_passes_with_the_users_word`.
 
 **Review.** A reviewer removed a cache that a callback then made again, which [refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md). The notes in the ledger were read, and tried only by their tests.
 
