@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import BLOCKWORK, blockwork, words
-from scripts import CHAIN, kill_in_last_job, printed, start, start_nodes, stop, stop_nodes, wait_until_reached, write
+from scripts import CHAIN, kill_in_last_job, printed, resume_nodes, start, start_nodes, stop, stop_nodes, wait_until_reached, write
 
 
 FROM_A_BUCKET = """
@@ -226,16 +226,13 @@ def test_other_contents_with_the_same_size_and_time_are_refused_whatever_the_use
     assert [blockwork(*advice, *more).returncode for more in ([], ["--unchanged"])] == [2, 2]
 
 
-@pytest.mark.parametrize("history", ["large", "killed", "changed while it ran"])
+@pytest.mark.parametrize("history", ["large", "killed"])
 def test_restored_input_that_cannot_be_vouched_for_needs_the_users_word(jobs, history):
     write(jobs, 'print(held("hold", "input"))')
     with open(jobs.folder / "input", "w") as file:
         file.truncate(1 << 27 if history == "large" else 8)
     restore = ["sh", "-c", "cp -a input copy && mv copy input"]
     launcher = start(jobs, "--dir job")
-    if history == "changed while it ran":
-        launcher.wait_for_commit(6)
-        subprocess.run(restore, cwd=jobs.folder, check=True)
     advice = stop(jobs, launcher)
     if history == "killed":  # the hash of the launch before says nothing of this one
         (jobs.folder / "hold").touch()
@@ -247,6 +244,17 @@ def test_restored_input_that_cannot_be_vouched_for_needs_the_users_word(jobs, hi
     assert refusal.returncode == 2 and "--unchanged" in refusal.stderr, refusal.stderr
     assert printed(jobs, [*advice, "--unchanged"]) == "was held\n"
     assert printed(jobs, advice) == "was held\n"
+
+
+def test_input_that_is_restored_while_the_job_runs_ends_it(jobs):
+    write(jobs, 'print(held("hold", "input"))')
+    (jobs.folder / "input").write_text("cells")
+    launcher = start(jobs, "--dir job")
+    launcher.wait_for_commit(6)
+    restore_from_backup(jobs, "input")
+    assert launcher.wait() == 2 and "an input file has changed" in launcher.stderr, launcher.stderr
+    (jobs.folder / "hold").unlink()
+    assert blockwork("resume", launcher.dir).returncode == 2
 
 
 def test_a_job_whose_input_cannot_be_read_stops_without_its_hash(jobs, monkeypatch):
@@ -503,12 +511,11 @@ print("edited" if job.run().get(seen) else "as written")""")
     nodes[0].wait_for_commit(3)
     with open(jobs.folder / "a.nc", "ab") as output:
         output.write(b"?")
-    nodes[0].wait_for_commit(nodes[0].status()["round"] + 9)
-    for node in nodes:
-        node.kill()
+    assert [node.wait() for node in nodes] == [2, 2]  # before it commits anything that came of the edit
     for name in "hold", "a.nc":
         (jobs.folder / name).unlink()
-    refusals_on_nodes(jobs)
+    nodes = resume_nodes(jobs)
+    assert ({node.wait() for node in nodes}, nodes[0].stdout + nodes[1].stdout) in [({2}, ""), ({0}, "as written\n")]
 
 
 def test_but_not_if_it_has_been_edited_and_given_its_old_time(jobs):

@@ -4,6 +4,7 @@ Every machine must now refuse the job, or else the output must be that of the ne
 """
 
 import os
+import re
 import shutil
 
 import numpy as np
@@ -89,9 +90,8 @@ def kill_after_b_went_on_alone(jobs):
 def kill_after_a_start_that_b_missed(jobs):
     nodes = kill(jobs, start_and_commit(jobs, several=True))
     (jobs.folder / "hold").touch()
-    before = nodes[0].status()["epoch"]
     again = jobs.spawn([BLOCKWORK, "resume", "--from-start", "a"], nodes[0].dir)
-    again.wait_for(lambda status: status["epoch"] > before and status["state"] == "running" and status["round"] > 6)
+    wait_until(lambda: re.search("running, round [1-9]", again.stderr), lambda: again.stderr)
     kill(jobs, [again])
     return nodes
 

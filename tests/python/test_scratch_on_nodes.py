@@ -1,9 +1,8 @@
-"""Callbacks on separate machines fill an array on disk that others read."""
+"""Callbacks on separate machines fill an array on disk that others read, which they may if it is named as scratch."""
 
 import os
 
 import numpy as np
-import pytest
 import xarray as xr
 from scripts import start_nodes, write
 
@@ -18,6 +17,7 @@ def store(array, block, value):
 
 rows = zarr.open_array("rows.zarr")
 job = bw.Job(cells=2, blocks=2)
+job.leave_out_of_fingerprint("rows")
 job.load(lambda: 0, rereadable=True)
 for value in 1, 2:
     job.merge(lambda state: 0, max)
@@ -47,6 +47,7 @@ def empty(array, block):
 
 rows = zarr.open_array("rows.zarr")
 job = bw.Job(cells=2, blocks=2)
+job.leave_out_of_fingerprint("rows")
 job.load(lambda: 0)
 job.merge(lambda state: 0, max)
 job.merge(lambda state, block: empty(rows, block), max)
@@ -56,7 +57,6 @@ print(job.run().get(total))
 """
 
 
-@pytest.mark.known_issue("a-chunk-that-another-host-deletes-is-taken-for-a-change")
 def test_or_set_a_chunk_of_it_to_the_fill_value(jobs):
     write(jobs, EMPTIED_BY_EACH_BLOCK)
     xr.Dataset({"rows": ("x", np.ones(3, int))}).chunk(x=1).to_zarr(jobs.folder / "a.zarr", consolidated=False)
@@ -83,7 +83,7 @@ job.load(lambda: 0, rereadable=True)
 job.merge(lambda state: 0, max)
 job.merge(read, max)
 job.merge(lambda state, block: store(rows, block), max)
-job.merge(lambda state, block: block.id or os.system("env -u LD_PRELOAD cp rows.zarr/c/0 rows.zarr/c/1"), max)
+job.merge(lambda state, block: block.id or os.system("cp rows.zarr/c/0 rows.zarr/c/1"), max)
 job.merge(lambda state: 0, max)
 job.merge(read, max)
 job.run()
@@ -96,4 +96,4 @@ def test_but_a_chunk_that_it_does_not_fill_may_not_change(jobs):
     os.rename(jobs.folder / "a.zarr/rows", jobs.folder / "rows.zarr")
     nodes = start_nodes(jobs, "--ledger ledger")
     assert [node.wait() for node in nodes] == [2, 2], [node.stderr for node in nodes]
-    assert "rows.zarr/c/1, which" in "".join(node.stderr for node in nodes)
+    assert "an input file has changed" in "".join(node.stderr for node in nodes)
