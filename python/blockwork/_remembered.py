@@ -134,7 +134,7 @@ class _Comparison:
     def _axes_of(self, leaf: Any) -> list[_Axis]:
         """Those whose coordinates may have changed since the opening."""
         if id(leaf) not in self._axes:
-            self._axes[id(leaf)] = axes = []
+            axes = self._axes.setdefault(id(leaf), [])
             is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
             path = name_of(leaf)
             if not path or (not is_zarr and (self._is_old(path) or self._files.has_etag_as_opened(leaf))):

@@ -16,7 +16,7 @@ from harness import ROOT
 from scipy import ndimage
 
 import blockwork as bw
-from blockwork import _replaced, _versions
+from blockwork import _age, _versions
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -200,7 +200,7 @@ def test_one_cell_is_enough_if_the_old_file_is_still_open_under_another_name(is_
 
 def test_attributes_that_the_script_corrects_are_no_sign_that_an_old_file_was_replaced(monkeypatch):
     write(flow(), "flow.nc")
-    monkeypatch.setattr(_replaced, "_start_of_process", lambda: float("inf"))
+    monkeypatch.setattr(_age, "_start_of_process", lambda: float("inf"))
     raw = xr.open_dataset("flow.nc", decode_cf=False, chunks={})
     raw["u"].attrs["scale_factor"] = -1.0
     assert_right(raw.u)

@@ -217,7 +217,6 @@ def test_a_task_that_changes_its_argument_does_so_once(run, ocean, tmp_path, der
     assert run(job, machines=1, processes=1).get(total) == pytest.approx(np.nansum(derive(path).values))
 
 
-@pytest.mark.known_issue("a-task-that-changes-a-large-or-hidden-array-is-applied-again")
 def test_so_does_one_that_changes_an_array_which_its_function_holds(run, ocean, tmp_path):
     def derive(path):
         return delayed_halves(path, lambda half: dask.delayed(lambda: doubled(half))())

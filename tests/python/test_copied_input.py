@@ -1,0 +1,263 @@
+"""A Dataset may not change while the census copies it."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+import blockwork as bw
+import pytest
+import xarray as xr
+import zarr
+from blockwork import _census_copy
+from blockwork._watching import Watch
+from changing_input import add_ten, currents, in_a_folder_of_its_own, out_of_sight  # noqa: F401
+from web_server import serving
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@contextlib.contextmanager
+def rewritten():
+    yield
+    add_ten()
+
+
+@pytest.mark.parametrize("fault", [rewritten, out_of_sight])
+def test_a_dataset_is_watched_while_the_census_copies_it(monkeypatch, fault):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        with fault() if with_fields else contextlib.nullcontext():
+            return plain(self, folder, with_fields)
+
+    part = currents().isel(time=slice(7))
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="a.zarr/[uv] changed while it was being read"):
+        bw.census(part, processes=1)
+
+
+@pytest.mark.parametrize("kind", ["store", "series"])
+def test_what_lies_outside_the_slice_that_it_copies_may_grow(monkeypatch, kind):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        if with_fields:
+            sea[["u", "v"]].drop_vars(["x", "y"]).to_zarr("a.zarr", append_dim="time")
+            os.utime("2.nc")
+        return plain(self, folder, with_fields)
+
+    sea = currents().compute()
+    for name in "1.nc", "2.nc":
+        sea.to_netcdf(name)
+    whole = xr.open_zarr("a.zarr") if kind == "store" else xr.open_mfdataset(
+        ["1.nc", "2.nc"], combine="nested", concat_dim="time")
+    expected = bw.census(part := whole.isel(time=slice(7)), processes=1)
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    assert len(bw.census(part, processes=1)) == len(expected) > 0
+
+
+def test_but_a_file_within_that_slice_may_not(monkeypatch):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        if with_fields:
+            with open("2.nc", "ab") as file:
+                file.write(bytes(8))
+        return plain(self, folder, with_fields)
+
+    sea = currents()
+    for name in "1.nc", "2.nc":
+        sea.to_netcdf(name)
+    whole = xr.open_mfdataset(["1.nc", "2.nc"], combine="nested", concat_dim="time")
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="2.nc changed while it was being read"):
+        bw.census(whole.isel(time=slice(9)), processes=1)
+
+
+@pytest.mark.parametrize("form", ["optimized", "inlined"])
+def test_it_is_watched_whatever_the_form_of_its_graph(monkeypatch, form):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        with out_of_sight() if with_fields else contextlib.nullcontext():
+            return plain(self, folder, with_fields)
+
+    import dask
+
+    whole, = dask.optimize(currents())
+    if form == "inlined":
+        whole = xr.open_dataset("a.zarr", engine="zarr", chunks={}, inline_array=True)
+    assert len(bw.census(part := whole.isel(time=slice(7)), processes=1)) > 0
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="changed while it was being read"):
+        bw.census(part, processes=1)
+
+
+def test_it_is_watched_beside_a_cluster_of_dask_too(script):
+    currents()
+    job = script("""
+        import os, distributed, xarray as xr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            os.rename("a.zarr", "away" if with_fields else "a.zarr")
+            try:
+                return plain(self, folder, with_fields)
+            finally:
+                os.rename("away" if with_fields else "a.zarr", "a.zarr")
+
+        if __name__ == "__main__":
+            with distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=None):
+                part = xr.open_zarr("a.zarr").isel(time=slice(7))
+                print(*{len(bw.census(one, processes=1)) for one in (part, part.persist(), part.compute())})
+                Description.write = write
+                bw.census(part, processes=1)
+        """)
+    done = subprocess.run([sys.executable, job], capture_output=True, text=True, timeout=300)
+    assert int(done.stdout) > 0 and done.returncode == 2 and "changed while it was" in done.stderr, done.stderr
+
+
+def test_two_copies_are_watched_though_the_first_to_begin_ends_first():
+    u, plain_get = currents().u.data, zarr.storage.LocalStore.get
+    with contextlib.ExitStack() as first:  # as in two threads
+        first.enter_context(Watch(lists_remote=False).reading([u]))
+        with Watch(lists_remote=False).reading([u]):
+            first.close()
+            with out_of_sight(), pytest.raises(bw.BadInput, match="changed"):
+                u[0].compute()
+    assert zarr.storage.LocalStore.get is plain_get
+
+
+def test_nor_is_a_store_copied_that_is_away_all_along():
+    part = currents().isel(time=slice(7))
+    with out_of_sight(), pytest.raises(bw.BadInput, match="a.zarr"):
+        bw.census(part, processes=1)
+
+
+@pytest.mark.parametrize("fault, outcome", [("none", "is done"), ("rewritten", "changed"),
+                                            ("out_of_sight", "changed")])
+def test_a_remote_dataset_is_watched_while_the_census_copies_it(tmp_path, script, fault, outcome):
+    currents()
+    os.remove("a.zarr/u/c/2/0/0")
+    job = script("""
+        import contextlib, os, sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            fault = with_fields and sys.argv[2]
+            if fault == "out_of_sight":
+                os.rename("a.zarr/u/c/3", "away")
+            paths = plain(self, folder, with_fields)
+            if fault == "out_of_sight":
+                os.rename("away", "a.zarr/u/c/3")
+            if fault == "rewritten":
+                zarr.open_array("a.zarr/u", mode="r+")[3] += 10
+            return paths
+
+        Description.write = write
+        bw.census(xr.open_zarr(sys.argv[1]).isel(time=slice(7)), processes=1)
+        print("is done", file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr", fault], capture_output=True, text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("is_remote, days_in_a_chunk, event, outcome", [
+    (True, 1, "append()", "is the same"), (True, 3, "append()", "is the same"), (False, 3, "append()", "is the same"),
+    (True, 3, "append(); u[7] += 1", "changed"), (False, 3, "append(); u[7] += 1", "changed"),
+    (True, 1, "append(); u[0] += 1", "changed"), (True, 1, "append(); u.attrs['scale_factor'] = 2", "replaced")])
+def test_a_store_may_grow_while_the_census_copies_it(tmp_path, script, is_remote, days_in_a_chunk, event, outcome):
+    sea = currents().compute().drop_encoding()
+    sea.where(sea.x >= 10).chunk(time=days_in_a_chunk, x=10).to_zarr("a.zarr", mode="w")
+    job = script(f"""
+        import sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def append():
+            global u
+            day.to_zarr("a.zarr", append_dim="time")
+            u = zarr.open_array("a.zarr/u", mode="r+")
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            paths = plain(self, folder, with_fields)
+            if with_fields:
+                {event}
+            return paths
+
+        part = xr.open_zarr(sys.argv[1]).isel(y=slice(1, None))
+        day = xr.open_zarr("a.zarr").isel(time=[0]).drop_vars(["x", "y"]).compute()
+        expected = bw.census(part, processes=1)
+        Description.write = write
+        print("is the same" * (len(expected) > 0 and expected.equals(bw.census(part, processes=1))), file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url if is_remote else '.'}/a.zarr"], capture_output=True,
+                              text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("name", ["a.zarr/u/c/0/0/0", "a.nc"])
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatch, name, is_rewritten):
+    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
+        paths = plain(self, folder, with_fields)
+        if with_fields and not os.path.exists("backup"):
+            os.link(name, "backup")
+            about, cell = os.stat(name), sea.u.values[0, 5, 5]
+            with open(name, "r+b") as file:
+                file.seek(file.read().index(cell.tobytes()))
+                file.write((cell + is_rewritten).tobytes())
+            os.utime(name, ns=(about.st_atime_ns, about.st_mtime_ns))
+        return paths
+
+    sea = currents().compute().drop_encoding()
+    sea.chunk(time=1).to_zarr("a.zarr", mode="w", encoding={"u": {"compressors": None}})
+    sea.to_netcdf("a.nc", encoding={"u": {"chunksizes": (1, 20, 30)}})
+    part = xr.open_dataset(name.split("/")[0]).isel(time=slice(7))
+    expected = bw.census(part, processes=1)
+    monkeypatch.setattr(_census_copy.Description, "write", write)
+    with pytest.raises(bw.BadInput, match="changed while") if is_rewritten else contextlib.nullcontext():
+        assert bw.census(part, processes=1).equals(expected) and len(expected) > 0
+
+
+@pytest.mark.parametrize("before, meanwhile, outcome", [
+    ("os.rename('a.zarr', 'away')", "", "cannot be read"),
+    ("zarr.open_array('a.zarr/u', mode='r+').attrs['scale_factor'] = 2", "", "was replaced"),
+    ("zarr.open_array('a.zarr/x', mode='r+')[:] += 5", "", "was replaced"),
+    ("", "zarr.open_array('a.zarr/v', mode='r+').resize((9, 20, 30)); shutil.rmtree('a.zarr/v/c')", "changed")],
+    ids=["away", "packed anew", "moved", "half written with one more day"])
+def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, script, before, meanwhile, outcome):
+    currents()
+    job = script(f"""
+        import os, shutil, sys, xarray as xr, zarr, blockwork as bw
+        from blockwork._census_copy import Description
+
+        def write(self, folder, with_fields=True, plain=Description.write):
+            if with_fields:
+                {meanwhile or "pass"}
+            return plain(self, folder, with_fields)
+
+        sea = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "x"}}}})
+        {before}
+        Description.write = write
+        bw.census(sea, processes=1)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert done.returncode == 2 and outcome in done.stderr.splitlines()[-1], done.stderr
+
+
+@pytest.mark.parametrize("zarr_format, damage, outcome", [
+    (2, "", "True"), (3, "", "True"), (2, "os.remove('a.zarr/u/3.0.0')", "restore the store"),
+    (2, "zarr.open_consolidated('a.zarr')['x'][:] += 1", "coordinate 'x' shows")])
+def test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole(tmp_path, script, zarr_format, damage,
+                                                                                 outcome):
+    sea = currents().compute().drop_encoding()
+    sea.to_netcdf("a.nc")
+    sea.chunk(time=1).to_zarr("a.zarr", mode="w", zarr_format=zarr_format)
+    for document in [*tmp_path.glob("a.zarr/*/.z*"), *tmp_path.glob("a.zarr/*/zarr.json")]:
+        document.unlink()
+    job = script(f"""
+        import os, sys, xarray as xr, zarr, blockwork as bw
+
+        sea = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "x"}}}})
+        {damage}
+        print(bw.census(sea, processes=1).cells.equals(bw.census("a.nc", processes=1).cells), file=sys.stderr)
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
+    assert outcome in done.stderr.splitlines()[-1], done.stderr
