@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** A request that meets a status of 429 or over 499, or a broken connection, is repeated for as long as the engine would repeat its own.
 
-**Test.** `test_changed_input.py::test_503s_do_not_fail_a_job_whose_store_fsspec_reads`
+**Test.** `test_web_input.py::test_503s_do_not_fail_a_job_whose_store_fsspec_reads`
 
 **Review.** A reviewer reran the case, which passed, and tried a file that h5netcdf reads. A repeated opening [hung](a-repeated-opening-by-h5netcdf-hangs.md), and [the script's own reads](a-503-fails-the-copy-of-a-remote-file.md) were not repeated. Both are fixed. Such a file is opened again from the start, so a server that fails two requests in five can still fail the job.
 

@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** Each slice of the copy is repeated, and so is each result that is computed before the job.
 
-**Test.** `test_changed_input.py::test_nor_does_a_503_fail_the_scripts_own_read_of_a_file`
+**Test.** `test_web_input.py::test_nor_does_a_503_fail_the_scripts_own_read_of_a_file`
 
 **Cost.** A mean begins again from its first chunk, so a server that fails often can still use up the timeout.

@@ -12,7 +12,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 Dates, their bounds and other labels do not count, since they are read whole to find a day. Of a read by Dask only the first row counts, since it may read a whole chunk for one old day.
 [Some uses of the length](callbacks-see-a-growing-store-at-two-lengths.md) still go unseen.
 
-**Test.** `test_changed_input.py::test_nor_may_callbacks_sum_all_its_days_before_and_after_an_append`, `test_nor_may_one_host_read_a_day_that_another_did_not_see` and `test_but_each_may_look_up_an_old_day_among_all_the_dates`
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused` and `test_unknown_stores.py::test_it_is_read_once_the_script_opens_it`
 
 **Cost.** Each selection adds two notes for each axis to a block's saved state. If the store grows between two reads, a job is also refused that asks for a new day on purpose, or that reads all days and then keeps only old ones, as `sst.values[0]` does.
 

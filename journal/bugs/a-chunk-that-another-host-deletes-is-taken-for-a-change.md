@@ -1,6 +1,6 @@
 # A chunk that another host has deleted is taken for changed input
 
-Group: input. Kind: broken promise. Rank: 3. State: open.
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The author of [the fix for one host](a-chunk-that-the-job-deletes-is-taken-for-a-change.md), as its limit.
 
@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Attempts.** The workers of one host now share what they delete. Hosts tell each other what they wrote only in the last step. To put off the refusal until then was rejected: land would be committed meanwhile, and a resume with the chunk back in sight would keep it.
 
-**To avoid it.** Have Zarr store such chunks, by `zarr.config.set({"array.write_empty_chunks": True})` before the array is opened. Or start from an empty array.
+**Fix.** An array that callbacks both write and read is scratch, and is named in `leave_out_of_fingerprint`. It is then not compared, on any host. Without that word the job is refused, with that remedy, which is no bug; see [the design](../declared-input.md).
 
-**Test.** `test_scratch_on_nodes.py::test_or_set_a_chunk_of_it_to_the_fill_value`, which is expected to fail.
+**Test.** `test_scratch_on_nodes.py::test_or_set_a_chunk_of_it_to_the_fill_value`

@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The workers of a host share a log of what they have had Zarr delete, and later steps pass over that. The same step or an earlier one does not, since it may be running again after a failure. [Separate machines do not](a-chunk-that-another-host-deletes-is-taken-for-a-change.md).
 
-**Test.** `test_changed_input.py::test_or_delete_a_chunk_that_was_there_at_the_launch`
+**Test.** `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death`
 
 **Review.** A reviewer had four workers of one host clear every other chunk, and all read the array in a later step. The sum was right.
 

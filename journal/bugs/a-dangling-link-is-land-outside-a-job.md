@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** The nearest part of its path that exists must not be a link that leads nowhere.
 
-**Test.** `test_changed_input.py::test_a_link_that_leads_nowhere_is_not_the_fill_value_outside_a_job`
+**Test.** `test_unknown_stores.py::test_a_link_that_leads_nowhere_is_not_the_fill_value_outside_a_job`
 
 **Review.** A reviewer read a sparse array whose folder of chunks was a sound link. The values were right.
 

@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A stored coordinate counts only if it lies along dimensions of the stored variables.
 
-**Test.** `test_changed_input.py::test_a_date_from_another_store_is_not_compared_with_its_namesake`
+**Test.** `test_moved_coordinates.py::test_a_date_from_another_store_is_not_compared_with_its_namesake`
 
 **Cost.** None. A namesake that is stored as a scalar is still compared.

@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** The script stamps the files beneath each declared local path. When a callback returns, each of those that it has opened must still have that stamp, or the last step refuses the job.
 A file that no callback opens again may still change, as may one that the job itself writes, or has as a writable map. [Some routes](an-array-that-is-open-for-writing-can-change-after-loading.md) stay unseen.
 
-**Test.** `test_changed_input.py::test_nor_may_a_declared_path_that_a_later_callback_opens` and `test_but_only_if_it_is_opened_and_the_job_has_not_written_it`; `test_a_job_may_fill_a_map_beneath_a_declared_path_and_read_it`
+**Test.** `test_changed_input.py::test_nor_may_a_declared_path_whoever_reads_it`; `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death`
 
 **Review.** On local machines, a reviewer had a job rewrite a declared file and then read it: by `shutil.copy2`, `os.replace`, an append, `cp`, and xarray's writers of NetCDF and Zarr. None was refused, and each answer was right.
 

@@ -1,6 +1,6 @@
 # A memory map that the job fills is taken for changed input after a recovery
 
-Group: input. Kind: broken promise. Rank: 3. State: open.
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The author of [the fix for Zarr arrays](a-filled-zarr-array-is-changed-input-after-a-recovery.md), as its limit.
 
@@ -10,8 +10,8 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Attempts.** A Zarr array is left to the workers, which see each read and write. They do not see [all those of a map](an-array-that-is-open-for-writing-can-change-after-loading.md), so to leave it out would trade this refusal for wrong answers.
 
-**To avoid it.** Name its variable in `job.leave_out_of_fingerprint`, as the message says.
+**Fix.** A map that is handed to a function is input, since nothing tells the job's write from another program's. So the job is now refused with or without a death, and the message names the remedy of one step, `leave_out_of_fingerprint`. That refusal is no bug; see [the design](../declared-input.md).
 
-**Test.** `test_changed_input.py::test_even_if_a_block_is_loaded_again_afterwards[a map]`, which is expected to fail.
+**Test.** `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death` and `test_changed_input.py::test_the_refusal_of_scratch_that_is_not_named_gives_that_remedy`
 
 **Cost.** None.

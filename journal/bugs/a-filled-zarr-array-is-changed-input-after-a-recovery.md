@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** An array that is open for writing, and that `load` neither reaches nor declares, is left to the workers, which compare the chunks that Zarr reads and pass over those that the job writes. [A memory map](a-filled-array-is-changed-input-after-a-recovery.md) cannot be.
 
-**Test.** `test_changed_input.py::test_even_if_a_block_is_loaded_again_afterwards`; `test_but_a_writable_array_that_load_reads_is_still_input`
+**Test.** `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death`; `test_changed_input.py::test_a_writable_array_that_only_load_reads_is_input_too`
 
 **Review.** A reviewer killed a worker of a job that had read its array and then overwritten it. That was refused before this fix, and [gave a wrong sum](a-recovery-reads-what-the-job-has-overwritten.md) with it, which is mended.
 

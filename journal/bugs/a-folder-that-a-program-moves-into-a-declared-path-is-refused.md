@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A new folder that a program has moved there is the job's own, as one from `os.rename` is. So is a symbolic link that appears during a callback whose command names it.
 
-**Test.** `test_changed_input.py::test_and_its_programs_may_put_a_folder_or_a_link_where_it_had_looked`
+**Test.** `test_changed_input.py::test_a_job_may_write_and_read_files_beside_those_that_it_declares`
 
 **Review.** A reviewer swapped a folder, and turned a link, from outside the job, during a callback whose command named them. Both jobs were refused.
 

@@ -11,7 +11,7 @@ So did a NetCDF file whose folder was exchanged, once xarray had closed it.
 
 **Fix.** The note of each opening also has the inode and its time of change. They are compared if those differ, whatever the clocks say.
 
-**Test.** `test_changed_input.py::test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_refused`
+**Test.** `test_moved_coordinates.py::test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_refused`
 
 **Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 

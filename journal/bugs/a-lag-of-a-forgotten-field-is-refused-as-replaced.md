@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The store's dates are compared with [those that xarray loaded from it](moved-dates-escape-a-graph-that-dask-computes.md), and not with the script's.
 
-**Test.** `test_changed_input.py::test_nor_is_a_lag_of_one_that_it_has_let_go`
+**Test.** `test_moved_coordinates.py::test_the_refusal_names_that_remedy_and_an_older_store_needs_none`
 
 **Cost.** That of the other fix.

@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** A worker that begins to load notes which chunks differ from those of the launch. It refuses to read one of those until it has been written again. So a job that only fills the array still outlives the failure.
 A rollback to a commit loads nothing, and never was compared. [Callbacks may run again](../../docs/promises.md), so a job must not overwrite what it still may need.
 
-**Test.** `test_changed_input.py::test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step`
+**Test.** `test_changed_input.py::test_what_a_job_wrote_before_a_failure_is_not_read_in_an_earlier_step`
 
 **Review.** A reviewer filled each chunk in two steps, with a slow loader, with a limit on memory, and with a worker killed in between. All three jobs were right.
 

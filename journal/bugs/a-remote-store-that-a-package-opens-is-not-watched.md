@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** It also gets it if that code names an installed package whose source does. [A package that leaves it to another](chunks-of-a-store-that-the-job-does-not-know-are-land.md) is still missed.
 
-**Test.** `test_changed_input.py::test_nor_may_one_change_that_a_package_opens[catalog]`
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused`
 
 **Review.** A reviewer ran callbacks that name netCDF4, h5py, fsspec, cftime and pytest, a missing package and a relative import. The job was right.
 

@@ -11,7 +11,7 @@ So it ended on a server that dates each reply to the present, and under obstore 
 
 **Fix.** They compare a digest of what they have read (`_chunk_contents.py`). Of a chunk that reaches past the end of the first axis, only the rows before that end count. The server's version only saves fetching a chunk again in the last step.
 
-**Test.** `test_changed_input.py::test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning` and `test_nor_need_its_server_give_steady_versions`
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused` and `test_unknown_stores.py::test_it_is_read_once_the_script_opens_it`
 
 **Review.** A reviewer had xarray append days in both formats, with whole and partial chunks, strings and a scalar, and read with and without Dask. Jobs that read old days were right, and a corrected cell was refused. Sums of all days [saw two lengths](a-callback-reads-days-that-another-did-not-see.md).
 

@@ -12,9 +12,9 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 The versions are saved with the blocks' states, so they outlive a host and count on a resume, unless that has `--unchanged`. Metadata must only stay there, so a store may grow.
 [Some changes](chunks-of-a-store-that-the-job-does-not-know-are-land.md) stay unseen.
 
-**Test.** `test_changed_input.py::test_a_remote_store_that_only_a_callback_opens_may_be_sparse_but_may_not_change`; `test_object_stores.py::test_a_store_that_only_callbacks_open_may_change_only_if_they_fill_it`
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused`; `test_object_stores.py::test_a_store_that_only_callbacks_open_may_change_only_if_they_fill_it`
 
-**Review.** The new guard at first hid that of local stores if a callback was the first to import Zarr, since `when_imported` served only its latest caller. It now serves all (`test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`).
+**Review.** The new guard at first hid that of local stores if a callback was the first to import Zarr, since `when_imported` served only its latest caller. It now serves all (`test_unknown_stores.py::test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`).
 A second reviewer found that it [refused growing stores, and some servers](a-remote-store-that-grows-under-a-callback-is-refused.md). Digests have since taken the place of versions, and [metadata is compared](the-metadata-of-a-callbacks-remote-store-is-not-compared.md).
 
 **Cost.** Four more merges and a condition for a job whose callbacks name Zarr or a function that opens a Dataset, since a URL can be made anywhere. Two more requests for each remote chunk that they read, and [its digest](a-remote-store-that-grows-under-a-callback-is-refused.md).

@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** Garbage is collected between two attempts, in the thread that makes them.
 
-**Test.** `test_changed_input.py::test_what_a_failed_attempt_has_left_is_collected_before_the_next`
+**Test.** `test_web_input.py::test_what_a_failed_attempt_has_left_is_collected_before_the_next`
 
 **Review.** A reviewer had a server answer 503 to two in five of fsspec's requests. [Another loop of attempts](the-check-for-a-replaced-file-hangs-after-a-503.md) hung in the same way. Without faults, jobs on 160 such files and censuses of 40 did not.
 

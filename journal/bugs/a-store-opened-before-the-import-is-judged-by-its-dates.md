@@ -1,6 +1,6 @@
 # A store that was opened before Blockwork was imported can get its old dates
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The developer of [the fix that notes a store's coordinates as it is opened](moved-dates-escape-a-graph-that-dask-computes.md), as its limit.
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 No exact fix is possible. A script that opens the store after it has moved on, and then gives the snapshots the dates of the day before, as for a lag, holds the same arrays and finds the same files, and its answer is right.
 Only the order of the opening and the move tells the two apart, and no code of Blockwork ran at either.
 
-**To avoid it.** Import Blockwork before you open anything, or open the store again.
+**Fix.** Openings are no longer watched, so the order of imports makes no difference. Unless its files are older than the process, an array must have the coordinates that they now hold at its positions, or another array on the same opening must; see [the design](../declared-input.md). A lag by exactly the step by which the store then moves is the same object as a slice of the new store, if the script has let go of what it opened. No reader can tell those apart, so that is no bug.
 
-**Test.** `test_changed_input.py::test_a_store_is_watched_whatever_the_order_of_the_imports[opened first]`
+**Test.** `test_moved_coordinates.py::test_a_store_that_was_opened_before_the_import_is_compared_too` and `test_moved_coordinates.py::test_new_cells_never_get_old_dates`

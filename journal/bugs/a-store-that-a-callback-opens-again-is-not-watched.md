@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Such a file is noted if it differs from that of the launch. The last step refuses the job, unless it has itself written to that array.
 
-**Test.** `test_changed_input.py::test_nor_may_it_if_the_callback_opens_that_store_again`
+**Test.** `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change`
 
 **Review.** A reviewer's callbacks read such a store, and through a second handle read it, filled regions, set attributes and added a variable. None was refused, except a job that read with xarray what it had filled, as an earlier build did too.
 

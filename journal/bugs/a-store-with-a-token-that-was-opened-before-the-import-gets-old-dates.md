@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** Zarr reads those of the other stores, and they are judged by the same rule, with [its limits](a-store-opened-before-the-import-is-judged-by-its-dates.md).
 A store that only loses chunks before the job lists it is a valid sparse one, whatever the order of the imports.
 
-**Test.** `test_changed_input.py::test_so_are_they_if_such_a_store_was_opened_before_the_import`
+**Test.** `test_moved_coordinates.py::test_so_are_they_if_such_a_store_was_opened_before_the_import`
 
 **Review.** A reviewer read the change and ran its tests, but tried no other trigger.
 

@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** It is copied if the consolidated metadata still has the same header, its coordinates are the same, and every chunk that was asked for was there and is unchanged.
 
-**Test.** `test_changed_input.py::test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole`
+**Test.** `test_copied_input.py::test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole`
 
 **Cost.** One that lacks a chunk is still refused, since a store that is being removed looks just the same.

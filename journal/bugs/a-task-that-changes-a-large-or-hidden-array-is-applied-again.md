@@ -1,6 +1,6 @@
 # A task of Dask that changes a large array, or one that its function holds, is applied again
 
-Group: library. Kind: wrong answer. Rank: 3. State: open.
+Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for chunks in memory](a-task-that-changes-its-argument-is-applied-again.md).
 
@@ -12,6 +12,6 @@ Group: library. Kind: wrong answer. Rank: 3. State: open.
 An argument of over 64 MB is not copied, since each of many tasks may take a small part of it.
 One fix is left to try: to run each chunk's tasks in a forked process. That costs a fork for each chunk, and the reader's threads and connections would not survive it.
 
-**To avoid it.** Have the task return a new array, and leave its input alone.
+**Fix.** An array from `dask.delayed` of up to 256 MB is computed once. Where workers do run tasks, the arrays that those hold are read-only, so such a task fails the job; see [the design](../declared-input.md).
 
-**Test.** `test_xarray.py::test_so_does_one_that_changes_an_array_which_its_function_holds`
+**Test.** `test_opaque_tasks.py::test_a_task_that_changes_what_it_holds_is_not_applied_twice` and `test_xarray.py::test_so_does_one_that_changes_an_array_which_its_function_holds`

@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** The callbacks' code tells if a map is only given to `block.read`, or is only asked for such things as its shape, a sum or a copy (`_writable_maps.py`). Its file is then watched as a declared one that the worker holds open.
 [A map that is handed on](an-array-that-is-open-for-writing-can-change-after-loading.md) is still not watched.
 
-**Test.** `test_changed_input.py::test_what_its_library_reads_after_loading_may_not_change_either` and `test_nor_may_a_writable_map_that_callbacks_index`; `test_but_the_job_may_fill_one_and_then_read_it`
+**Test.** `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change`; `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death`
 
 **Review.** A reviewer read the rule for which uses are harmless, and found no write through a map that it takes for a read. Only the fix's own tests were run.
 

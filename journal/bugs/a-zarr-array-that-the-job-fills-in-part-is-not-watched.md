@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Only the chunks that it writes are. The whole array still is if the job writes its metadata, or [for a host that learns of another's writes](an-array-that-is-open-for-writing-can-change-after-loading.md).
 
-**Test.** `test_changed_input.py::test_nor_one_part_of_an_array_while_the_job_fills_another`
+**Test.** `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change`
 
 **Cost.** The host's log and the saved states name each chunk that is written. A chunk that a callback has another program rewrite between two reads is now refused even if the job also writes to the array through Zarr, as it already was otherwise.

@@ -12,7 +12,7 @@ So did a job on one machine that only set an attribute of the array.
 **Fix.** In the last step each host names the files that it has seen change, and each strikes out those that it wrote. The job is refused if any is left.
 A write of metadata stands for all chunks only if the array had none just before, and so is being made anew.
 
-**Test.** `test_scratch_on_nodes.py::test_but_a_chunk_that_it_does_not_fill_may_not_change`; `test_changed_input.py::test_nor_an_array_whose_attributes_the_job_writes` and `test_but_the_job_may_empty_it`
+**Test.** `test_scratch_on_nodes.py::test_but_a_chunk_that_it_does_not_fill_may_not_change`; `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change` and `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death`
 
 **Review.** A reviewer read the four merges for a host that is lost between them, and found no fault. On two separate machines, [a chunk that one deletes](a-chunk-that-another-host-deletes-is-taken-for-a-change.md) is still refused by the other.
 

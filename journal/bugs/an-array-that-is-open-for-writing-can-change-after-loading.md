@@ -1,6 +1,6 @@
 # A writable memory map that is handed on can change unseen after loading
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The author of [the fix for other arrays](input-that-its-library-reads-after-loading-is-mixed.md).
 
@@ -15,13 +15,10 @@ That cannot be done for a memory map. An assignment to it makes no call that a w
 [A map that callbacks plainly only read](a-writable-map-that-callbacks-only-read-is-not-watched.md) is now compared. That leaves one that they hand to a function, whole or in part, or keep in a container, since it may be their output.
 The gaps in the fixes for the other two are mended: [in an array that the job fills](an-array-that-another-host-fills-is-not-watched.md), and [beneath a declared path](new-linked-and-open-files-of-a-declared-path-are-not-watched.md).
 What is left there are reads that make no call which a worker sees: by a program without the hooks whose command does not name the file, or through a map that compiled code made in an earlier callback. Nor is a hard link from outside known for the declared file.
-To compare all declared files after any program would refuse a job that never reads the changed one, which `test_but_only_if_it_is_opened_and_the_job_has_not_written_it` forbids. No exact fix is left to try, since neither a write to a map nor such a read leaves a trace that tells the job from another program.
+To compare all declared files after any program would refuse a job that never reads the changed one, which `test_changed_input.py::test_nor_may_a_declared_path_whoever_reads_it` forbids. No exact fix is left to try, since neither a write to a map nor such a read leaves a trace that tells the job from another program.
 
-**To avoid it.** Open input in the script with `mode="r"`, and write to another array. A declared path may also be opened in `job.read`, but that does not help a writable map.
+**Fix.** Every declared path, and every array on disk that callbacks name, is compared before each commit and at the end, whoever reads it. A job that writes to one names it as scratch; see [the design](../declared-input.md).
 
-**Test.** `test_changed_input.py::test_nor_may_a_writable_map_that_callbacks_index[a function]` and `test_nor_may_one_that_a_program_without_the_hooks_reads[not named]`, which are expected to fail;
-`test_a_writable_array_may_be_filled_in_parts_and_then_read`
+**Test.** `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change` and `test_changed_input.py::test_nor_may_a_declared_path_whoever_reads_it`
 
 **Review.** A reviewer showed those two, and that the fix for Zarr [refused an array that one host fills and another reads](an-array-that-another-host-fills-is-refused.md).
-
-**Cost.** Four more merges and a condition for a re-readable job whose later callbacks may read such an array of Zarr.

@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** For such a version, another function is wrapped, which is called once the backend has loaded the coordinates.
 
-**Test.** `test_changed_input.py::test_so_are_they_with_an_xarray_whose_backends_load_the_coordinates`, with a stand-in for that version's module. The case was also rerun with 2025.1.1 itself.
+**Test.** `test_moved_coordinates.py::test_new_cells_never_get_old_dates`, with a stand-in for that version's module. The case was also rerun with 2025.1.1 itself.
 
 **Cost.** None.

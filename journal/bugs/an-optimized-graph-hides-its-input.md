@@ -11,7 +11,7 @@ their values by the old scale, with status 0. A mean that was computed before th
 
 **Fix.** One module, `_graphs.py`, finds the arrays for both. It looks in every layer that depends on no other, and also knows the arrays of Zarr, netCDF4 and h5py themselves.
 
-**Test.** `test_changed_input.py::test_a_replaced_store_is_refused_whatever_the_form_of_the_graph` and `test_so_is_a_mean_before_the_job_of_another_version`
+**Test.** `test_moved_coordinates.py::test_a_replaced_store_is_refused_whatever_the_form_of_the_graph` and `test_changed_input.py::test_so_is_a_mean_before_the_job_of_another_version`
 
 **Review.** A reviewer ran sound input of four models and of altimetry, optimized or inlined, and graphs that were persisted, stored, delayed, mapped by xarray or 300 layers deep. Every answer and refusal was that of 5b6c6f27. No other replacement was tried.
 

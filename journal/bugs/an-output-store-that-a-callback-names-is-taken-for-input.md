@@ -12,7 +12,7 @@ So does a job whose callback names a variable of a NetCDF group, and removes tha
 **Fix.** A local store that xarray has opened, and that `load` was not told of, is judged by what is really read from it. The script stamps its chunks, and a worker fails if one that it reads has another stamp (`_chunk_reads.py`); the engine's own reader did so already.
 So the job gets only the cells of its launch, and a store that it only writes to is no change. Unless the callback of `load` names the store too, the engine compares it as a whole only between launches.
 
-**Test.** `test_changed_input.py::test_or_fill_a_store_that_xarray_has_opened` and the two that follow it
+**Test.** `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death` and the two that follow it
 
 **Review.** A reviewer changed a store that was reached by a link, had shards, was of Zarr 2 or was opened without chunks, and removed its chunks: no job mixed two versions. One did if the callback [opened the store again](a-store-that-a-callback-opens-again-is-not-watched.md).
 Scripts were stopped and resumed that read an earlier job's Zarr output only in a merge, through xarray, a group and a writable array: all went on. One whose store xarray writes anew in each launch is refused, as it was before.

@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Every array is listed, at the start and before the output.
 
-**Test.** `test_changed_input.py::test_a_large_array_on_a_web_server_is_watched`
+**Test.** `test_web_input.py::test_a_large_array_on_a_web_server_is_watched`
 
 **Cost.** Two requests for each chunk of the array, even if the job reads only a slice. An array of over two million chunks that cannot be listed is refused.

@@ -1,6 +1,6 @@
 # Callbacks that open a growing remote store can see it at two lengths
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix that lets such a store grow](a-remote-store-that-grows-under-a-callback-is-refused.md).
 
@@ -18,6 +18,6 @@ A sum of all days by Dask gave two answers too, where the new days began no chun
 
 No fix is left to try in what is watched. The first three make the same requests as jobs that read only old days, so to refuse them would refuse those too. The last could be noted, but would have the same gaps.
 
-**To avoid it.** Select the days by fixed dates or numbers, or open the store in the script.
+**Fix.** A callback's read of a remote store that the script has not opened is refused, and one that the script has opened has one length; see [the design](../declared-input.md).
 
-**Test.** `test_changed_input.py::test_nor_may_they_use_its_length_where_no_selection_shows_it`, which is expected to fail.
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused`

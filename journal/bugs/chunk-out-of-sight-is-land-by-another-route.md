@@ -11,7 +11,7 @@ and for `block.read` of a variable of xarray that was not named as `rereadable`.
 
 **Fix.** The engine lists every Zarr array that it may read for a job. In a worker, a chunk that Zarr does not find is an error if that listing has it, or if the metadata of its local array is out of sight too.
 
-**Test.** `test_changed_input.py::test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route`, `test_a_chunk_that_was_never_written_is_the_fill_value_for_zarr_itself`
+**Test.** `test_unknown_stores.py::test_a_chunk_that_is_out_of_sight_is_not_the_fill_value_by_any_route`, `test_unknown_stores.py::test_a_chunk_that_was_never_written_is_the_fill_value_for_zarr_itself`
 
 **Review.** A reviewer moved only a folder of chunks, and imported Zarr late. [Both gave land](chunks-that-only-zarr-reads-are-land-while-away.md), and [another version of a remote chunk](values-of-declared-remote-input-are-of-another-version.md) was taken too.
 

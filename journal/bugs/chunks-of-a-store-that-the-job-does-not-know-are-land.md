@@ -1,6 +1,6 @@
 # Chunks that are away are land, in a store that only a callback names
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of the fixes for input, by moving a folder of chunks away and back.
 
@@ -15,8 +15,8 @@ The same holds if it went away before a callback first opened the store, since t
 [A remote store](a-remote-store-that-only-a-callback-opens-is-not-watched.md) is now asked about in the same way, and has the same limit. It is watched only if the callbacks, or [a package that they name](a-remote-store-that-a-package-opens-is-not-watched.md), name Zarr or a function that opens a Dataset.
 So one can change unseen that a package has another open, or that is opened by a package's function which is itself the callback or is kept in a container. To follow all imports would take in nearly every job. Left to try: give every Python job the step that compares, which changes the rounds of all of them.
 
-**To avoid it.** Name the store in `load(..., rereadable=)`, or open it in the script. Neither helps for a chunk that is away as the job starts. For a remote store, `import zarr` in the callback is enough to have it watched.
+**Fix.** A callback's read of a store that is neither input nor scratch is refused; see [the design](../declared-input.md). A declared store whose chunks are away before the job begins is byte for byte a valid sparse one, so that is no bug.
 
-**Test.** `test_changed_input.py::test_nor_is_one_that_is_away_for_longer_than_the_job` and `test_nor_may_one_change_that_a_package_opens[portal]`, which are expected to fail.
+**Test.** `test_unknown_stores.py::test_a_store_that_only_a_callback_opens_is_refused_until_it_is_declared` and `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused`
 
 **Review.** A reviewer had three workers fill a sparse store, while each also read the whole of it. That was not refused.

@@ -11,6 +11,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** The script lists every local array in the job's other input, be that an array or a path. A worker guards Zarr whenever it is imported.
 [A store that the job knows nothing of](chunks-of-a-store-that-the-job-does-not-know-are-land.md) is still open.
 
-**Test.** `test_changed_input.py::test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`
+**Test.** `test_unknown_stores.py::test_a_chunk_that_only_zarr_reads_is_not_the_fill_value_while_it_is_away`
 
 **Cost.** The script walks such folders once more, and keeps the names of the chunks in memory.

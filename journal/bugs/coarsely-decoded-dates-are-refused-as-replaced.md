@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** If they differ, each of xarray's other units is tried.
 
-**Test.** `test_changed_input.py::test_nor_is_one_whose_fractions_of_days_were_decoded_more_coarsely`
+**Test.** `test_moved_coordinates.py::test_nor_is_one_whose_fractions_of_days_were_decoded_more_coarsely`
 
 **Review.** A reviewer decoded thirds of a day to seconds, milliseconds, nanoseconds and `cftime`, from a file and from a store. None was refused, and each was once its dates had moved by an hour.
 

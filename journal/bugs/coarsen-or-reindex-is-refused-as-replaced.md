@@ -11,7 +11,7 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 **Fix.** A coordinate that differs is excused if the script still holds an array from the same opening that has the file's whole coordinate, which shows that the file's has not changed.
 It is also excused if cells were picked or computed, and its new values are finer than the file's or lie within a cell of their range. [One form was still refused](a-lag-of-a-forgotten-field-is-refused-as-replaced.md).
 
-**Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, `test_nor_is_a_lag_of_a_field_that_it_still_holds`
+**Test.** `test_moved_coordinates.py::test_a_notebook_may_write_a_store_and_open_it_and_analyse_it`
 
 **Review.** A reviewer moved stores on by a month, a day and half a day. [A part of the old run passed](part-of-a-forecast-gets-the-old-dates.md), which is fixed.
 

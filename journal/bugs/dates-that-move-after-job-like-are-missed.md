@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** They are compared again as each run begins. A coordinate counts as recently written by its chunks too, and not only by their folders.
 
-**Test.** `test_changed_input.py::test_so_are_dates_that_move_in_place_once_the_job_has_been_made`
+**Test.** `test_moved_coordinates.py::test_so_are_dates_that_move_in_place_once_the_job_has_been_made`
 
 **Review.** A reviewer moved a store's dates by an hour, in place, between two jobs of one script. The second was refused, with four kinds of decoding. Left alone, both ran.
 

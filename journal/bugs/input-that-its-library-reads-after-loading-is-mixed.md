@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** If a callback other than that of `load` can reach such an array, the plan ends in a `read` that does nothing. So every worker compares the files before each commit, and at the end.
 
-**Test.** `test_changed_input.py::test_what_its_library_reads_after_loading_may_not_change_either`
+**Test.** `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change`
 
 **Review.** A reviewer ran eleven small jobs here and on 5b6c6f27. Eight gave the same answer, among them a second run with a further step, a killed worker, and writing beside the input in its store.
 The fix brought [a refusal](an-output-store-that-a-callback-names-is-taken-for-input.md), since mended: if the input was re-readable, a later callback could not fill a store whose `xr.open_zarr` Dataset it names, as a template or only for its dimensions. Naming that variable in `job.leave_out_of_fingerprint`, as the message says, gave the right answer.

@@ -12,8 +12,8 @@ The job gave the cells of the 4th and the 3rd under the dates of the 3rd and the
 **Fix.** Blockwork watches the step in which xarray loads the coordinates of a file's dimensions, and keeps a digest of each beside the array that was opened. A job compares those with the file's.
 So it no longer matters what the script has done to the cells or to its own coordinates. [An opening that Blockwork did not see](a-store-opened-before-the-import-is-judged-by-its-dates.md) is still judged by values.
 
-**Test.** `test_changed_input.py::test_nor_does_a_slice_whose_dates_have_only_moved_in_a_rolling_forecast`, `test_moved_dates_are_noticed_whatever_the_script_has_done_to_its_own`,
-`test_a_store_is_watched_whatever_the_order_of_the_imports`, and for what must pass, `test_a_store_that_has_only_grown_is_not_taken_for_another`
+**Test.** `test_moved_coordinates.py::test_new_cells_never_get_old_dates`,
+`test_moved_coordinates.py::test_a_store_that_was_opened_before_the_import_is_compared_too`, and for what must pass, `test_moved_coordinates.py::test_a_store_that_has_only_grown_is_not_taken_for_another`
 
 **Review.** A reviewer opened unchanged files in 1,866 ways, with odd types, packings and calendars of their coordinates. Only [coarsely decoded dates](coarsely-decoded-dates-are-refused-as-replaced.md) were refused.
 A change was missed [after `Job.like`](dates-that-move-after-job-like-are-missed.md), and [with xarray 2025.1.1](an-older-xarray-gets-the-old-dates.md). All three are fixed. A warning that xarray gives as it decodes a coordinate now names Blockwork's wrapper, and not the script's line.

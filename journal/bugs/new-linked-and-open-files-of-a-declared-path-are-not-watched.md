@@ -13,7 +13,7 @@ That took a file that was new since the launch, one that was reached by a link t
 A file that a callback leaves open is compared after each later one, for as long as the worker holds it. So is a file that a command names, unless it changes during that very callback, as when the program writes it.
 [Some routes](an-array-that-is-open-for-writing-can-change-after-loading.md) stay unseen.
 
-**Test.** `test_changed_input.py::test_nor_may_a_declared_file_that_is_new_or_is_reached_by_a_link` and the five that follow it
+**Test.** `test_changed_input.py::test_nor_may_a_declared_path_whoever_reads_it` and the five that follow it
 
 **Review.** A reviewer had callbacks look for a cache there, make it and read it, by nine routes. NetCDF, Zarr, Python's own files, `cp -r`, `tar`, `gunzip` and `mv` of a file were accepted. [A moved folder and a link](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) were refused, which is mended.
 

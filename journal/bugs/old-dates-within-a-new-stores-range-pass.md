@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** The store's dates are compared with [those that xarray loaded from it](moved-dates-escape-a-graph-that-dask-computes.md), and not with the script's.
 
-**Test.** `test_changed_input.py::test_so_is_a_part_whose_old_dates_all_lie_within_the_new_forecast`
+**Test.** `test_moved_coordinates.py::test_new_cells_never_get_old_dates`
 
 **Review.** A reviewer tried 1,392 combinations of an unchanged coordinate's type, attributes, library and options. Refused were [padded units](padded-units-are-refused-as-replaced.md), which is mended; and, which is not, units that are not UTF-8 under h5netcdf, and a boolean axis with a scale or units of time.
 

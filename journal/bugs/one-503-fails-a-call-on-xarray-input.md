@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** That check is repeated for as long as the engine's own requests are, and then raises `JobFailed`. A broken connection is no sign of another file.
 
-**Test.** `test_changed_input.py::test_a_store_that_xarray_has_opened_from_the_web_is_read[503s]`. The reset of a NetCDF file has no test.
+**Test.** `test_web_input.py::test_a_store_that_xarray_has_opened_from_the_web_is_read[503s]`. The reset of a NetCDF file has no test.
 
 **Cost.** None.

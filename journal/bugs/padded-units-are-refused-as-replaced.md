@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** They are compared without zeros.
 
-**Test.** `test_changed_input.py::test_units_that_fortran_has_padded_are_not_taken_for_others`
+**Test.** `test_moved_coordinates.py::test_units_that_fortran_has_padded_are_not_taken_for_others`
 
 **Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 

@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Dates that begin before the store's, and are no finer, are not excused. The unchanged field among the script's objects still excuses them.
 
-**Test.** `test_changed_input.py::test_a_part_of_a_forecast_that_has_moved_by_less_than_its_first_step_is_refused`
+**Test.** `test_moved_coordinates.py::test_new_cells_never_get_old_dates`
 
 **Cost.** A `reindex` to such dates is refused if the store is newer than the process and the script no longer holds the opened field; `.drop_encoding()` avoids that. Old dates that all lie within the new store's range [still passed](old-dates-within-a-new-stores-range-pass.md).

@@ -10,7 +10,7 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** The store's dates are compared with [those that xarray loaded from it](moved-dates-escape-a-graph-that-dask-computes.md), and not with the script's.
 
-**Test.** `test_changed_input.py::test_nor_are_coordinates_that_it_has_made_from_those_of_the_store`, its last case
+**Test.** `test_moved_coordinates.py::test_a_notebook_may_write_a_store_and_open_it_and_analyse_it`, its last case
 
 **Review.** A reviewer reran the case that was found, which passed.
 

@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** An array's stamp covers its encoding and the values of its coordinates, whose files are checked before the output.
 
-**Test.** `test_changed_input.py::test_a_census_is_not_resumed_with_other_depths`, `test_coordinates_that_are_corrected_after_the_opening_are_refused`
+**Test.** `test_changed_input.py::test_a_census_is_not_resumed_with_other_depths`, `test_changed_input.py::test_coordinates_that_are_corrected_after_the_opening_are_refused`
 
 **Cost.** None.

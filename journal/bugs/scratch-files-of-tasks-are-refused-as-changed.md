@@ -12,7 +12,7 @@ Any job was refused if the name was a link or in a renamed folder, or if a task 
 **Fix.** It also does if netCDF4 creates it, h5py opens it for writing, or a task sets its time. A link or a folder that a task has put in place is the task's too, but the file behind such a link is watched.
 Once a task has started a program in the script, which does not see what that writes, versions that are younger than the program are not stamped there.
 
-**Test.** `test_changed_input.py::test_tasks_may_use_one_name_for_one_file_after_another`, and the one after it
+**Test.** `test_opaque_tasks.py::test_tasks_may_read_their_files_by_any_route`, and the one after it
 
 **Review.** A reviewer took the maximum of an anomaly whose tasks ran gzip in a temporary folder, made copies and hard links, set a time by descriptor, or wrote HDF5 into memory. All answered as 5b6c6f27 does. No changed input was tried.
 

@@ -11,7 +11,7 @@ Group: security. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** The signatures of S3, CloudFront, Google and Azure never say which file is meant, so they may still be renewed. For any other, an opened file keeps a digest of its own, and refuses to make a request with another.
 Such a URL that xarray has opened is read by xarray's own library, with its own signature.
 
-**Test.** `test_changed_input.py::test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file`, `test_nor_are_they_in_jobs`
+**Test.** `test_web_input.py::test_two_signed_urls_with_one_name_and_one_etag_are_not_one_file`, `test_web_input.py::test_nor_are_they_in_jobs`
 
 **Review.** A reviewer ran a job and a census on a link with `Expires` and `Signature` that xarray had opened. The answers were those from before the fix, and the job's directory did not hold the signature.
 

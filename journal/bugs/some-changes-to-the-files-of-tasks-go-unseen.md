@@ -1,6 +1,6 @@
 # Some changes to the files of tasks go unseen
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of the fixes for [what programs read for a mean](the-script-does-not-see-what-its-tasks-programs-read.md) and for [what only a lost host had read](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md).
 
@@ -19,8 +19,8 @@ A survivor takes a file that is older than its launch for its own copy.
 - A hook on `execvp` put `LD_PRELOAD` back. Then `env -i` no longer gave an empty environment, and a task that relied on one failed. It also took away the way to keep the hooks out of a program.
 - A checksum was saved with each stamp. That refused a survivor whose own copy had the same cells in the other byte order. It also reads all such input once more.
 
-**To avoid it.** Open the files with xarray.
+**Fix.** What tasks open is no longer watched. An array of up to 256 MB is computed once, and its cells are in the fingerprint. A larger one needs its files in `rereadable=`, and those are compared from before its first task runs; see [the design](../declared-input.md).
 
-**Test.** `test_changed_input.py::test_nor_if_the_file_changes_at_once_or_the_program_is_not_watched` and `test_resuming_on_nodes.py::test_a_file_that_tasks_have_read_is_not_mixed_with_its_successor`, which are expected to fail.
+**Test.** `test_opaque_tasks.py::test_nor_is_a_mean_used_that_tasks_computed_from_another_version` and `test_opaque_tasks.py::test_its_cells_are_in_the_fingerprint`
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Group: input. Kind: hang. Rank: 2. State: fixed.
 
 **Fix.** Both loops pause by one function, which then collects the garbage in their own thread.
 
-**Test.** `test_changed_input.py::test_what_a_failed_attempt_has_left_is_collected_before_the_next`
+**Test.** `test_web_input.py::test_what_a_failed_attempt_has_left_is_collected_before_the_next`
 
 **Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 

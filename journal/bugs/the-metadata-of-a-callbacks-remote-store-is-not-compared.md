@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** Once a chunk of an array is read, the worker notes all that says what its numbers mean: its layout, and the attributes of packing, missing values and units. These are what count for a store that the script has opened. They are fetched again in the last step. The shape and the other attributes may change.
 
-**Test.** `test_changed_input.py::test_such_a_store_may_gain_days_but_its_cells_keep_their_meaning`
+**Test.** `test_unknown_stores.py::test_a_remote_store_that_only_a_callback_opens_is_refused`
 
 **Cost.** None. Each document is fetched in the last step, where the server was asked about it before.

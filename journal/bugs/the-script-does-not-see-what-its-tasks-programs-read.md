@@ -11,7 +11,7 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** The script has an `OpenLog` too, from its first such computation until the mean or the census's copy is done, and reads it after each task. Then it gets back its environment, `Popen` and the importer.
 Its libraries go on calling the hooks, which without a log only pass each call on; a worker that inherits them gives them its own log.
 
-**Test.** `test_changed_input.py::test_nor_is_a_mean_used_that_programs_computed_from_the_old_file` and `test_the_script_sees_those_files_by_any_route_and_is_left_as_it_was`
+**Test.** `test_opaque_tasks.py::test_nor_is_a_mean_used_that_tasks_computed_from_another_version`
 
 **Review.** A reviewer read how the hooks are set and undone, and showed that [two gaps](some-changes-to-the-files-of-tasks-go-unseen.md) give an old mean: a program under `env -i`, and a file that changes before its task ends.
 

@@ -10,6 +10,6 @@ Group: input. Kind: broken promise. Rank: 1. State: fixed.
 
 **Fix.** It is asked about all of those documents.
 
-**Test.** `test_changed_input.py::test_a_store_that_xarray_has_opened_from_the_web_is_read[Zarr 2]`
+**Test.** `test_web_input.py::test_a_store_that_xarray_has_opened_from_the_web_is_read[Zarr 2]`
 
 **Cost.** Two more requests for each such array.

@@ -600,7 +600,7 @@ A reviewer who wrote none of these read the changed and removed lines of each. N
 | `test_a_group_without_cells_counts_nan_and_one_without_values_zero` | 8f1baba1 | As strict. The old one demanded the bug's 0. It is still an exact comparison. |
 | `test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft` | 4c2fc30b | Stricter. It wants the exact notice by the same deadline, and then a good end. The notice may now come before the second death. |
 | `test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file`, `test_what_the_script_caches_or_exports_about_one_launch_does_not_count` | 2f97ad46 | Stricter. The open cases are as they were, and one case of each must now pass. |
-| `test_what_its_library_reads_after_loading_may_not_change_either` | c380c1b5 | Stricter. The writable array must now be refused if it changes, and only then. A writable map is the new expected failure. |
+| `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change` | c380c1b5 | Stricter. The writable array must now be refused if it changes, and only then. A writable map is the new expected failure. |
 | `test_each_byte_is_fetched_about_once_and_in_few_requests` | 125e889e | **Looser by 8 requests** for Zarr, which is the [recorded cost](../bugs/default-fill-is-water-after-xarray.md) of that fix: 120 for 112. So its margin is the same, and so is its limit on bytes. Ten runs gave the same counts, 120 and 136. |
 | `test_a_damaged_store_gives_the_census_one_line_and_no_catalog` | 125e889e | As strict. Its land is now masked, since the default fill is refused. The damage and the assertions are the same. |
 | The other tests since 41f70384 that lost a mark, or whose steps moved into `restart_a_writer` | | Stricter. Their assertions are the same, and must now hold. |
@@ -624,7 +624,7 @@ A reviewer who wrote none of these read the changed and removed lines of each. N
 - `test_a_machine_knows_an_output_that_another_has_written_again_and_renamed` failed when each sync was delayed by 120 ms. It froze the waiting machine once its script had started, which could be before it waited for the output. It now sees, by inotify, that the machine has missed the output.
   A machine that comes only after the rename, while the holder stays between two jobs, exits with 1 and says that the output is gone. That is what the test had met.
 - `test_a_report_is_passed_over_although_each_machine_has_its_own_copy_of_a_large_file` needs a commit, and now waits for one before the kill. It was not seen to fail.
-- `test_nor_is_a_mean_used_that_programs_computed_from_the_old_file` and `test_the_script_sees_those_files_by_any_route_and_is_left_as_it_was` need their files to be a tick of the clock older than the first program. The margin was 19 ms, and they now wait for that tick. They were not seen to fail.
+- `test_opaque_tasks.py::test_nor_is_a_mean_used_that_tasks_computed_from_another_version` need their files to be a tick of the clock older than the first program. The margin was 19 ms, and they now wait for that tick. They were not seen to fail.
 
 ## A second reading of 3deb9b66 (2027-01-06)
 
@@ -688,9 +688,9 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 
 | test | a second reader's verdict |
 | --- | --- |
-| `test_what_its_library_reads_after_loading_may_not_change_either` | As strict. Only the case of the map has changed, which was an expected failure. Its `dd` now runs without the hooks, and so stands for a process outside the job; with them it is the job's own write, which is allowed. The other three openers are rewritten by the same commands as before, and the unchanged map is a new case. |
+| `test_changed_input.py::test_an_array_that_callbacks_name_may_not_change` | As strict. Only the case of the map has changed, which was an expected failure. Its `dd` now runs without the hooks, and so stands for a process outside the job; with them it is the job's own write, which is allowed. The other three openers are rewritten by the same commands as before, and the unchanged map is a new case. |
 | `test_nor_is_such_an_array_taken_for_another` | Stricter. It accepted a refusal of `a%20b`. It now demands that array's own sum, 8, by four routes, beside an array `a b` whose sum is 4. |
-| `test_even_if_a_block_is_loaded_again_afterwards` | As strict. The former expected failure is its case `an array`, with the same job, and must now pass. |
+| `test_changed_input.py::test_a_job_may_fill_scratch_and_read_it_through_a_death` | As strict. The former expected failure is its case `an array`, with the same job, and must now pass. |
 
 ## Late machines and lost starts (2027-01-07)
 
@@ -702,7 +702,7 @@ Five stories in `progress_test.cpp`, `regression_test.cpp` and `replica_manager_
 
 ## The test of what a job overwrote before a failure (2027-01-07)
 
-`test_but_what_it_wrote_before_the_failure_is_not_read_in_an_earlier_step` gained a case, and `commit=1000`, so that no commit comes before the kill. A refusal may now have either wording, but must name the chunk. A second reader found it as strict, since the sum that it demands is the same.
+`test_changed_input.py::test_what_a_job_wrote_before_a_failure_is_not_read_in_an_earlier_step` gained a case, and `commit=1000`, so that no commit comes before the kill. A refusal may now have either wording, but must name the chunk. A second reader found it as strict, since the sum that it demands is the same.
 
 ## The test of a machine that stands by (2027-01-07)
 

@@ -36,6 +36,16 @@ class _Axis:
     dim: str
     stored: Coordinate
 
+    @property
+    def length(self) -> int:
+        """As it was opened. Snapshots may have been appended."""
+        return self.leaf.shape[self.dims.index(self.dim)]
+
+
+def _length_of(axes: list[_Axis]) -> int:
+    """Of the files of a series together."""
+    return sum({axis.path: axis.length for axis in axes}.values())
+
 
 def _holds_dates(coordinate: Any) -> bool:
     return " since " in str(coordinate.attrs.get("units")) or (not isinstance(coordinate, Coordinate) and (
@@ -69,14 +79,23 @@ def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
         not is_exact and ours.dtype.kind == "f" and np.allclose(ours, theirs, rtol=2. ** -22, atol=0, equal_nan=True)))
 
 
+def _segments_of(view: View | Picked) -> list[Any]:
+    return (view.view if isinstance(view, Picked) else view).stored.segments()
+
+
 def _paths_in(view: View | Picked) -> set[str]:
-    return {path for path, *_ in (view.view if isinstance(view, Picked) else view).stored.segments()}
+    return {path for path, *_ in _segments_of(view)}
+
+
+def _length_along(view: View | Picked, dim: str) -> int | None:
+    _, dims, *_, axes = _segments_of(view)[0]
+    return view.shape[axes.index(dims.index(dim))] if dim in dims and dims.index(dim) in axes else None
 
 
 def _is_selected_by(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> bool:
     """Whether the files have our values at the very positions that the view takes from them."""
     values, is_exact = ours.values.ravel(), _holds_dates(ours)
-    for path, dims, lower, upper, origin, axes in (view.view if isinstance(view, Picked) else view).stored.segments():
+    for path, dims, lower, upper, origin, axes in _segments_of(view):
         if path not in theirs or dim not in dims:
             continue
         here, indexes = values, np.array([origin[stored_axis := dims.index(dim)]])
@@ -105,6 +124,23 @@ def _leaves(lazy: Any) -> list[Any]:
     return [stack[-1] for stack in stacks_under(lazy)]
 
 
+def _unsliced(axes: list[_Axis], slices: list[tuple[list[View | Picked], Any]], ours: Any,
+              theirs: Mapping[str, np.ndarray]) -> list[_Axis]:
+    """Those from whose files no slice takes just our values. Nor may another of that length take others, as in `diff`,
+    since it is then unknown whose coordinate this is."""
+    dim, proved, refuted = axes[0].dim, set(), set()
+    for views, beneath in slices:
+        agreeing = [view for view in views if _paths_in(view) & theirs.keys()
+                    and _is_selected_by(view, ours, dim, theirs)]
+        others = [view for view in views if view not in agreeing]
+        refuted.update(*(_paths_in(view) for view in others if _length_along(view, dim) == ours.size))
+        if agreeing:  # the files that this slice leaves out do not matter
+            paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
+            leaves = set(map(id, _leaves(beneath)))
+            proved |= {axis for axis in axes if id(axis.leaf) in leaves and axis.path not in paths}
+    return [axis for axis in axes if axis not in proved or axis.path in refuted]
+
+
 class _Comparison:
     def __init__(self, files: Files, reader: _reader_process.ReaderProcess) -> None:
         self._files, self._reader = files, reader
@@ -115,21 +151,35 @@ class _Comparison:
     def check(self, array: Any) -> None:
         axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
         for dim in dict.fromkeys(axis.dim for axis in axes):
-            doubted = [axis for axis in axes if axis.dim == dim]
-            if not (names := self._names_for(array, doubted)):
-                continue
-            doubted = min((self._doubted(array, array[name], doubted, is_strict=False) for name in names), key=len)
-            for other in self._others_on(doubted) if doubted else ():
-                leaves = set(map(id, _leaves(other.variable._data)))
-                if shared := [axis for axis in doubted if id(axis.leaf) in leaves]:
-                    doubted = [axis for axis in doubted if id(axis.leaf) not in leaves] + self._doubted(
-                        other, other[dim], shared, is_strict=True)
-                if not doubted:
-                    break
+            along = [axis for axis in axes if axis.dim == dim]
+            doubted = min((self._unproved(array, array[name], along) for name in self._names_for(array, along)),
+                          key=len, default=[])
             if doubted:
                 raise BadInput(f"{doubted[0].path} was replaced after xarray had opened it, as its coordinate {dim!r} "
                                "shows: open it again. (If it is the script that has changed or regrouped that "
                                "coordinate, keep the Dataset as it was opened in a variable of its own.)")
+
+    def _unproved(self, array: Any, ours: Any, axes: list[_Axis]) -> list[_Axis]:
+        """Those that neither this array nor another on the same opening shows to be as they were opened."""
+        are_dates, dim = _holds_dates(ours), axes[0].dim
+        # Dates that the script has moved by a day look just like those of a forecast that has moved on.
+        is_computed = are_dates and "dtype" not in ours.encoding and "dtype" in array.encoding
+        doubted = axes if is_computed else self._doubted(array, ours, axes, is_strict=False)
+        if not doubted and (not are_dates or ours.size >= _length_of(axes)):
+            return doubted
+        proved, refuted = set(axes).difference(doubted), set[_Axis]()
+        for other in self._others_on(dim):
+            leaves = set(map(id, _leaves(other.variable._data)))
+            if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
+                # So does a lag. If the script still has all the dates as they were opened, then those decide.
+                is_whole = other[dim].size == _length_of(shared)
+                if is_whole or not proved.issuperset(shared):
+                    failed = self._doubted(other, other[dim], shared, is_strict=True)
+                    if is_whole and not failed and len(shared) == len(axes):
+                        return []
+                    proved |= set(shared).difference(failed)
+                    refuted |= set(failed if is_whole else ())
+        return [axis for axis in axes if axis not in proved or axis in refuted]
 
     def _axes_of(self, leaf: Any) -> list[_Axis]:
         """Those whose coordinates may have changed since the opening."""
@@ -173,14 +223,14 @@ class _Comparison:
             are_dates or ("dtype" in ours.encoding and ours.encoding.get("source", axes[0].path) in paths))]
 
     @staticmethod
-    def _others_on(axes: list[_Axis]) -> Iterator[Any]:
+    def _others_on(dim: str) -> Iterator[Any]:
         """The script's arrays that have this coordinate as it was read from some file."""
         import xarray
 
         for other in gc.get_objects():
             if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
-                if axes[0].dim in other.coords and "dtype" in other[axes[0].dim].encoding:
-                    yield from (one for one in _arrays_in(other) if axes[0].dim in one.coords)
+                if dim in other.coords and "dtype" in other[dim].encoding:
+                    yield from (one for one in _arrays_in(other) if dim in one.coords)
 
     def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
         """Those that the coordinate `ours` of an array does not show to be as they were opened."""
@@ -199,8 +249,7 @@ class _Comparison:
     def _differing(self, array: Any, ours: Any, axes: list[_Axis], theirs: Mapping[str, np.ndarray],
                    is_strict: bool) -> list[_Axis]:
         def as_opened(axis: _Axis) -> np.ndarray:
-            """Snapshots may have been appended."""
-            return theirs[axis.path][:axis.leaf.shape[axis.dims.index(axis.dim)]]
+            return theirs[axis.path][:axis.length]
 
         are_dates = _holds_dates(ours)
         axes = [axis for axis in axes if (
@@ -215,12 +264,7 @@ class _Comparison:
         places = {key: place for place, key in enumerate(_keys(ours.values))}
         found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
         axes = [axis for axis in axes if -1 in found.get(axis, [-1]) or found[axis] != sorted(found[axis])]
-        for views, beneath in parts if axes else ():
-            if agreeing := [view for view in views if _paths_in(view) & theirs.keys()
-                            and _is_selected_by(view, ours, dim, theirs)]:
-                others = set().union(*map(_paths_in, views)).difference(*map(_paths_in, agreeing))
-                leaves = set(map(id, _leaves(beneath)))
-                axes = [axis for axis in axes if id(axis.leaf) not in leaves or axis.path in others]
+        axes = _unsliced(axes, list(parts), ours, theirs) if axes else axes
         if axes and not (are_dates or is_strict) and places.keys() <= {
                 key for values in theirs.values() for key in _keys(values)}:
             return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next

@@ -218,8 +218,9 @@ DERIVED = {
     "that of a slice": (lambda sst: sst[1:].coarsen(x=2).mean(), True),
     "no encoding": (lambda sst: sst.drop_encoding(), True), "renamed": (lambda sst: sst.rename(time="day"), True),
     "a copy": (lambda sst: sst.to_dataset().copy().sst, True),
-    "a week later": (lambda sst: sst.assign_coords(time=sst.time + np.timedelta64(7, "D")), False),
-    "a lag": (lambda sst: sst[:-1].assign_coords(time=sst[1:].time + np.timedelta64(1, "D")), False),
+    "a day later": (lambda sst: sst.assign_coords(time=sst.time + np.timedelta64(1, "D")), False),
+    "a lag": (lambda sst: lagged(sst, 1), False), "a lead": (lambda sst: lagged(sst, -1), False),
+    "diff": (lambda sst: sst.diff("time"), False),
     "coarsen": (lambda sst: sst.coarsen(time=2, boundary="trim").mean(), False),
     "resample": (lambda sst: sst.resample(time="6h").nearest(), False),
     "reindex": (lambda sst: sst.reindex(time=sst.time.values[:2] + np.timedelta64(5, "h"), method="nearest"), False)}
@@ -231,13 +232,17 @@ def means_of(sst):
     return bw.reduce(sst, "mean", "x", processes=1) if sst.ndim > 1 else bw.reduce(sst, "mean", processes=1)
 
 
-@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize("chunks, is_kept", [(None, False), ({}, False), ({}, True)])
 @pytest.mark.parametrize("scenario", DERIVED)
-def test_new_cells_never_get_old_dates(scenario, chunks):
+def test_new_cells_never_get_old_dates(scenario, chunks, is_kept):
+    """A lag by just the forecast's own step is then the same object as a slice of the next one, so it takes the array
+    that was opened to tell. Without that, the lag is refused while the store is unchanged."""
     for following in NEXT_FORECASTS.values():
         forecast(1).to_zarr("latest.zarr", mode="w")
         sst = xr.open_zarr("latest.zarr", chunks=chunks).sst
         expected, derived = DERIVED[scenario][0](sst.compute()).mean("x"), DERIVED[scenario][0](sst)
+        if not is_kept and scenario != "a lag":
+            del sst
         following().to_zarr("latest.zarr", mode="w")
         try:
             np.testing.assert_array_equal(means_of(derived), expected)
@@ -254,14 +259,6 @@ def test_a_notebook_may_write_a_store_and_open_it_and_analyse_it(scenario):
         kept.clear()
         gc.collect()
     np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
-
-
-@pytest.mark.parametrize("derive", [lambda sst: sst.diff("time"), lambda sst: lagged(sst, 1),
-                                    lambda sst: lagged(sst, -1)])
-def test_a_lag_is_accepted_if_the_script_keeps_what_it_opened(derive):
-    forecast(1).to_zarr("latest.zarr")
-    sst = opened_forecast()
-    xr.testing.assert_equal(means_of(derive(sst)), derive(sst).mean("x"))
 
 
 def test_the_refusal_names_that_remedy_and_an_older_store_needs_none(monkeypatch):
