@@ -34,7 +34,8 @@ void become(const std::string& program, const Words& command) {
   throw bw::BadInput(fmt::format("cannot run {}: {}", program, std::strerror(errno)));
 }
 
-void become_job(const bw::Handover& handover, const std::string& program, const Words& command) {
+void become_job(bw::Handover handover, const std::string& program, const Words& command) {
+  handover.serial = bw::random_number();
   handover.put_in_environment();
   // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
   if (handover.node) setenv("PYTHONHASHSEED", "0", /*replace=*/0);

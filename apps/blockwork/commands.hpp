@@ -38,7 +38,7 @@ void add_unchanged_flag(CLI::App& app);
 [[noreturn]] void become(const std::string& program, const Words& command);
 
 // The same for a job's program, which finds `handover` in its environment.
-[[noreturn]] void become_job(const bw::Handover& handover, const std::string& program,
+[[noreturn]] void become_job(bw::Handover handover, const std::string& program,
                              const Words& command);
 
 }  // namespace command

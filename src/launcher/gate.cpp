@@ -32,6 +32,18 @@ Ticket draw_late(const Handover& handover) {
   return *ticket;
 }
 
+// A wrapper that starts the program again when it fails hands the same ticket to each.
+bool is_first_to_use_ticket(const Handover& handover) {
+  static const bool is_first = [&] {
+    const JobDir store((handover.first_node ? handover.first_node : handover.node)->dir);
+    const std::string serial = std::to_string(handover.serial);
+    if (read_file(store.last_ticket()) == serial) return false;
+    storage::try_replace_file(store.last_ticket(), serial, Durable::no);
+    return true;
+  }();
+  return is_first;
+}
+
 }  // namespace
 
 bool is_said_to_be_unchanged() {
@@ -48,6 +60,9 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
     if (!ledger.refresh()) return std::nullopt;
     const std::optional<Record>& record = ledger.latest().record;
     Ticket ticket = draw_ticket(record ? &*record : nullptr, job);
+    // A ledger that has lost a finished job must not make this process pass for one of its launch.
+    if (sequence && sequence->has_result(job) && !(record && record->launch))
+      ticket = ticket_of_a_new_launch();
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;
   } catch (const JobFailed&) {  // The launcher will say what is wrong with the record.
@@ -66,6 +81,8 @@ Ticket own_ticket(const detail::Plan& plan) {
   if (handover.node && !ticket_of_this_machine &&
       (!plan.is_closed || !handover.node->jobs_dir.empty()))
     ticket_of_this_machine = draw_late(handover);
+  if (handover.node && !plan.is_closed && !is_word_void && !is_first_to_use_ticket(handover))
+    leave_own_launch();
   Ticket ticket = ticket_of_this_machine.value_or(local_ticket);
   ticket.is_trusted = plan.is_closed || (is_said_to_be_unchanged() && !is_word_void);
   return ticket;

@@ -13,6 +13,7 @@
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
 //   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
+//   last-ticket   the Handover::serial of the last program that has used its ticket here
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
@@ -116,6 +117,7 @@ struct Handover {
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
   std::optional<Ticket> ticket;  // see gate.hpp
+  std::uint64_t serial = 0;      // a random number for each command that hands over
 
   std::optional<Program> program;  // these two are for a command
   std::optional<JobPlace> place;
@@ -154,6 +156,7 @@ class JobDir {
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path last_delivery() const { return path_ / "last-delivery"; }
+  fs::path last_ticket() const { return path_ / "last-ticket"; }
   fs::path input_note() const { return path_ / "noted-input"; }
   fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }

@@ -206,6 +206,27 @@ def test_a_machine_that_returns_with_other_values_holds_replicas_and_gives_no_re
     assert b.wait() == 0 and "used" not in b.stdout, b.stderr
 
 
+def test_so_does_a_program_that_a_wrapper_starts_again(jobs, start_node):
+    settle(jobs, "1 1 1 1 0 5")
+    a = start_node("a", PROGRAM, machines=2)
+    b = start_node("b", ["sh", "-c", '"$@" & echo $! > pid; wait; exec "$@"', "sh", *PROGRAM], machines=2)
+    a.wait_for_commit(12)
+    settle(jobs, "2 2 2 2 0 6")
+    os.kill(int((jobs.folder / "pid").read_text()), signal.SIGTERM)
+    wait_until(lambda: ONLY_HOLDS in b.stderr, lambda: b.stderr)
+    (jobs.folder / "go").touch()
+    assert used(a) == ["1", "5"]
+
+
+def test_a_saved_result_is_refused_although_the_ledger_that_knew_its_launch_is_gone(jobs, start_node):
+    a, b = two_nodes(jobs, start_node, "--jobs-dir jobs")
+    (jobs.folder / "go").touch()
+    assert [a.wait(), b.wait()] == [0, 0]
+    (jobs.folder / "jobs/job-sequence/start-0/1/ended").unlink()  # as if it was killed after its job
+    shutil.rmtree(jobs.folder / "ledger")
+    check_refused(jobs.resume(a))
+
+
 def test_the_job_pauses_if_only_such_a_machine_is_left_and_goes_on_with_the_word(jobs, start_node):
     a, b = with_a_returned_machine(jobs, start_node)
     a.kill()

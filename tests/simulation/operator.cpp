@@ -1,5 +1,7 @@
 #include "operator.hpp"
 
+#include "protocol/launches.hpp"
+
 namespace bw::sim {
 
 namespace {
@@ -31,6 +33,22 @@ bool is_out_of_space(World& world) {
   };
   return record != nullptr && record->view->started() && world.network.count_partitions() > 0 &&
          std::ranges::all_of(record->view->members, is_full);
+}
+
+// A sound machine that only holds replicas, if all that may work are bad.
+Machine* find_stand_in(World& world) {
+  const Record* record = world.ledger.record();
+  if (record == nullptr) return nullptr;
+  Machine* sound = nullptr;
+  bool is_any_bad = false;
+  for (Machine& machine : world.machines) {
+    if (!machine.up()) continue;
+    const bool may_work = may_work_for(record->launch, machine.node()->ticket);
+    if (may_work && machine.defect == Defect::none) return nullptr;
+    is_any_bad |= may_work;
+    if (can_finish(machine)) sound = &machine;
+  }
+  return is_any_bad ? sound : nullptr;
 }
 
 }  // namespace
@@ -70,18 +88,21 @@ void Operator::on_second() {
   if (ended || std::ranges::none_of(world_.machines, can_finish) || is_out_of_space(world_) ||
       has_only_bad_machines(world_)) {
     faults_.repair();
+  } else if (Machine* stand_in = find_stand_in(world_);
+             stand_in && world_.now() > *calm + timeout()) {
+    give_word(*stand_in);
   } else if (paused_since_ && world_.now() > std::max(*calm, pause_counts_from()) + timeout()) {
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (faults_.repair()) return;
-    if (world_.ledger.coordinator_status()->awaits_word) return give_word();
+    if (world_.ledger.coordinator_status()->awaits_word)
+      return give_word(world_.machines[world_.random.below(world_.machines.size())]);
     if (!started_over_) start_over();
   }
 }
 
-// Stops one machine, and resumes it with --unchanged.
-void Operator::give_word() {
+// Stops the machine, and resumes it with --unchanged.
+void Operator::give_word(Machine& machine) {
   gave_word_ = world_.now();
-  Machine& machine = world_.machines[world_.random.below(world_.machines.size())];
   world_.event("operator:unchanged", &machine);
   machine.kill();
   machine.is_given_word = true;

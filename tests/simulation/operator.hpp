@@ -5,7 +5,8 @@
 namespace bw::sim {
 
 // Does what a person would once the faults are over and the job has not ended: brings dead machines
-// back if it is paused, and starts it over if it stays paused even then.
+// back if it is paused, and starts it over if it stays paused even then. If no sound machine may
+// work on a job that is not closed, one is resumed with --unchanged.
 class Operator : public Observer {
  public:
   Operator(World& world, Faults& faults) : world_(world), faults_(faults) {
@@ -26,7 +27,7 @@ class Operator : public Observer {
   void on_event(std::string_view event, Machine* machine) override;
   void on_second() override;
   void start_over();
-  void give_word();
+  void give_word(Machine& machine);
   Time pause_counts_from() const;
 
   World& world_;

@@ -23,7 +23,7 @@ class Launches : public Checker {
     }
     for (const Placement::Range& range : view.placement.ranges) {
       const NodeProcess& node = process_of(view.member(range.worker.machine));
-      if (node.has_word) continue;
+      if (node.ticket.is_trusted) continue;
       expect(node.booted <= began_at_, "{} has blocks, but was started after their work began",
              node.name);
       const bool is_first = node.booted <= *first_began_at_;
@@ -37,9 +37,11 @@ class Launches : public Checker {
     expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
     if (truth_.faults.hindered()) return;
     for (Machine& machine : world_.machines) {
-      expect(!machine.up() || (!machine.node()->has_word && machine.node()->booted > began_at_) ||
-                 is_of_first_launch_ != true,
-             "the job waits for a word, though {} could go on", machine.name);
+      expect(
+          !machine.up() ||
+              (!machine.node()->ticket.is_trusted && machine.node()->booted > *first_began_at_) ||
+              is_of_first_launch_ != true,
+          "the job waits for a word, though {} could go on", machine.name);
     }
   }
 

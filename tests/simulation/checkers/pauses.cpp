@@ -5,6 +5,7 @@
 // re-readable, and never afterwards.
 
 #include "checkers/checker.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw::sim {
 namespace {
@@ -71,7 +72,9 @@ class Pauses : public Checker {
     }
     if (coordinator_status.missing.empty()) {
       for (MachineId machine; machine.value < record.view->members.size(); machine = machine + 1) {
-        expect(!record.view->member(machine).alive || disk_of(machine).full > 0,
+        const Member& member = record.view->member(machine);
+        expect(!member.alive || !may_work_for(record.launch, member.worker_group.ticket) ||
+                   disk_of(machine).full > 0,
                "the job stays paused for want of room, though a member has some");
       }
       return;

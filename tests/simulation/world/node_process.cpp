@@ -6,20 +6,28 @@
 #include "world/wire.hpp"
 
 namespace bw::sim {
+namespace {
+
+Ticket ticket_for(World& world, Machine& machine) {
+  Ticket ticket = world.hardware.draws_tickets ? draw_ticket(world.ledger.record()) : Ticket();
+  ticket.is_trusted = std::exchange(machine.is_given_word, false);
+  return ticket;
+}
+
+}  // namespace
 
 NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
     : Process(machine, machine.name, false),
       info(std::move(info)),
       booted(world.now()),
-      has_word(std::exchange(machine.is_given_word, false)),
+      ticket(ticket_for(world, machine)),
       world_(world),
       ledger_(world, *this) {}
 
 void NodeProcess::start() {
   NodeHost& host = *this;
   Settings settings = world_.settings;
-  if (world_.hardware.draws_tickets) settings.ticket = draw_ticket(world_.ledger.record());
-  settings.ticket.is_trusted = has_word;
+  settings.ticket = ticket;
   node_.emplace(*world_.plan, settings, info, machine.index == 0, host);
   std::optional<Record> known;
   std::optional<Address> peer;

@@ -13,7 +13,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   const NodeInfo info;
   const Time booted;
-  const bool has_word;
+  const Ticket ticket;
 
   void start();
   const Record& record() const { return node_->record(); }
