@@ -20,7 +20,7 @@ struct Standing {
   enum class Replicas : std::uint8_t {
     welcome,
     if_no_other,
-    none,  // Its links or its disk keep failing, so waiting for it could hold up the job for ever.
+    none,  // Its links keep failing, so waiting for it could hold up the job for ever.
   };
   Replicas replicas = Replicas::welcome;
 };

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "campaign.hpp"
-#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -416,8 +415,7 @@ TEST(Story, LargeStatesWaitForTheDisk) {
 }
 
 TEST(Story, AReplicaIsMadeAgainAfterTwoDiskFaults) {
-  known_issue("a-replica-is-not-made-again-after-two-disk-faults",
-              [] { EXPECT_FALSE(run_seed(70777941, /*tracing=*/false).violation.has_value()); });
+  EXPECT_FALSE(run_seed(70777941, /*tracing=*/false).violation.has_value());
 }
 
 }  // namespace

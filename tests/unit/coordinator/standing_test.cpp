@@ -93,6 +93,14 @@ TEST(Standing, AMachineThatIsCutOffIsAvoidedForLongerEachTime) {
   }
 }
 
+TEST(Standing, ADiskThatHasOftenFailedStillTakesReplicasIfNoOtherCan) {
+  Standings standings;
+  for (const Time now : {0s, 5s, 15s, 35s}) {
+    standings.add({Kind::store_full, "a"}, now);
+    EXPECT_EQ(standings.of("a", {}, now).replicas, Standing::Replicas::if_no_other);
+  }
+}
+
 TEST(Standing, AStarvedMachineTakesReplicasButNoBlocksForAMinute) {
   Standings standings;
   standings.add({Kind::starved, "a"}, 0s);
