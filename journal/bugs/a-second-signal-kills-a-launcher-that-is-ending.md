@@ -1,6 +1,6 @@
 # A second signal kills a launcher that is ending, before it names the resume
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who made [the last audit](../../docs/audit.md), after a reproducer that sends SIGTERM twice had failed to set up its case.
 
@@ -9,8 +9,7 @@ Promise 60 says that it ends with status 1, and names the command that resumes i
 
 **Cause.** The signal has its default action again once the error has left the scope of `LastWords` (`launcher/launch.cpp`). The error is printed only after that.
 
-**Attempts.** None: it was found after the last fixes. Once a signal has come, the handler could stay until the message is out.
+**Fix.** Once a stop has been asked for, the handler of `LastWords` stays. A later signal then names the command and exits with 1. Ignoring it instead would make a program
+that catches the error deaf to SIGTERM.
 
-**To avoid it.** Signal once. `blockwork resume` with the job's directory goes on from the last commit.
-
-**Test.** `test_launcher.py::test_a_signal_that_comes_as_the_launcher_ends_does_not_kill_it`, which is expected to fail.
+**Test.** `test_launcher.py::test_a_signal_that_comes_as_the_launcher_ends_does_not_kill_it`.

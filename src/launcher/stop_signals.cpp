@@ -71,7 +71,8 @@ Handler on_quiet_stop{SIGURG, [](int, siginfo_t* about, void*) {
 std::array<char, 8192> last_line;
 std::size_t last_line_size = 0;
 LaunchProcesses last_launch;
-std::atomic<pid_t> speaker = 0;  // a forked child is not, and neither is anybody afterwards
+std::atomic<pid_t> speaker = 0;        // a forked child is not, and neither is anybody afterwards
+std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
 
 void say_last_words(int signal) {
   if (getpid() != speaker) {
@@ -80,7 +81,7 @@ void say_last_words(int signal) {
     return;
   }
   std::ignore = write(STDERR_FILENO, last_line.data(), last_line_size);
-  end_launch_from_handler(last_launch);
+  if (has_launch) end_launch_from_handler(last_launch);
   _exit(1);
 }
 
@@ -92,16 +93,22 @@ void replace_handler(void (*old_one)(int), void (*new_one)(int)) {
   }
 }
 
+void take_back_last_words() {
+  speaker = 0;
+  replace_handler(say_last_words, SIG_DFL);
+}
+
 }  // namespace
 
 LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& launch) {
   const std::lock_guard lock(handlers_mutex);
-  is_first_ = speaker != getpid();
+  is_first_ = speaker != getpid() || !has_launch;
   if (!is_first_) return;
   const std::string line =
       "blockwork: stopped by a signal; continue with: " + resume_command + "\n";
   last_line_size = line.copy(last_line.data(), last_line.size());
   last_launch = launch;
+  has_launch = true;
   speaker = getpid();
   replace_handler(SIG_DFL, say_last_words);
 }
@@ -109,8 +116,8 @@ LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& l
 LastWords::~LastWords() {
   const std::lock_guard lock(handlers_mutex);
   if (!is_first_) return;
-  speaker = 0;
-  replace_handler(say_last_words, SIG_DFL);
+  has_launch = false;
+  if (StopSignals::count() == 0) take_back_last_words();
 }
 
 StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
@@ -143,7 +150,9 @@ void StopSignals::note_request() { count_in(count_from_others, SIGTERM); }
 
 void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
-  if (on_terminate.users == 0) count_from_parent = count_from_others = 0;
+  if (on_terminate.users > 0) return;
+  count_from_parent = count_from_others = 0;
+  if (!has_launch) take_back_last_words();
 }
 
 }  // namespace bw

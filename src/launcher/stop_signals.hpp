@@ -48,6 +48,9 @@ class QuietStopSignal {
 // For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a
 // SIGINT or SIGTERM that would have killed the process names that command, ends the launch's
 // processes and exits with 1 instead. Of several at once, the first counts.
+//
+// Once a stop has been asked for, the handler stays until StopSignals::forget(), since the error
+// that names the command has yet to be printed.
 class LastWords {
  public:
   LastWords(const std::string& resume_command, const LaunchProcesses& launch);

@@ -110,7 +110,6 @@ def test_nothing_outlives_a_killed_launcher_even_if_stopped(probe):
     assert not status["running"] and not any(m["alive"] for m in status["machines"])
 
 
-@pytest.mark.known_issue("a-second-signal-kills-a-launcher-that-is-ending")
 def test_a_signal_that_comes_as_the_launcher_ends_does_not_kill_it(jobs):
     for _ in range(30):  # the moment is short, and a busy host may miss it
         job = jobs.start("drill --rounds 100000000 --machines 2 --processes 1 --commit 50")
