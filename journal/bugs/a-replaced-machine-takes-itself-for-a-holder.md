@@ -1,6 +1,6 @@
 # A machine whose name another host has taken says that the result is lost
 
-Group: output. Kind: broken promise. Rank: 3. State: open.
+Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The reviewer who made [the last audit](../../docs/audit.md), in the scene `a_replaced_machine_wakes` with seed 600003.
 
@@ -9,8 +9,8 @@ The first exited with 1: "the job finished, but its result is no longer in a sto
 
 **Cause.** `deliver` (`launcher/delivery.cpp`) knows a holder by its name alone. So the replaced machine takes the role of publishing, and finds nothing in its store.
 
-**Attempts.** None: it was found after the last fixes. A machine that has a holder's name but another store could look on, as long as a holder is alive.
+**Fix.** A machine with a holder's name checks that the holder was launched on its own store. If not, it is a holder only if that store has the result. A holder that finds its store damaged
+waits for the other holder as any machine does. It says that the result is lost only if no holder shows a sign of life, or if it wrote an output itself that is now gone.
 
-**To avoid it.** End the old host's `blockwork node` before it can wake, or give the new host a name of its own. Do not follow the message's `--from-start` while a holder has the result.
-
-**Test.** `test_node.py::test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name`, which is expected to fail.
+**Test.** `test_node.py::test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name` and `test_a_holder_whose_store_is_damaged_does_not_call_a_delivered_result_lost`.
+The random trials now excuse that failure only if the disks of all holders were ruined.

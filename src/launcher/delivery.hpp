@@ -58,8 +58,10 @@ struct VoidResult : JobFailed {
 
 // Returns the machine that has published the job, once one has. Throws as the next does.
 // A resume gives up on a result that has only one holder, if that is gone and a commit is left.
+// Otherwise `if_abandoned` may throw an error of its own once every holder is silent.
 std::string await_publication(const Outputs& outputs, const Record& record, Registers& registers,
-                              bool took_part, bool is_resume = false);
+                              bool took_part, bool is_resume = false,
+                              const std::function<void()>& if_abandoned = {});
 
 // Whether a resume without the holder of this record's result may give that up, or has done so.
 bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,

@@ -1,6 +1,7 @@
 """One job on separate machines, under random faults of every kind, up to three at once."""
 
 import json
+import re
 import time
 
 import disks
@@ -132,6 +133,11 @@ class RandomTrial:
         self.counts["jobs: without an answer, its copies ruined"] += answers == 0
         self.counts.update(f"paths: {note['event']}" for note in self.cluster.events(*PATHS))
 
+    def is_every_holder_ruined(self, run):
+        """Only then may a machine fail for the lack of the result."""
+        holders = re.search(r"(?:it was on|give the same command on) (.*?), (?:and any|or see)", run.stderr)
+        return holders and "no longer in a store" in run.stderr and set(re.split(" and | or ", holders[1])) <= self.ruined
+
     def check(self, machine, run):
         if run.process.returncode == 2:
             # With no trace of the run on its disk, a machine cannot tell it from an earlier one on a used ledger.
@@ -139,7 +145,7 @@ class RandomTrial:
             assert "ended without this machine" in run.stderr, run.stderr
             self.counts["jobs: an emptied machine came after the end"] += 1
         elif run.process.returncode > 0:
-            assert machine.name in self.ruined and "no longer in a store" in run.stderr, run.stderr
+            assert self.is_every_holder_ruined(run), run.stderr
         elif run.stdout:
             return self.cluster.load.check(json.loads(run.stdout), machine.home)
         return False

@@ -88,7 +88,6 @@ def test_a_node_can_start_late_and_again(jobs, start_node):
     assert set(answers(nodes).values()) == {None, probe.answer()}
 
 
-@pytest.mark.known_issue("a-replaced-machine-takes-itself-for-a-holder")
 def test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name(jobs, start_node):
     probe = Probe(jobs).set("slow")
     command = probe.command("--json --commit 5")
@@ -106,6 +105,19 @@ def test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name(jo
     send_signal(replaced.processes(), signal.SIGCONT)
     replaced.wait()
     assert re.search("give the same command on (ash or birch|birch or ash)", replaced.stderr), replaced.stderr
+
+
+def test_a_holder_whose_store_is_damaged_does_not_call_a_delivered_result_lost(jobs, start_node):
+    command = Probe(jobs).command("--json")
+    outcomes = {name: node.outcome() for name, node in
+                {name: start_node(name, command, machines=2) for name in NAMES[:2]}.items()}
+    writer, other = sorted(outcomes, key=lambda name: "answer" not in outcomes[name])
+    packs = list((jobs.folder / other).rglob("pack-*"))
+    assert packs
+    for pack in packs:
+        pack.write_bytes(b"")
+    assert start_node(other, command, machines=2).outcome()["delivered_by"] == writer
+    assert start_node(writer, command, machines=2).outcome()["answer"] == outcomes[writer]["answer"]
 
 
 def test_a_machine_that_starts_alone_runs_no_round_on_unsaved_input(jobs, start_node):

@@ -871,10 +871,9 @@ print(job.run().get(total))
     assert batch.output("out") == "1\n1\nstatus 2\n" and "has changed" in batch.output("err"), batch.output("err")
 
 
-@pytest.mark.known_issue("slow-code-between-jobs-leaves-the-next-to-one-machine")
-def test_every_machine_takes_part_in_a_job_that_follows_slow_code(jobs):
-    """The code is slow only where it runs second, so the test need not wait for it twice."""
-    (jobs.folder / "slow.py").write_text("""
+def run_two_jobs_around(jobs, code):
+    """On two machines. `is_first` tells the code whether it runs on the one that goes ahead."""
+    (jobs.folder / "slow.py").write_text(f"""
 import os, time
 import blockwork as bw
 def run():
@@ -883,12 +882,9 @@ def run():
     total = job.merge(int, max)
     job.run().get(total)
 run()
-try:
-    os.mkdir("first")
-except FileExistsError:
-    deadline = time.monotonic() + 300
-    while not os.path.exists("ended") and time.monotonic() < deadline:
-        time.sleep(0.05)
+is_first = not os.path.exists("first")
+open("first", "w").close()
+{code}
 run()
 open("ended", "w").close()
 """)
@@ -897,4 +893,19 @@ open("ended", "w").close()
     nodes = [jobs.spawn([BLOCKWORK, "node", "--name", name, "--store", name, *options.split(), sys.executable,
                          "slow.py"], jobs.folder / name) for name in "ab"]
     assert [node.wait() for node in nodes] == [0, 0]
+    return nodes
+
+
+@pytest.mark.long
+def test_every_machine_takes_part_in_a_job_that_follows_slow_code(jobs):
+    """The follower comes later than a coordinator waits, which is 10 s."""
+    nodes = run_two_jobs_around(jobs, "time.sleep(6 if is_first else 13)")
     assert not any("only one copy" in node.stderr for node in nodes)
+
+
+@pytest.mark.long
+def test_a_follower_that_waits_for_the_next_job_to_end_does_not_hang_it(jobs):
+    run_two_jobs_around(jobs, """
+time.sleep(5.5 if is_first else 0)
+while not is_first and not os.path.exists("ended"):
+    time.sleep(0.05)""")

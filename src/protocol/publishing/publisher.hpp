@@ -106,6 +106,7 @@ class Publisher {
   // long it takes, that is not a fault. The rest of the delivery must get on, like any other work.
   void run_unhurried(const std::function<void()>& finish);
 
+  bool is_published() const { return publication() != nullptr; }  // as far as it has read
   // The machine that has published the job, or else the last to try. Empty if none has.
   std::string machine() const;
 
