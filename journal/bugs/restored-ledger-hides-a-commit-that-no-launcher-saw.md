@@ -1,6 +1,6 @@
 # A restored ledger is accepted if no launcher saw the commits that it lacks
 
-Group: commits. Kind: lost data. Rank: 3. State: open.
+Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
 **Found by.** Reading, when [the lag of the copies](restored-ledger-is-accepted-within-the-copys-lag.md) was mended. It is what remains of caveat F.
 
@@ -11,6 +11,7 @@ Group: commits. Kind: lost data. Rank: 3. State: open.
 **Attempts.** Copying each record at once left a gap of some 25 ms, or for as long as the launcher is held up. No copy can close it. If all machines die as a commit is written, their disks are the same whether the write arrived or not.
 After the restore, so is the ledger. To refuse would then refuse every job that dies during a commit. If nodes wrote the copy themselves, the test would pass, but that gap would stay.
 
-**To avoid it.** Resume on the ledger itself, and not on a backup. A commit that a launcher or `status` has shown on a machine is known there, though that of `status` not after a loss of power.
+**Fix.** Each node [syncs a mark of each commit](../marking-commits.md) before it logs that commit or deletes older replicas, and refuses a ledger that is behind its mark.
+What remains is no bug. If all machines die as a commit is written, nobody was told of it and nobody has deleted anything for it, so no confirmed work is lost.
 
-**Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit[False]`, which is expected to fail.
+**Test.** `test_operator.py::test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit`, `Promise.AResumeRefusesALedgerThatHasGoneBack`, and the simulator's checker `marks.cpp`.

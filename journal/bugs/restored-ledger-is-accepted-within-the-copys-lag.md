@@ -9,7 +9,7 @@ Group: commits. Kind: lost data. Rank: 3. State: fixed.
 **Cause.** A machine knows the ledger's past by its copies of the record. The launcher gathered its node's records for 500 ms before it copied the last. And `status` kept no copy of what it showed of a job that had stopped.
 
 **Fix.** The launcher copies each record as its node passes it on, which is within 25 ms. `status` also keeps what it shows of a stopped job, if that is the run that the machine knows.
-[A commit that no launcher has seen](restored-ledger-hides-a-commit-that-no-launcher-saw.md) is still unknown.
+[A commit that no launcher has seen](restored-ledger-hides-a-commit-that-no-launcher-saw.md) was mended later.
 
 **Test.** `test_operator.py::test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll`, and `test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit[True]`.
 

@@ -118,8 +118,8 @@ std::string instance_mark(std::uint64_t number) { return fmt::format("instance-{
 bool is_reserved(const std::string& name) {
   static const std::set<std::string> names = {"secret",        "ledger",       "etcd",
                                               "last-record",   "shown-record", "noted-dependencies",
-                                              "last-delivery", "epoch-record", "noted-input",
-                                              "noted-drafts",  from_start_mark};
+                                              "last-delivery", "noted-input",  "noted-drafts",
+                                              from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 

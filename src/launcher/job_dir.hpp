@@ -15,7 +15,6 @@
 //   noted-dependencies   what the job has used on this host, besides its fingerprint
 //   noted-dependencies-begun-*   empty; it tells those notes from a backup's (dependency_file.hpp)
 //   noted-dependencies-lacking   empty; the disk still refused some notes as the job ended
-//   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
@@ -162,7 +161,6 @@ class JobDir {
   fs::path program_lock() const { return path_ / "program-lock"; }
   fs::path program_goes_on() const { return path_ / "program-goes-on"; }
   fs::path is_starting() const { return path_ / "job-is-starting"; }
-  fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   fs::path later_job(int number) const;  // from 2

@@ -13,6 +13,7 @@
 #include "protocol/timeouts.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/store/run_mark.hpp"
+#include "storage/store/save_marks.hpp"
 
 namespace bw {
 namespace {
@@ -42,15 +43,6 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   if (is_status_changing(ledger, Clock::now() + timeout).value_or(false)) return true;
   if (job.file.node) wait_for_an_answer(job, ledger);  // those reads may all have timed out
   return to_bytes(ledger.latest().coordinator_status) != first_status;
-}
-
-// The newest of this host's copies of the record. A loss of power may leave only the synced one.
-std::optional<Record> newest_copy(const JobDir& dir) {
-  std::optional<Record> known = last_known(dir).record;
-  std::optional<Record> synced = read_record_copy(dir.epoch_record());
-  const bool is_newer =
-      synced && (!known || (synced->run == known->run && synced->version > known->version));
-  return is_newer ? synced : known;
 }
 
 // A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
@@ -84,6 +76,13 @@ bool was_delivered(const PreparedJob& job, const Record& record) {
 void hand_over_stores(const PreparedJob& job, const std::optional<Record>& record) {
   const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   for (const fs::path& store : stores_of(job)) {
+    if (job.from_start) storage::drop_save_marks(store);
+    if (record && storage::is_marked_beyond(store, *record)) {
+      throw JobFailed(
+          "the ledger has gone back: it lacks a commit that this machine knows of; put the right "
+          "one in its place, or drop what was saved with: " +
+          job.resume_command(/*drops_commit=*/true));
+    }
     const std::optional<RunId> run = storage::run_of_store(store);
     if (!run || (record && record->run == run)) continue;
     const bool is_over = seen && seen->run == run && seen->outcome &&
@@ -190,8 +189,7 @@ void confirm_start_over(const PreparedJob& job, RunId run, std::uint64_t version
 // Every machine of a cluster may be given --from-start, some of them late. So this returns false if
 // the job is running, or if others may have started it again since this machine left it.
 bool start_over(const PreparedJob& job, LedgerClient& ledger) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   const bool is_running = is_job_running(job, ledger);
   bool has_moved = false;
   std::optional<std::pair<RunId, std::uint64_t>> dropped;  // by the last try
@@ -234,8 +232,7 @@ bool ask_to_start_over(Record& record) {
 }
 
 bool was_started_over_since_it_left(const PreparedJob& job, const Record& record) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   if (!seen) return false;
   if (seen->run != record.run) return true;
   const auto registers = storage::open_registers(job.setup.ledger, job.file.node->share_with);
@@ -288,8 +285,7 @@ EarlierWork find_earlier_work(const PreparedJob& job) {
 }
 
 bool is_own_work_dropped(const PreparedJob& job) {
-  std::optional<Record> seen = read_record_copy(job.dir.last_record());
-  if (!seen) seen = read_record_copy(job.dir.epoch_record());
+  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   LedgerClient ledger(job.setup.ledger);
   wait_for_an_answer(job, ledger);
   const std::optional<Record>& record = ledger.latest().record;
@@ -339,14 +335,13 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   // Nor does one whose peer has seen the job go on from where this machine left it.
   if (const Joining& joining = job.setup.joining;
       joining.peer && joining.record && !job.from_start) {
-    std::optional<Record> seen = read_record_copy(job.dir.last_record());
-    if (!seen) seen = read_record_copy(job.dir.epoch_record());
+    const std::optional<Record> seen = read_record_copy(job.dir.last_record());
     if (!seen ||
         (!seen->outcome && seen->run == joining.record->run && can_follow(*joining.record, *seen)))
       return {};
   }
   // Before the ledger is read, since status may copy a newer record at any time.
-  const std::optional<Record> known = newest_copy(job.dir);
+  const std::optional<Record> known = last_known(job.dir).record;
   LedgerClient ledger(job.setup.ledger);  // gone, with its threads, before the nodes are forked
   if (job.file.node) wait_for_an_answer(job, ledger);
   if (job.from_start) {

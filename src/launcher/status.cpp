@@ -100,9 +100,7 @@ void remember_shown(const JobDir& dir, const Record& record, bool is_running) {
   if (!dir.is_own()) return;
   // A ledger that has gone back must not wipe out the proof of that.
   const std::optional<Record> known = last_known(dir).record;
-  for (const std::optional<Record>& copy : {known, read_record_copy(dir.epoch_record())}) {
-    if (copy && copy->run == record.run && !can_follow(record, *copy)) return;
-  }
+  if (known && known->run == record.run && !can_follow(record, *known)) return;
   // Where a job has stopped, another's ledger may have been put in the place of its own.
   if (!is_running && (!known || known->run != record.run || known->version == record.version))
     return;
@@ -142,8 +140,8 @@ LedgerReading last_known(const JobDir& dir) {
   return known;
 }
 
-void write_record_copy(const fs::path& copy, const Record& record, Durable durable) {
-  replace_file(copy, storage::wrap_checked(0, to_bytes(record)).text(), durable,
+void write_record_copy(const fs::path& copy, const Record& record) {
+  replace_file(copy, storage::wrap_checked(0, to_bytes(record)).text(), Durable::no,
                Readers::as_directory);
 }
 

@@ -45,7 +45,7 @@ struct Status {
 };
 
 // The first throws JobFailed.
-void write_record_copy(const fs::path& copy, const Record& record, Durable durable = Durable::no);
+void write_record_copy(const fs::path& copy, const Record& record);
 std::optional<Record> read_record_copy(const fs::path& copy);  // nothing if absent or damaged
 
 // The newest record that the launcher has seen, or that `blockwork status` has shown.

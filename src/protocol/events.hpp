@@ -8,7 +8,7 @@ namespace bw {
 // What a process can note in its log. Code that reacts to an event compares these values; the name
 // and the detail that go with one are only for people.
 enum class Event : std::uint8_t {
-  // The coordinator
+  // The coordinator. What changes the record is noted only once the ledger has taken it.
   start,           // The first epoch begins.
   epoch,           // The members change, and no block is lost.
   replay,          // Lost blocks are restored, and the others resend their envelopes.

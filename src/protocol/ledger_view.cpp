@@ -7,8 +7,14 @@
 
 namespace bw {
 
+// Another node may be further behind than this machine's last process was. Only the ledger can show
+// that the ledger has gone back, and a node that has no record reads it.
 void LedgerView::learn(Record record) {
-  if (record.version <= record_.version) return;
+  if (record_.view || !marker_.is_ahead_of(record)) learn(std::move(record), {});
+}
+
+void LedgerView::learn(Record record, Notes notes) {
+  if (record.version <= record_.version) return note(std::move(notes));
   if (record.fingerprint != context_.settings.fingerprint) {
     return context_.host.refuse(
         {OutcomeKind::bad_input,
@@ -16,12 +22,8 @@ void LedgerView::learn(Record record) {
   }
   const std::optional<RunId> own = record_.view ? record_.run : context_.host.stored_run();
   if (own && record.run != own) return refuse_other_run();
-  if (record_.view && !can_follow(record, record_)) {
-    return context_.host.refuse(
-        {OutcomeKind::failed,
-         "the ledger has gone back: it lacks a commit that it had acknowledged, and cannot be "
-         "trusted"});
-  }
+  if (marker_.is_ahead_of(record) || (record_.view && !can_follow(record, record_)))
+    return refuse_lost_commit();
   // Its workers may have cached the very files or settings for whose sake the work was dropped.
   if (record_.view && record.fresh_starts != record_.fresh_starts) {
     return context_.host.refuse(
@@ -39,7 +41,27 @@ void LedgerView::learn(Record record) {
   }
   if (write_ == Write::unsure) write_ = Write::idle;
   failed_swaps_ = 0;
+  proposals_.clear();
+  marker_.on_record(record_, record);
+  note(std::move(notes));
   changed_(std::exchange(record_, std::move(record)));
+}
+
+void LedgerView::note(Notes notes) {
+  for (Note& one : notes) {
+    if (one.event == Event::commit) {
+      marker_.note_commit(std::move(one.detail));
+    } else {
+      context_.host.note(one.event, one.detail);
+    }
+  }
+}
+
+void LedgerView::refuse_lost_commit() {
+  context_.host.refuse(
+      {OutcomeKind::failed,
+       "the ledger has gone back: it lacks a commit that it had acknowledged; put the right one in "
+       "its place, or drop what was saved with: blockwork resume --from-start"});
 }
 
 bool LedgerView::refuses_writes() const {
@@ -94,7 +116,8 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
           {OutcomeKind::failed,
            fmt::format("the ledger's record cannot be read: {}", error.what())});
     }
-    learn(std::move(record));
+    const std::shared_ptr<Proposal> own = find_proposal(entry.record);
+    learn(std::move(record), own ? std::exchange(own->notes, {}) : Notes());
   }
   if (record_.view) on_status(entry.coordinator_status, asked_at);
 }
@@ -119,18 +142,35 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
   status_stalled_for_ = asked_at - *status_seen_at_;
 }
 
-void LedgerView::propose(Record next) {
+std::shared_ptr<LedgerView::Proposal> LedgerView::find_proposal(const Bytes& record) const {
+  const auto found = std::ranges::find(proposals_, record.text(),
+                                       [](const auto& one) { return one->record.text(); });
+  return found == proposals_.end() ? nullptr : *found;
+}
+
+// Two tries at the very same record share their notes, so that those are logged once.
+std::shared_ptr<LedgerView::Proposal> LedgerView::remember_proposal(Bytes record, Notes notes) {
+  constexpr std::size_t max_proposals = 16;
+  if (std::shared_ptr<Proposal> same = find_proposal(record)) return same;
+  if (proposals_.size() == max_proposals) proposals_.pop_front();
+  return proposals_.emplace_back(
+      std::make_shared<Proposal>(Proposal{std::move(record), std::move(notes)}));
+}
+
+void LedgerView::propose(Record next, Notes notes) {
   BW_REQUIRE(can_propose());
   require_valid_successor(record_, next, context_.block_count());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
   if (next.counters.commits != record_.counters.commits || next.is_done())
     next.lineage.add_save(context_.self.instance.value);
+  const std::shared_ptr<Proposal> proposal = remember_proposal(to_bytes(next), std::move(notes));
   context_.host.ledger().compare_and_swap(
-      record_.version, to_bytes(next), [this, next](Ledger::CasResult result) {
+      record_.version, proposal->record, [this, next, proposal](Ledger::CasResult result) {
         write_ = Write::idle;
         context_.advance_clock();
-        if (result == Ledger::CasResult::won) return learn(next);
+        if (result == Ledger::CasResult::won)
+          return learn(next, std::exchange(proposal->notes, {}));
         context_.host.note(result == Ledger::CasResult::lost ? Event::cas_lost : Event::cas_unknown,
                            "");
         if (record_.version < next.version) {

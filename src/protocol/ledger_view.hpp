@@ -1,6 +1,7 @@
 #pragma once
 
-#include "protocol/context.hpp"
+#include "protocol/node/save_marker.hpp"
+#include "protocol/notes.hpp"
 
 namespace bw {
 
@@ -29,7 +30,8 @@ class LedgerView {
   void refresh(Duration age);
 
   // Tries to make `next` the record after the present one. It must keep the rules of INVARIANTS.md.
-  void propose(Record next);
+  // The notes are logged once the ledger is known to have taken it.
+  void propose(Record next, Notes notes = {});
   bool can_propose() const { return write_ == Write::idle; }
 
   // The present coordinator's latest status, and for how long that has been seen not to change, or
@@ -47,13 +49,26 @@ class LedgerView {
     unsure,  // A compare-and-swap did not win, and nothing has been read since.
   };
 
+  struct Proposal {
+    Bytes record;
+    Notes notes;
+  };
+
+  void learn(Record record, Notes notes);
+  void note(Notes notes);
+  std::shared_ptr<Proposal> find_proposal(const Bytes& record) const;
+  std::shared_ptr<Proposal> remember_proposal(Bytes record, Notes notes);
   void refuse_other_run();
+  void refuse_lost_commit();
   void on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64_t known);
   void on_status(const Bytes& bytes, Time asked_at);
 
   NodeContext& context_;
   Changed changed_;
   Record record_;
+  SaveMarker marker_{context_};
+  // This node's latest tries at the next version. One that got no answer may yet take effect.
+  std::deque<std::shared_ptr<Proposal>> proposals_;
   bool reading_ = false;
   bool unreachable_ = false;
   std::optional<Time> asked_at_;

@@ -90,7 +90,7 @@ def test_a_member_that_died_before_it_had_copied_the_record_is_no_stranger(clust
     cluster.wait_for(lambda status: len(alive(status)) == 3)
     dead = cluster.follower()
     dead.kill()
-    for written_later in [dead.dir / "last-record", dead.dir / "epoch-record", *dead.store.glob("run-*")]:
+    for written_later in [dead.dir / "last-record", *dead.store.glob("run-*")]:
         written_later.unlink(missing_ok=True)
     cluster.wait_until_lost(dead)
     cluster.finish()

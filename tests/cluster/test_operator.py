@@ -345,8 +345,8 @@ def test_a_launchers_copy_of_the_record_does_not_wait_for_its_next_poll(jobs, st
     ash, _ = (start_node(name, command, machines=2) for name in NAMES[:2])
     wait_until(lambda: "the clock has stopped" in ash.stderr, lambda: ash.stderr)
     for _ in range(3):  # one poll may have been due already
-        wait_until((ash.dir / "epoch-record").exists, "another copy of the record")
-        (ash.dir / "epoch-record").unlink()
+        wait_until((ash.dir / "last-record").exists, "another copy of the record")
+        (ash.dir / "last-record").unlink()
 
 
 def commit_behind_the_launchers_backs(jobs, probe, start_node):
@@ -367,8 +367,7 @@ def commit_behind_the_launchers_backs(jobs, probe, start_node):
     return nodes, backup
 
 
-@pytest.mark.parametrize("is_shown", [
-    True, pytest.param(False, marks=pytest.mark.known_issue("restored-ledger-hides-a-commit-that-no-launcher-saw"))])
+@pytest.mark.parametrize("is_shown", [True, False])
 def test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit(jobs, probe, start_node, is_shown):
     (ash, _), backup = commit_behind_the_launchers_backs(jobs, probe, start_node)
     if is_shown:
@@ -394,8 +393,7 @@ def test_from_start_acts_on_machines_that_died_before_they_had_copied_the_record
     for node in nodes:
         node.kill()
     for node in nodes:
-        for name in "last-record", "epoch-record":
-            (node.dir / name).unlink(missing_ok=True)
+        (node.dir / "last-record").unlink(missing_ok=True)
     probe.clear("slow")
     again = [jobs.resume(node, "--from-start") for node in nodes]
     assert probe.answer() in [node.outcome().get("answer") for node in again]

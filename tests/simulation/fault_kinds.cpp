@@ -58,9 +58,9 @@ Action corrupt_disk(World& world, Machine& victim) {
 
 // The machine runs on for a while, and then restarts with its disk as it is now.
 Action old_disk(World& /*world*/, Machine& victim) {
-  return [&victim, old = victim.disk.contents()] {
+  return [&victim, old = victim.disk.contents(), mark = victim.disk.mark()] {
     victim.lose_power();
-    victim.disk.replace(old);
+    victim.disk.replace(old, mark);
     victim.disk.lose_power();
     victim.boot();
   };

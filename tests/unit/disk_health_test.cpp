@@ -13,6 +13,8 @@ struct ProbedDisk : RecordingNodeHost, Store {
     done(reads ? std::optional(Bytes()) : std::nullopt);
   }
   void lacking(std::vector<Hash>, std::function<void(std::vector<Hash>)>) override { std::abort(); }
+  void set_mark(const SaveMark&) override { std::abort(); }
+  void sync_mark(std::function<void()>) override { std::abort(); }
   void keep_only(std::vector<Hash>) override { std::abort(); }
 
   bool takes_writes = true;

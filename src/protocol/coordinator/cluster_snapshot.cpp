@@ -11,7 +11,7 @@ void RecordVersions::on_record(const Record& before, const Record& after) {
 
 ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,
                                  RecordVersions versions, const FailureDetector& detector,
-                                 const Standings& standings)
+                                 const Standings& standings, Notes& notes)
     : plan(context.plan),
       settings(context.settings),
       now(context.now),
@@ -23,7 +23,8 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
       absences(detector.absences(view)),
       heartbeats(current_heartbeats()),
       total(total_progress()),
-      replicas(detector, standings, view, record, now) {}
+      replicas(detector, standings, view, record, now),
+      notes_(notes) {}
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
   const std::optional<Heartbeat>& heartbeat = detector.of(member).heartbeat;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/replica_map.hpp"
+#include "protocol/notes.hpp"
 
 namespace bw {
 
@@ -22,7 +23,7 @@ struct MemberHeartbeat {
 // each node, and the time. It refers to those and copies none, so it lasts for that decision only.
 struct ClusterSnapshot {
   ClusterSnapshot(const NodeContext& context, const Record& record, RecordVersions versions,
-                  const FailureDetector& detector, const Standings& standings);
+                  const FailureDetector& detector, const Standings& standings, Notes& notes);
 
   // A member's latest heartbeat, if that speaks for its admitted workers in this generation.
   const Heartbeat* current_heartbeat(const Member& member) const;
@@ -34,6 +35,11 @@ struct ClusterSnapshot {
   std::size_t replicas_needed(std::size_t targets) const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
+
+  // Describes the record that this decision proposes. It is logged only if the ledger takes that.
+  void note_if_recorded(Event event, std::string detail) const {
+    notes_.push_back({event, std::move(detail)});
+  }
 
   bool has_outputs() const { return !plan.outputs.empty(); }
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }
@@ -56,6 +62,8 @@ struct ClusterSnapshot {
  private:
   std::vector<MemberHeartbeat> current_heartbeats() const;
   std::optional<Progress> total_progress() const;
+
+  Notes& notes_;
 };
 
 }  // namespace bw

@@ -143,13 +143,13 @@ bool HealthMonitor::awaits_more_failures(const ClusterSnapshot& cluster) {
 }
 
 // A machine that is released has no blocks, and gets some in the next move or recovery.
-std::optional<Record> HealthMonitor::release_machines(const ClusterSnapshot& cluster) const {
+std::optional<Record> HealthMonitor::release_machines(const ClusterSnapshot& cluster) {
   const Health& before = cluster.record.health;
   if (before.machines.empty()) return std::nullopt;
   std::optional<Health> health = cluster.standings.expire(before, cluster.now);
   if (!health) health = acquit_of_hangs(long_calls(cluster), before);
   if (!health) return std::nullopt;
-  note_quarantines(host_, before, *health);
+  note_quarantines(cluster, *health);
   Record next = cluster.record;
   next.health = std::move(*health);
   return next;
@@ -229,14 +229,17 @@ std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) 
   return find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now);
 }
 
-void note_quarantines(Host& host, const Health& before, const Health& after) {
+void note_quarantines(const ClusterSnapshot& cluster, const Health& after) {
+  const Health& before = cluster.record.health;
   for (const auto& [name, history] : after.machines) {
     if (!history.quarantined || history.failures == before.of(name).failures) continue;
-    host.note(Event::quarantine, fmt::format("{} for {} s: {}", name, history.quarantine_seconds,
-                                             describe(history.last)));
+    cluster.note_if_recorded(
+        Event::quarantine,
+        fmt::format("{} for {} s: {}", name, history.quarantine_seconds, describe(history.last)));
   }
   for (const auto& [name, history] : before.machines) {
-    if (history.quarantined && !after.of(name).quarantined) host.note(Event::release, name);
+    if (history.quarantined && !after.of(name).quarantined)
+      cluster.note_if_recorded(Event::release, name);
   }
 }
 

@@ -10,15 +10,13 @@ namespace bw {
 // once that has not helped.
 class HealthMonitor {
  public:
-  explicit HealthMonitor(Host& host) : host_(host) {}
-
   // Proposes that the job fail, if a crash or an exception has proved to be the job's own fault.
   static std::optional<Record> fail_job(const ClusterSnapshot& cluster);
   // Whether a new epoch should wait, since machine after machine is failing in one round.
   bool awaits_more_failures(const ClusterSnapshot& cluster);
 
   // Proposes the end of those quarantines that have expired, or have proved undeserved.
-  std::optional<Record> release_machines(const ClusterSnapshot& cluster) const;
+  static std::optional<Record> release_machines(const ClusterSnapshot& cluster);
 
   // Counts the evictions that `change` has so far against their machines.
   static void count_losses(const ClusterSnapshot& cluster, EpochChange& change);
@@ -38,11 +36,10 @@ class HealthMonitor {
     Time grew_at{};
   };
 
-  Host& host_;
   std::optional<Wave> wave_;
 };
 
-// Logs the quarantines that begin and end between two records.
-void note_quarantines(Host& host, const Health& before, const Health& after);
+// Notes the quarantines that the proposed record begins and ends.
+void note_quarantines(const ClusterSnapshot& cluster, const Health& after);
 
 }  // namespace bw

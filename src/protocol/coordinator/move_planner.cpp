@@ -109,7 +109,7 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
     why += fmt::format("; {} is {:.1f} times as slow as others", view.member(machine).node.name,
                        factor);
   }
-  host_.note(Event::move, why);
+  cluster.note_if_recorded(Event::move, why);
   next.counters.blocks_moved += count;
   next.view = std::make_shared<View>(std::move(moved));
 }

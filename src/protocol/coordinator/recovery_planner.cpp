@@ -124,8 +124,8 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
     next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
     next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
   }
-  note_quarantines(host_, next.health, change.health);
-  host_.note(event_for(cluster, change.kind, lost), change.why);
+  note_quarantines(cluster, change.health);
+  cluster.note_if_recorded(event_for(cluster, change.kind, lost), change.why);
   next.health = std::move(change.health);
   next.view = std::make_shared<View>(std::move(view));
   return next;

@@ -51,7 +51,7 @@ std::optional<Record> ScheduleChooser::choose(const ClusterSnapshot& cluster) {
             .choose(hints);
     if (!next) next = cluster.record;
     next->schedules[merge->index] = choice;
-    host_.note(
+    cluster.note_if_recorded(
         Event::schedule,
         fmt::format(
             "index {}: {}, for {} bytes that grow {:.2f} times and combine in {} ns, on {}",

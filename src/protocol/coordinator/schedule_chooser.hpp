@@ -9,7 +9,7 @@ namespace bw {
 // described its values, and the choice then stays in the record.
 class ScheduleChooser {
  public:
-  explicit ScheduleChooser(NodeContext& context) : host_(context.host), probe_(context) {}
+  explicit ScheduleChooser(NodeContext& context) : probe_(context) {}
 
   // Proposes a record with schedules for the merges that wait for one, as far as enough is known of
   // the network to price them.
@@ -21,7 +21,6 @@ class ScheduleChooser {
   bool on_pong(const Pong& pong) { return probe_.on_pong(pong); }
 
  private:
-  Host& host_;
   NetworkProbe probe_;
 };
 

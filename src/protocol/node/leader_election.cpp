@@ -191,9 +191,9 @@ void LeaderElection::make_address_known() {
                 [&](const NodeInfo& node) { return node.name == context_.self.name; });
   if (next.outsiders.size() >= max_outsiders || !ledger_.can_propose()) return;
   next.outsiders.push_back(context_.self);
-  context_.host.note(Event::outsider,
-                     "this machine cannot reach the coordinator " + next.view->coordinator.name);
-  ledger_.propose(std::move(next));
+  Note note{Event::outsider,
+            "this machine cannot reach the coordinator " + next.view->coordinator.name};
+  ledger_.propose(std::move(next), {std::move(note)});
 }
 
 // Both sides of a partition count in the same way, so the smaller side cannot take the role back.
@@ -338,7 +338,7 @@ void LeaderElection::bootstrap() {
 void LeaderElection::take_over(Event event, std::string_view why) {
   if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
   Record next = ledger_.record();
-  context_.host.note(event, "from " + next.view->coordinator.name + ": " + std::string(why));
+  Note note{event, "from " + next.view->coordinator.name + ": " + std::string(why)};
   // A restart of this node is normally counted against it when it is evicted. If the last process
   // was never even admitted, there is no eviction, so the restart is counted here.
   const NodeInfo& last = next.view->coordinator;
@@ -352,7 +352,7 @@ void LeaderElection::take_over(Event event, std::string_view why) {
   next.view = std::make_shared<View>(std::move(view));
   next.generation = next.generation + 1;
   next.outsiders.clear();
-  ledger_.propose(std::move(next));
+  ledger_.propose(std::move(next), {std::move(note)});
 }
 
 }  // namespace bw

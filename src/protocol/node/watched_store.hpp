@@ -26,6 +26,10 @@ class WatchedStore final : public Store {
   void keep_only(std::vector<Hash> hashes) override {
     context_.host.store().keep_only(std::move(hashes));
   }
+  void set_mark(const SaveMark& mark) override { context_.host.store().set_mark(mark); }
+  void sync_mark(std::function<void()> done) override {
+    context_.host.store().sync_mark(std::move(done));
+  }
 
   void tick() {
     if (stalled_ || unanswered_ == 0 || context_.now - heard_at_ < timeout_) return;

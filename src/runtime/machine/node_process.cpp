@@ -14,6 +14,7 @@
 #include "runtime/machine/heap.hpp"
 #include "runtime/machine/workers.hpp"
 #include "storage/store/run_mark.hpp"
+#include "storage/store/save_marks.hpp"
 #include "transport/tcp/tcp_transport.hpp"
 #include "transport/udp/probe_socket.hpp"
 
@@ -51,6 +52,7 @@ class NodeProcess final : public NodeHost {
         log_(machine.log, machine.name),
         store_(open_store(machine.store, post())),
         stored_run_(storage::run_of_store(machine.store)),
+        stored_marks_(storage::save_marks(machine.store)),
         ledger_(open_ledger(job.ledger, post())),
         probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
                 [this](const Probe& probe) {
@@ -84,6 +86,7 @@ class NodeProcess final : public NodeHost {
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   std::optional<RunId> stored_run() override { return stored_run_; }
+  std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return *ledger_; }
   void send_probe(const Address& node, const Probe& probe) override {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
@@ -214,6 +217,7 @@ class NodeProcess final : public NodeHost {
   asio::steady_timer ticker_{io_};
   std::unique_ptr<Store> store_;
   std::optional<RunId> stored_run_;
+  std::vector<SaveMark> stored_marks_;
   std::unique_ptr<Ledger> ledger_;
   ProbeSocket probes_;
   TcpTransport transport_;

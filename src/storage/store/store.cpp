@@ -1,6 +1,7 @@
 #include "storage/io_thread.hpp"
 #include "storage/storage.hpp"
 #include "storage/store/pack_set.hpp"
+#include "storage/store/save_marks.hpp"
 
 namespace bw {
 namespace storage {
@@ -39,6 +40,7 @@ class DiskStore final : public Store {
  public:
   DiskStore(const Path& dir, Post post)
       : packs_(std::make_shared<PackSet>(dir)),
+        marks_(std::make_shared<MarkWriter>(dir)),
         guarded_post_(std::make_shared<GuardedPost>(std::move(post))) {
     thread_.run([packs = packs_] { packs->load(); });
   }
@@ -70,11 +72,23 @@ class DiskStore final : public Store {
 
   void keep_only(std::vector<Hash> hashes) override {
     batch_.reset();
-    thread_.run([packs = packs_, hashes = std::move(hashes)] { packs->keep_only(hashes); });
+    thread_.run([packs = packs_, marks = marks_, hashes = std::move(hashes)] {
+      if (marks->sync()) packs->keep_only(hashes);
+    });
   }
 
   void dedicate(RunId run) override {
     thread_.run([packs = packs_, run] { packs->dedicate(run); });
+  }
+
+  void set_mark(const SaveMark& mark) override { marks_->set(mark); }
+
+  void sync_mark(std::function<void()> done) override {
+    mark_thread_.run(
+        [marks = marks_, guarded_post = guarded_post_, done = std::move(done)]() mutable {
+          marks->sync();
+          guarded_post->post(std::move(done));
+        });
   }
 
  private:
@@ -89,9 +103,11 @@ class DiskStore final : public Store {
   }
 
   std::shared_ptr<PackSet> packs_;
+  std::shared_ptr<MarkWriter> marks_;
   std::shared_ptr<GuardedPost> guarded_post_;
   std::shared_ptr<PutBatch> batch_;  // the last call, if it was a put
   IoThread thread_;
+  IoThread mark_thread_;  // so that the next checkpoint's blobs do not queue behind a mark
 };
 
 }  // namespace

@@ -38,6 +38,7 @@ inline bool is_new_answer(const Record* before, const Record& after) {
 std::unique_ptr<Checker> check_merges(const Truth& truth);    // promise 1
 std::unique_ptr<Checker> check_replicas(const Truth& truth);  // promise 2: where a commit is
 std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what it holds
+std::unique_ptr<Checker> check_marks(const Truth& truth);     // promise 2: who remembers it
 std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
 std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
 std::unique_ptr<Checker> check_outcomes(const Truth& truth);  // promise 4: when it ends
@@ -46,13 +47,14 @@ std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory:
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
 std::unique_ptr<Checker> check_staging(const Truth& truth);   // the same, beside the outputs
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
+std::unique_ptr<Checker> check_notes(const Truth& truth);     // the log is true
 std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
-  for (const auto make :
-       {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
-        check_lead, check_restores, check_garbage, check_staging, check_recovery, check_liveness}) {
+  for (const auto make : {check_merges, check_replicas, check_commits, check_rounds, check_pauses,
+                          check_outcomes, check_lead, check_restores, check_garbage, check_staging,
+                          check_recovery, check_liveness, check_marks, check_notes}) {
     checkers.push_back(make(truth));
   }
   return checkers;

@@ -311,6 +311,25 @@ TEST(Promise, AJobRefusesALedgerThatHasGoneBackUnderAHigherVersion) {
       << outcome.violation->text;
 }
 
+// No process that knew of the commits is left, so only the disks can tell.
+TEST(Promise, AResumeRefusesALedgerThatHasGoneBack) {
+  Scenario scenario = one_block_each(3, long_job, 20s);
+  scenario.settings.commit_every = 5;
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.timeline.at(Time() + 3s, nullptr, [&] {
+    world.timeline.after(3s, [&, old = world.ledger.entry()] {
+      for (Machine& machine : world.machines) machine.lose_power();
+      world.ledger.go_back_to(old);
+      for (Machine& machine : world.machines) machine.boot();
+    });
+  });
+  const RunResult outcome = run.finish();
+  ASSERT_TRUE(outcome.violation);
+  EXPECT_NE(outcome.violation->text.find("the ledger has gone back"), std::string::npos)
+      << outcome.violation->text;
+}
+
 TEST(Promise, AfterEverythingStoppedAMachineThatIsLateIsWaitedFor) {
   Scenario scenario = one_block_each(3, long_job, 20s);
   scenario.faults = {exemption};

@@ -40,6 +40,8 @@ struct Surroundings : NodeHost, Store {
       done(lost.empty());
     });
   }
+  void set_mark(const SaveMark&) override { std::abort(); }
+  void sync_mark(std::function<void()>) override { std::abort(); }
   void keep_only(std::vector<Hash> /*hashes*/) override {}
 
   void send(const Address& /*node*/, Lane /*lane*/, NodeMessage message) override {
@@ -286,8 +288,7 @@ TEST_F(HeldReplica, DoesNotCountWhileItsMachineHasYetToHearThatItsCheckpointWasD
   Shard shard{manifest};
   const LinkMonitor links({}, {});
   const ReplicaMap replicas(roll, Standings(), next, {.generation = Generation(3)}, context.now);
-  EXPECT_FALSE(
-      ReplicaPlanner(host, links).ensure_replicated(replicas, shard, 2, MachineId(1), {0, 1}));
+  EXPECT_FALSE(ReplicaPlanner(links).ensure_replicated(replicas, shard, 2, MachineId(1), {0, 1}));
 
   replica_manager.on_record({.generation = Generation(3), .view = std::make_shared<View>(next)});
   EXPECT_FALSE(replica_manager.holds().contains(manifest))

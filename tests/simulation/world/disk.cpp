@@ -101,6 +101,7 @@ void Disk::sync(std::function<void(bool)> done) {
 void Disk::keep_only(std::vector<Hash> hashes) {
   std::ranges::sort(hashes);
   enqueue([this, hashes = std::move(hashes)] {
+    write_mark();
     const auto unwanted = [&](Hash hash) { return !std::ranges::binary_search(hashes, hash); };
     for (auto& [hash, blob] : blobs_) {
       const bool was_kept = keeps(hash);
@@ -113,6 +114,25 @@ void Disk::keep_only(std::vector<Hash> hashes) {
       collect_garbage();
     }
   });
+}
+
+void Disk::set_mark(const SaveMark& mark) {
+  wanted_mark_ = mark;
+  marker_ = machine_.node();
+}
+
+// It does not queue with the other operations. A mark needs no room, so a full disk takes it.
+void Disk::sync_mark(std::function<void()> done) {
+  const Duration delay = hung > 0 || slow > 0 ? 1s : world_.hardware.disk_latency;
+  world_.timeline.after(delay, *machine_.node(), [=, this] {
+    if (hung > 0) return sync_mark(done);
+    write_mark();
+    answer(done);
+  });
+}
+
+void Disk::write_mark() {
+  if (marker_ == machine_.node()) mark_ = wanted_mark_;
 }
 
 void Disk::collect_garbage() {
@@ -136,7 +156,8 @@ void Disk::damage(std::uint32_t one_in) {
   }
 }
 
-void Disk::replace(Contents contents) {
+void Disk::replace(Contents contents, std::optional<SaveMark> mark) {
+  mark_ = mark;
   for (const auto& [hash, blob] : blobs_) destroyed(hash);
   blobs_ = std::move(contents);
 }

@@ -31,6 +31,8 @@ class Disk : public Store {
   void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override;
   void sync(std::function<void(bool)> done) override;
   void keep_only(std::vector<Hash> hashes) override;
+  void set_mark(const SaveMark& mark) override;
+  void sync_mark(std::function<void()> done) override;
 
   // ---- Faults
   int full = 0;  // counts, since faults overlap
@@ -41,11 +43,12 @@ class Disk : public Store {
   static constexpr Duration slowest = 3s;  // for one operation
   void lose_power();
   void damage(std::uint32_t one_in);
-  void replace(Contents contents);
+  void replace(Contents contents, std::optional<SaveMark> mark = {});
   void wipe();  // under a live node
 
   // ---- For checkers
   const Contents& contents() const { return blobs_; }
+  const std::optional<SaveMark>& mark() const { return mark_; }       // the durable one
   std::optional<Time> last_refusal() const { return last_refusal_; }  // of a write or a sync
   std::optional<Time> wiped_before(Time time) const;                  // the last such wipe
   bool readable(Hash hash) const;
@@ -62,10 +65,14 @@ class Disk : public Store {
   Blob* find_good(Hash hash);
   void destroyed(Hash hash);
   void collect_garbage();
+  void write_mark();
 
   World& world_;
   Machine& machine_;
   Contents blobs_;
+  std::optional<SaveMark> mark_;
+  std::optional<SaveMark> wanted_mark_;
+  Process* marker_ = nullptr;  // the node that wants it
   std::map<Hash, Time> destroyed_at_;
   std::optional<Time> last_refusal_;
   std::vector<Time> wipes_;

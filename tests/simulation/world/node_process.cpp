@@ -15,6 +15,7 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
 
 void NodeProcess::start() {
   NodeHost& host = *this;
+  if (machine.disk.mark()) stored_marks_ = {*machine.disk.mark()};
   node_.emplace(*world_.plan, world_.settings, info, machine.index == 0, host);
   std::optional<Record> known;
   std::optional<Address> peer;
@@ -54,6 +55,7 @@ Congestion NodeProcess::take_measured_congestion() {
 Store& NodeProcess::store() { return machine.disk; }
 
 void NodeProcess::note(Event event, const std::string& detail) {
+  world_.tell(&Observer::on_note, *this, event, detail);
   world_.event(name_of(event), &machine, detail);
 }
 

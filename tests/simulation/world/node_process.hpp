@@ -34,6 +34,7 @@ class NodeProcess final : public Process, private NodeHost {
   void note(Event event, const std::string& detail) override;
   std::uint64_t random() override;
   Store& store() override;
+  std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return ledger_; }
   void send(const Address& node, Lane lane, NodeMessage message) override;
   void send_probe(const Address& node, const Probe& probe) override;
@@ -58,6 +59,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   World& world_;
   LedgerClient ledger_;
+  std::vector<SaveMark> stored_marks_;
   std::map<std::pair<Address, Lane>, Connection*> connections_;
   std::deque<WorkerProcess> workers_;
   std::vector<WorkerProcess*> worker_group_;

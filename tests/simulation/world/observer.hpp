@@ -2,11 +2,13 @@
 
 #include <string_view>
 
+#include "protocol/events.hpp"
 #include "protocol/messages/node.hpp"
 
 namespace bw::sim {
 
 class Machine;
+class NodeProcess;
 class WorkerProcess;
 
 // One run of a job's callback for one block, as it is about to begin.
@@ -38,6 +40,8 @@ class Observer {
   // The protocol has just let the disk delete a good, synced blob.
   virtual void on_discard(const Machine& /*machine*/, Hash /*blob*/) {}
   virtual void on_ended(const Machine& /*machine*/, const Record& /*record*/) {}
+  virtual void on_note(const NodeProcess& /*node*/, Event /*event*/,
+                       const std::string& /*detail*/) {}
   // A note of the protocol's, or one of the simulator's own.
   virtual void on_event(std::string_view /*event*/, Machine* /*machine*/) {}
   // The job has been paused for so long, with no fault under way, that the operator steps in.

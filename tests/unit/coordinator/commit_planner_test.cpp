@@ -25,7 +25,7 @@ void replicate(TestCluster& c) {
 // How far a checkpoint that is wanted gets in three decisions.
 std::string advance(TestCluster& c) {
   CheckpointDriver driver(c.context.now, CheckpointPolicy({}, 1e6));
-  ReplicaPlanner replicas(c.host, c.links);
+  ReplicaPlanner replicas(c.links);
   const OutputDriver output;
   CommitPlanner planner(c.host, driver, replicas, output);
   std::optional<Record> next;
@@ -74,7 +74,7 @@ TEST(CommitPlanner, CommitsOnlyOnceEveryShardIsSavedAndHasTwoHolders) {
 TEST(CommitPlanner, DropsADistantCheckpointWhenTheJobIsAboutToBeStopped) {
   TestCluster c({.machines = 4, .commit_every = 8});
   CheckpointDriver driver(c.context.now, CheckpointPolicy({}, 1e6));
-  ReplicaPlanner replicas(c.host, c.links);
+  ReplicaPlanner replicas(c.links);
   const OutputDriver output;
   CommitPlanner planner(c.host, driver, replicas, output);
   answer(c);

@@ -147,7 +147,7 @@ struct TestCluster {
   ClusterSnapshot snapshot() {
     pass(0s);
     standings.on_health(record.health, context.now);
-    return {context, record, {record.version, record.version}, *detector, standings};
+    return {context, record, {record.version, record.version}, *detector, standings, notes};
   }
 
   static const detail::Plan& declare(Job<int>& job) {
@@ -166,6 +166,7 @@ struct TestCluster {
   std::optional<FailureDetector> detector;
   LinkMonitor links{400ms, 5s};
   Standings standings;
+  Notes notes;
 };
 
 // One row of a table: what differs from a healthy cluster, and what a policy is to make of it.

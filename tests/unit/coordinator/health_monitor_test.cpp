@@ -96,13 +96,12 @@ TEST(HealthMonitor, CountsASilenceAgainstItsMachineUnlessMostWereSilent) {
 TEST(HealthMonitor, ReleasesAMachineWhenItsQuarantineExpires) {
   TestCluster c;
   c.record.health.add({Kind::threw, "m1", site});
-  const HealthMonitor monitor(c.host);
   c.snapshot();
   c.pass(29s);
-  EXPECT_FALSE(monitor.release_machines(c.snapshot()));
+  EXPECT_FALSE(HealthMonitor::release_machines(c.snapshot()));
   c.pass(1s);
-  EXPECT_FALSE(monitor.release_machines(c.snapshot()).value().health.of("m1").quarantined);
-  EXPECT_THAT(c.host.events, testing::ElementsAre(Event::release));
+  EXPECT_FALSE(HealthMonitor::release_machines(c.snapshot()).value().health.of("m1").quarantined);
+  EXPECT_THAT(c.notes, testing::ElementsAre(testing::Field(&Note::event, Event::release)));
 }
 
 }  // namespace

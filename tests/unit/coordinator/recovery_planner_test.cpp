@@ -22,7 +22,7 @@ std::string recover(TestCluster& c, const Slowness& slowness = {}) {
     homes.insert(range.worker.machine);
     restored += range.blocks.size();
   }
-  return std::string(name_of(c.host.events.back())) + " " + std::to_string(restored) + " on " +
+  return std::string(name_of(c.notes.back().event)) + " " + std::to_string(restored) + " on " +
          names_of({homes.begin(), homes.end()}) + (next->commit ? "" : " from the input");
 }
 

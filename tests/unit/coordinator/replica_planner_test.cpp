@@ -42,7 +42,7 @@ TEST(ReplicaPlanner, SendsACheckpointsShardAcrossTheRingToAMachineInGoodStanding
         "m2<m0"}},
       [](TestCluster& c) {
         c.heartbeats[0].holds = {manifest};
-        ReplicaPlanner planner(c.host, c.links);
+        ReplicaPlanner planner(c.links);
         Shard shard = c.shard_of(0);
         return planner.ensure_replicated(c.snapshot().replicas, shard, 2, MachineId(0), {0, 1})
                    ? "held by " + names_of(shard.holders)
@@ -66,7 +66,7 @@ TEST(ReplicaPlanner, TriesEachLinkInTurnOnceAllOfASourcesHaveBeenBroken) {
   };
   for (const int machine : {1, 3, 2}) break_link_to(machine);
   for (const int machine : {1, 3, 2, 1}) {
-    ReplicaPlanner planner(c.host, c.links);
+    ReplicaPlanner planner(c.links);
     Shard shard = c.shard_of(0);
     planner.ensure_replicated(c.snapshot().replicas, shard, 2, MachineId(0), {0, 1});
     EXPECT_EQ(describe(planner.requests()), fmt::format("m{}<m0", machine));
@@ -93,7 +93,7 @@ TEST(ReplicaPlanner, RepairsTheLastCommit) {
         lose({0}, [](TestCluster& c) { c.heartbeats[3].holds.insert(manifest); }),
         "list m0 m1 m3"}},
       [](TestCluster& c) {
-        ReplicaPlanner planner(c.host, c.links);
+        ReplicaPlanner planner(c.links);
         const std::optional<Record> next = planner.repair_commit(c.snapshot());
         return next ? "list " + names_of(next->commit->shards[0].holders)
                     : describe(planner.requests());
