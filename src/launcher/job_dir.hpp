@@ -12,7 +12,6 @@
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
-//   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
 //   last-ticket   the Handover::serial of the last program that has used its ticket here
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
@@ -162,7 +161,6 @@ class JobDir {
   fs::path program_lock() const { return path_ / "program-lock"; }
   fs::path program_goes_on() const { return path_ / "program-goes-on"; }
   fs::path is_starting() const { return path_ / "job-is-starting"; }
-  fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   fs::path later_job(int number) const;  // from 2
