@@ -8,21 +8,30 @@ import functools
 import inspect
 import os
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from ._datasets import Dataset, Variable
-from ._digest import Lookup, labels_of, without_remarks
+from ._digest import Lookup, cells_of, labels_of, without_remarks
+from ._errors import BadInput
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Class = TypeVar("Class", bound=type)
 
 # The methods of Job whose arguments change neither the answer nor the saved work.
-NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run"}
+NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run",
+             "self_contained"}
 _MAX_COPIED_BYTES = 1 << 20
 
-_present_call: contextvars.ContextVar[tuple] = contextvars.ContextVar("the call of the library")
+
+class PresentCall(NamedTuple):
+    describe: Callable[[], tuple]  # for the fingerprint
+    rereadable: list[Any]  # the paths that tasks of Dask read
+    is_self_contained: bool
+
+
+_present_call: contextvars.ContextVar[PresentCall] = contextvars.ContextVar("the call of the library")
 
 
 def _as_given(value: Any) -> Any:
@@ -36,7 +45,9 @@ def _as_given(value: Any) -> Any:
     package = str(type(value).__module__).partition(".")[0]
     if isinstance(value, (Variable, Dataset)) or (package in ("xarray", "dask", "zarr", "netCDF4", "h5py") and (
             hasattr(value, "shape") or hasattr(type(value), "data_vars"))):
-        return labels_of(value)  # its cells count as the job's input
+        # The cells of a field count as the job's input. But a threshold or the edges of bins may be a DataArray too.
+        cells = cells_of(value)
+        return labels_of(value), _as_given(cells) if type(cells) is np.ndarray and cells.ndim <= 1 else None
     return None if isinstance(value, Iterator) else value  # the grid or the plan has what it gave
 
 
@@ -82,18 +93,29 @@ def describes_its_steps(job_class: Class) -> Class:
 
 
 def library_call(function: Function) -> Function:
-    """For every public function that makes a `LibraryCall`."""
+    """For every public function that makes a `LibraryCall`. It adds the keywords that they all have."""
     @functools.wraps(function)
-    def call(*arguments: Any, **keywords: Any) -> Any:
-        outer = _present_call.set((function, arguments, keywords))
+    def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, **keywords: Any) -> Any:
+        if not isinstance(self_contained, (bool, np.bool_)):
+            raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
+        paths = list(rereadable) if isinstance(rereadable, (list, tuple)) else [rereadable]
+        if not all(isinstance(path, (str, os.PathLike)) for path in paths):
+            raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
+        outer = _present_call.set(PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
+                                              bool(self_contained)))
         try:
             return function(*arguments, **keywords)
         finally:
             _present_call.reset(outer)
 
+    signature = inspect.signature(function)
+    *named, options = signature.parameters.values()
+    added = [one for one in inspect.signature(call, follow_wrapped=False).parameters.values()
+             if one.kind is one.KEYWORD_ONLY]
+    setattr(call, "__signature__", signature.replace(parameters=[*named, *added, options]))
     return call  # type: ignore[return-value]
 
 
-def of_present_call() -> tuple:
+def present_call() -> PresentCall:
     """Raises LookupError outside a `library_call`."""
-    return _describe_call(*_present_call.get())
+    return _present_call.get()
