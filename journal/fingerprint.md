@@ -2,6 +2,8 @@
 
 2027-01-05
 
+**Partly superseded** by [launches](launches.md). The fingerprint stays, as a guard. The dependencies and samples that are described here have been deleted.
+
 ## The problem
 [A review](reviews/wrong-answers.md) left two ways in which a resume gave the earlier answer with status 0. A callback's variables were not covered, such as a threshold
 from a settings file, and a call of the library has no `add_to_fingerprint`. Nor were the slices and functions of a graph that is left to Dask.

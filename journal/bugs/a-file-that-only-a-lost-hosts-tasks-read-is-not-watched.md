@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The author of [the fix that watches such files](files-that-delayed-tasks-read-are-not-watched.md).
 
 **How it showed.** On two separate machines, each block read its own file through `dask.delayed`. One machine was killed after a commit, and its file rewritten. The other read the new cells beside the saved old ones, and exited with 0.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The developer of [the fix by which machines share their notes](a-finished-jobs-notes-were-known-to-one-machine.md).
 
 **How it showed.** One machine read a file, and died after a commit. The other finished the job. The file was corrected, and a resume printed the old answer with status 0.

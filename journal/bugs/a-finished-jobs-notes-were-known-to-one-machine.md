@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 1. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer, on three nodes and under Slurm.
 
 **How it showed.** Each block of a Python job read its own file. The job ended, one file was corrected, and all machines were resumed. One refused. Another printed the old answer with status 0, and `blockwork slurm` did not show the refusal.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer, who tried to break [the fix for refused notes](notes-that-a-full-disk-refused-are-never-written.md).
 
 **How it showed.** A worker could write no note from its first read of a file to the job's end, because of its limit on the size of a file. The job ended with the right answer.

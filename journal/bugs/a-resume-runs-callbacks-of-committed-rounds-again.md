@@ -2,6 +2,8 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The reviewer who checked the promises, with `tests/audit/trials.py`. [The samples of C++ callbacks](resume-mixes-two-values-captured-in-cpp.md) brought it.
 
 **How it showed.** Promise 27 says that no member runs a committed round again. Callbacks of such rounds ran again in all eight jobs that record them, so `tests/soak/audit.sh` fails.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The reviewer who checked the promises, with `tests/audit/trials.py`. [The samples of C++ callbacks](resume-mixes-two-values-captured-in-cpp.md) brought it.
 
 **How it showed.** A machine returned to a job whose callbacks now and then draw a random number. Nothing had changed, but it exited with status 2: "what the callbacks make of block 5 in round 3054 has changed since the job began".

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer of [the change that keeps trials from making links](trials-run-callbacks-of-committed-rounds.md), which brought it.
 
 **How it showed.** A C++ callback linked `fort.10` to its forcing, read it, and multiplied by a captured gain. The job was stopped, the link was removed, and the job was resumed.

@@ -2,6 +2,8 @@
 
 Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer of the clients.
 
 **How it showed.** A field was stacked from delayed reads of a file, which was corrected during `bw.map_overlap`. The output had old and new cells, with status 0.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer of [the wider watch on what callbacks look up](resume-mixes-what-a-callback-looks-up.md), which brought it.
 
 **How it showed.** After 20,480 temporary files, `noted-dependencies` had 3.5 MB, and not 2 KB as before. It had no bound, and each resume reads all of it.

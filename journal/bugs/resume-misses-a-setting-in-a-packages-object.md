@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The developer of the search for [settings inside a package](resume-misses-a-setting-inside-a-package.md), which left them.
 
 **How it showed.** The script called `physics.options.set(gain)`, `physics.options["u"] = gain` or `old = physics.set_gain(gain)`, with a gain from a file. The file was changed, and the resume used both values, with status 0.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** The developer of [the fix for exported variables](resume-misses-a-variable-that-only-one-launch-exports.md), which left it.
 
 **How it showed.** A job was started with `GAIN=1`, and its callbacks ran a model that calls `getenv("GAIN")`. It was resumed with `GAIN=2`, and used both values, with status 0. So it did for `os.popen("model $GAIN")`.

@@ -2,6 +2,8 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
+**Superseded.** The code that this page describes has been deleted, since [saved work now belongs to one launch](../launches.md).
+
 **Found by.** A reviewer, in [the seventh check of the promises](../reviews/promises-seventh-check.md).
 
 **How it showed.** A file that callbacks had read was edited, and one read of `noted-dependencies` failed with EIO as the job was resumed. The resume mixed old and new, with status 0.

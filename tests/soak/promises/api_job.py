@@ -56,6 +56,7 @@ def inheritance():
         return [[len(heard), file.read(1)[0], int(total(np.arange(1000))), int((ones @ ones).sum())]]
 
     job = bw.Job(blocks=6)
+    job.self_contained()
     job.load(load, rereadable=True)
     return {"blocks": merged_by(job, lambda state: state, **THREE, kill="m1@1"), "before": before,
             "own_offset": file.tell(), "own_reply": len(ours.recv(1000))}
@@ -70,6 +71,7 @@ def values():
         message[0] = -1
 
     job = bw.Job({"x": 12}, blocks=4)
+    job.self_contained()
     job.load(lambda block: {"nans": int(np.isnan(block.read(cells)).sum())}, rereadable=True)
     job.exchange(job.grid.links(lambda id: [(id + 1) % 4]), send,
                  lambda state, inbox: state.update(got=[int(message[0]) for _, message in inbox]))
@@ -92,6 +94,7 @@ def mistakes():
 
     def run(load, each=lambda state: None, **options):
         job = bw.Job(blocks=2)
+        job.self_contained()
         job.load(load)
         job.each(each)
         job.run(processes=1, **options)
@@ -102,6 +105,7 @@ def mistakes():
 
     def outside_windows():
         job = bw.Job(field.sizes, blocks=(4, 1), windows=bw.Windows("y", blocks=2))
+        job.self_contained()
         job.load(lambda block: block.read(field), rereadable=True)
         with job.each_window():
             job.each(lambda state: None)
@@ -129,6 +133,7 @@ def mistakes():
 
 def spills():
     job = bw.Job(blocks=150)
+    job.self_contained()
     job.load(lambda block: np.random.default_rng(block.id).random(1 << 19), rereadable=True)
     job.block_memory(16 << 20)
     with job.repeat(3):
@@ -153,6 +158,7 @@ def chunks():
         return int(block.read(u).sum(dtype="f8"))
 
     job = bw.Job.like(u, blocks={"y": 3, "x": 2})
+    job.self_contained()
     job.load(load, rereadable=u)
     return {"sum": merged_by(job, lambda state: state)}
 
@@ -160,6 +166,7 @@ def chunks():
 def own_blocks():
     u = bw.open("chunks.nc", "u")
     job = bw.Job.like(u)
+    job.self_contained()
     job.load(u)
     with job.repeat_while(lambda now: not os.path.exists("go")):
         job.each(lambda cells: time.sleep(0.02))
@@ -189,8 +196,9 @@ def through_xarray():
 
 def two_jobs():
     field = xr.DataArray(np.arange(64.0).reshape(8, 8), dims=["y", "x"], name="field")
-    bw.map_overlap(np.negative, field, depth=0, output="first.zarr")
+    bw.map_overlap(np.negative, field, depth=0, output="first.zarr", self_contained=True)
     job = bw.Job(blocks=8)
+    job.self_contained()
     job.load(lambda block: block.id, rereadable=True)
     with job.repeat_while(lambda now: not os.path.exists("go")):
         job.each(lambda state: time.sleep(0.02))
@@ -202,6 +210,7 @@ def two_readings():
     u = xr.open_dataset("chunks.nc").u
     for gate in "go1", "go2":
         job = bw.Job.like(u, blocks={"t": 12})
+        job.self_contained()
         job.load(u)
         with job.repeat_while(lambda now: not os.path.exists(gate)):
             job.each(lambda cells: time.sleep(0.02))
@@ -220,6 +229,7 @@ def model_grid():
         wanted = np.moveaxis(list(ocean.snapshots()), 1, 0)
     model = bw.ModelGrid([words[1]])
     job = bw.Job(cells=model.shape, blocks=(2, 1, 2, 2))
+    job.self_contained()
     job.load(lambda block: [(block.bounds, np.array(model.velocities(block.bounds)))], rereadable=model.paths)
     got = np.zeros_like(wanted)
     for bounds, cells in merged_by(job, lambda state: state, **THREE, kill="m1@1"):

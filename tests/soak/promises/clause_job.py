@@ -52,6 +52,7 @@ def steps():
     np.random.seed(1)
     random.seed(2)
     job = bw.Job(cells=(12, 4, 2), blocks=GRID, periodic=(True, True, True))
+    job.self_contained()
     job.load(load, rereadable=True)
     with until_go(job):
         job.each(begin)
@@ -98,6 +99,7 @@ def calls():
     spread = bw.reduce(u, "std", "time", blocks=blocks | {"time": 3})
     ids = named(np.arange(u.size).reshape(u.shape))
     job = bw.Job(u.sizes, blocks=(7, blocks["y"], 2), windows=bw.Windows("time", blocks=3))
+    job.self_contained()
     job.load(lambda: [], rereadable=ids)
     with job.each_window():
         job.read(lambda cells, block: time.sleep(0.1) or cells + block.read(ids).ravel().tolist())
@@ -110,6 +112,7 @@ def calls():
 
 def spills():
     job = bw.Job(blocks=120)
+    job.self_contained()
     job.load(lambda block: {"cells": (cells := np.full(1 << 19, float(block.id))), "view": cells[::2]}, rereadable=True)
     job.block_memory(16 << 20)
     with job.repeat(6):
@@ -122,6 +125,7 @@ def spills():
 def writes():
     """To the path in its words, once it is let go."""
     job = bw.Job({"x": 60}, blocks=6)
+    job.self_contained()
     job.record_settings(api_token="hunter2", depth=3)
     job.load(lambda block: np.arange(60.0)[block.bounds] / 7, rereadable=True)
     with until_go(job):
@@ -135,6 +139,7 @@ def writes():
 def alone():
     """No block waits for another."""
     job = bw.Job(blocks=12)
+    job.self_contained()
     job.load(lambda block: 0, rereadable=True)
     with job.repeat(100000):
         job.each(lambda state: time.sleep(0.02) or state + 1)
@@ -145,6 +150,7 @@ def alone():
 def after_a_failure():
     def run(divisor, **options):
         job = bw.Job(blocks=4)
+        job.self_contained()
         job.load(lambda block: block.id, rereadable=True)
         job.each(lambda state: open(f"ran{divisor}-{os.getppid()}", "w").close() or state // divisor)
         try:

@@ -9,6 +9,7 @@ import blockwork as bw
 
 name = bw.arguments()[0]
 job = bw.Job(cells=(16, 16), blocks=(4, 4), ghost=1, periodic=(False, True))
+job.self_contained()
 
 
 def add(earlier, later):

@@ -55,6 +55,7 @@ def then(earlier, later):
 
 
 job = bw.Job({"x": COUNT * 8000}, blocks=COUNT)
+job.self_contained()
 job.leave_out_of_fingerprint("machine")
 job.load(lambda block: {"h": block.id, "turns": 0}, **({} if "once" in words else {"rereadable": True}))
 if "field" in words:
