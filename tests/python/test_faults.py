@@ -104,10 +104,10 @@ def test_a_resume_continues_the_same_code_and_refuses_other(jobs, diffusion, cha
     file = diffusion.with_name(changed)
     original = file.read_text()
     file.write_text(original + "edited = True\n")
-    refused = jobs.resume(job)
+    refused = jobs.resume(job, "--unchanged")
     assert refused.wait() == 2 and "another program" in refused.stderr
     file.write_text(original)
-    assert jobs.resume(job).outcome()["right_blocks"] == 16
+    assert jobs.resume(job, "--unchanged").outcome()["right_blocks"] == 16
 
 
 # Says that it is running, and stands still until the file "go" appears.
@@ -142,10 +142,10 @@ def test_a_resume_notices_a_module_of_the_same_package_and_an_array_in_memory(jo
 
     original = (tmp_path / changed).read_text()
     script(text, changed)
-    refused = jobs.resume(job)
+    refused = jobs.resume(job, "--unchanged")
     assert refused.wait() == 2 and "another program" in refused.stderr
     script(original, changed)
-    assert jobs.resume(job).wait() == 0
+    assert jobs.resume(job, "--unchanged").wait() == 0
 
 
 def test_ctrl_c_names_the_command_that_resumes(jobs, diffusion):
@@ -177,6 +177,7 @@ TWO_JOBS = """
 
     for factor in 1, 2:
         job = bw.Job(blocks=2)
+        job.self_contained()
         job.load(lambda block: factor)
         total = job.merge(int, operator.add)
         print(job.run(processes=1, dir=f"own{factor}").get(total), flush=True)

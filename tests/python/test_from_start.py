@@ -250,8 +250,8 @@ def start_again_with_another_weight(jobs, dirs):
     kill_after_a_commit(jobs, launchers, "2")
 
 
-def check_resume_is_refused(jobs, dir, reason, *options):
-    launcher = jobs.spawn([BLOCKWORK, "resume", dir, *options], jobs.folder / dir)
+def check_resume_is_refused(jobs, dir, reason):
+    launcher = jobs.spawn([BLOCKWORK, "resume", dir], jobs.folder / dir)
     assert launcher.wait() == 2 and reason in launcher.stderr, launcher.stdout + launcher.stderr
 
 
@@ -295,7 +295,7 @@ def test_a_backup_that_is_unpacked_over_a_later_start_is_refused(jobs, dirs):
     subprocess.run(["tar", "xf", "backup.tar"], cwd=jobs.folder, check=True)
     (jobs.folder / "hold").unlink()
     for dir in dirs:
-        check_resume_is_refused(jobs, dir, "has a backup's files among newer ones", "--unchanged")
+        check_resume_is_refused(jobs, dir, "a new launch cannot tell")
     assert printed(jobs, ["resume", "--from-start", dirs[0]]) == "1\n"
 
 

@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import BLOCKWORK, blockwork, words
-from scripts import CHAIN, kill_in_last_job, printed, resume_nodes, start, start_nodes, stop, stop_nodes, wait_until_reached, write
+from scripts import (CHAIN, kill_in_last_job, printed, resume_nodes, start, start_nodes, stop, stop_nodes,
+                     wait_until_reached, write)
 
 
 FROM_A_BUCKET = """

@@ -161,7 +161,7 @@ def test_a_job_that_hashes_strings_is_resumed_only_with_the_same_hashes(jobs, sc
         return jobs.spawn(command, tmp_path / f"{seed}-{len(command)}").wait()
 
     assert status(1, sys.executable, path) == 0
-    assert [status(seed, BLOCKWORK, "resume", "job") for seed in (2, 1)] == [2, 0]
+    assert [status(seed, BLOCKWORK, "resume", "job", "--unchanged") for seed in (2, 1)] == [2, 0]
 
 
 def test_the_functions_of_fields_steps_and_conditions_are_seeded_too(run, tmp_path):
