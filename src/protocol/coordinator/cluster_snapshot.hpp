@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/replica_map.hpp"
 #include "protocol/launches.hpp"
+#include "protocol/notes.hpp"
 
 namespace bw {
 
@@ -23,7 +24,7 @@ struct MemberHeartbeat {
 // each node, and the time. It refers to those and copies none, so it lasts for that decision only.
 struct ClusterSnapshot {
   ClusterSnapshot(const NodeContext& context, const Record& record, RecordVersions versions,
-                  const FailureDetector& detector, const Standings& standings);
+                  const FailureDetector& detector, const Standings& standings, Notes& notes);
 
   // A member's latest heartbeat, if that speaks for its admitted workers in this generation.
   const Heartbeat* current_heartbeat(const Member& member) const;
@@ -35,6 +36,11 @@ struct ClusterSnapshot {
   std::size_t replicas_needed(std::size_t targets) const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
+
+  // Describes the record that this decision proposes. It is logged only if the ledger takes that.
+  void note_if_recorded(Event event, std::string detail) const {
+    notes_.push_back({event, std::move(detail)});
+  }
 
   bool may_work(MachineId machine) const {
     return may_work_for(record.launch, view.member(machine).worker_group.ticket);
@@ -60,6 +66,8 @@ struct ClusterSnapshot {
  private:
   std::vector<MemberHeartbeat> current_heartbeats() const;
   std::optional<Progress> total_progress() const;
+
+  Notes& notes_;
 };
 
 }  // namespace bw
