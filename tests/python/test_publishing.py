@@ -256,7 +256,8 @@ def test_a_resume_completes_a_small_store_whose_writer_has_died(s3, jobs, script
     assert blockwork("resume", jobs.folder / "job").returncode == 0
     [left] = [url for url in s3.list() if ".blockwork" in url]
     assert cells() == 1 and "-unsettled/" in left  # the dead writer's copy has had no answer
-    assert subprocess.run(command[:-2], cwd=jobs.folder).returncode == 2
+    again = subprocess.run(command[:-2], cwd=jobs.folder, capture_output=True, text=True)
+    assert again.returncode != 0 and "got no answer to some writes" in again.stderr
 
 
 @pytest.mark.parametrize("allowed", [0, 3, 9, 10, 11, 12])
