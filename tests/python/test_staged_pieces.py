@@ -33,7 +33,7 @@ class Launches:
     def __init__(self, folder, script, output):
         self.folder, self.output = folder, folder / output
         self.start = [sys.executable, script, output, *"--machines 2 --processes 1 --commit every --dir job".split()]
-        self.resume = [BLOCKWORK, "resume", "job"]
+        self.resume = [BLOCKWORK, "resume", "job", "--unchanged"]
         self.new_cells(1)
 
     def new_cells(self, seed):
@@ -89,6 +89,7 @@ import sys, numpy as np, blockwork as bw
 
 kind, path, cells = sys.argv[1], sys.argv[2], int(sys.argv[3])
 job = bw.Job({"x": cells}, blocks=6)
+job.self_contained()
 job.load(lambda block: np.random.default_rng(1).random(cells)[block.bounds], rereadable=True)
 if kind == "table":
     job.write_table(bw.Table(path, {"cells": "f8"}), lambda cells: {"cells": cells})
