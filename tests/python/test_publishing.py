@@ -27,6 +27,7 @@ FIELD = f"""
 import numpy as np, blockwork as bw
 blocks, value = map(int, bw.arguments())
 job = bw.Job({{"x": 10 * blocks}}, blocks=blocks)
+job.self_contained()
 job.load(lambda block: np.full(block.shape, value))
 job.write_field("{URL}", cells=lambda own: own)
 job.run(processes=1)
@@ -546,6 +547,7 @@ AMENDING = """
 import os, sys, time, netCDF4, numpy as np, zarr, blockwork as bw
 path = "{path}"
 job = bw.Job({{"x": 20}}, blocks=2)
+job.self_contained()
 job.load(lambda block: np.ones(block.shape))
 job.write_field(path, cells=lambda own: own)
 
