@@ -177,7 +177,8 @@ LARGE = """
     assert bw.quantile(field, 0.25) == 64 - 0.25 / 1024
     assert bw.histogram(field, [0, 1, 256])[0].tolist() == [1 << 20, 255 << 20]
     assert bw.top(field, 2)["id"].tolist() == [(255 << 20) + 1023, (255 << 20) + 2047]
-    rise = bw.map_overlap(lambda a: a - np.roll(a, 1, 0), field, depth={"time": 1}, fill=-1, output="rise.zarr")
+    rise = bw.map_overlap(lambda a: a - np.roll(a, 1, 0), field, depth={"time": 1, "lat": 0, "lon": 0}, fill=-1,
+                          output="rise.zarr")
     assert (rise[1::51] == 1).all() and (rise[0] == 1 + row).all()
 """
 
