@@ -85,6 +85,8 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
   app.add_flag("--ignore-dates", input.ignore_dates,
                "take the snapshots as given, although their dates fall, repeat or differ");
+  app.add_flag("--ignore-valid-range", input.ignore_valid_range,
+               "use the values outside a variable's valid_range, as xarray does");
 }
 
 struct Request {

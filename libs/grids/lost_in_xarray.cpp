@@ -175,7 +175,12 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
 }
 
 bool may_have_lost_land(const FileVariable& field) {
-  return is_changed(field) || is_from_xarray(field);
+  // A copy in Zarr has the integers that were NetCDF's default fill, and nothing that marks them.
+  const Variable values = field.values();
+  const auto is_empty = [](const auto& marks) { return marks.empty(); };
+  const bool marks_nothing = values.box().cells() > 0 &&
+                             std::visit(is_empty, values.encoding_at(values.box().lower).missing);
+  return is_changed(field) || is_from_xarray(field) || marks_nothing;
 }
 
 void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,

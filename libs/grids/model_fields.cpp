@@ -178,6 +178,7 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
     check_no_file_lacks(without_grid_files(dataset, us[0].name(), cells, options), us[0].name());
   }
   model.axes.snapshots = std::ssize(u.times());
+  model.axes.time_gaps = u.gaps();
   model.axes.depth = read_depth(us[0]);
   if (us[0].has_time()) set_times(u, model.axes);
 }

@@ -8,6 +8,7 @@
 #include "io/coordinates.hpp"
 #include "io/input_packings.hpp"
 #include "io/inspection.hpp"
+#include "io/missing_values.hpp"
 #include "io/rereadable.hpp"
 #include "io/units.hpp"
 #include "io/variable_layout.hpp"
@@ -101,7 +102,7 @@ std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
   return std::nullopt;
 }
 
-Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
+Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside) {
   const std::vector<std::string> paths = expand_urls(paths_or_patterns);
   if (paths.empty()) throw BadInput("a dataset needs at least one file");
   std::map<std::string, std::shared_ptr<const io::FileIndex>> indexes;
@@ -114,6 +115,7 @@ Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
   for (io::FileIndex& index : io::inspect_files(distinct, opening)) {
     index.opening = opening;
     io::note_packings_of(index);
+    if (outside == OutsideValidRange::kept) io::forget_valid_ranges(index);
     std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
     shared = std::make_shared<const io::FileIndex>(std::move(index));
   }

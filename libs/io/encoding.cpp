@@ -48,22 +48,24 @@ BW_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset
   }
 }
 
-template <class T, bool Swapped>
-BW_KERNEL std::int64_t count_outside(std::span<const T> missing, T least, T greatest,
-                                     const std::byte* __restrict stored, std::int64_t count) {
-  // Nearly every row has none, and for those it is enough to know that.
-  const T fill = missing.empty() ? least : missing[0];
-  std::conditional_t<sizeof(T) <= 2, std::uint16_t, std::uint32_t> any = 0;
+template <class T, bool Swapped, class Real>
+BW_KERNEL void mask_outside(T least, T greatest, const std::byte* __restrict stored,
+                            std::int64_t count, Real* __restrict values) {
+  constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
   for (std::int64_t i = 0; i < count; ++i) {
     const T value = load<T, Swapped>(stored, i);
-    any |= ((value < least) | (value > greatest)) & (value != fill);
+    values[i] = ((value < least) | (value > greatest)) ? nan : values[i];
   }
-  std::int64_t outside = 0;
-  for (std::int64_t i = 0; any != 0 && i < count; ++i) {
-    const T value = load<T, Swapped>(stored, i);
-    if ((value < least || value > greatest) && std::ranges::count(missing, value) == 0) ++outside;
-  }
-  return outside;
+}
+
+template <class T>
+T nearest(double value) {
+  using Limits = std::numeric_limits<T>;
+  constexpr T top = Limits::has_infinity ? Limits::infinity() : Limits::max();
+  constexpr T bottom = Limits::has_infinity ? -Limits::infinity() : Limits::lowest();
+  if (value <= static_cast<double>(Limits::lowest())) return bottom;
+  if (value >= static_cast<double>(Limits::max())) return top;
+  return static_cast<T>(std::is_integral_v<T> ? std::round(value) : value);
 }
 
 // Calls `function(missing, swapped)`, with the type that the cells are meant to have.
@@ -89,15 +91,11 @@ void unpack_cells(const Encoding& encoding, const std::byte* stored, std::int64_
                   Real* values) {
   with_cell_type(encoding, [&]<class T, class Swapped>(std::span<const T> missing, Swapped) {
     unpack_as<T, Swapped::value>(missing, encoding.scale, encoding.offset, stored, count, values);
+    if (std::isfinite(encoding.valid_min) || std::isfinite(encoding.valid_max)) {
+      mask_outside<T, Swapped::value>(nearest<T>(encoding.valid_min),
+                                      nearest<T>(encoding.valid_max), stored, count, values);
+    }
   });
-}
-
-template <class T>
-T nearest(double value) {
-  using Limits = std::numeric_limits<T>;
-  if (value <= static_cast<double>(Limits::lowest())) return Limits::lowest();
-  if (value >= static_cast<double>(Limits::max())) return Limits::max();
-  return static_cast<T>(std::is_integral_v<T> ? std::round(value) : value);
 }
 
 }  // namespace
@@ -112,17 +110,6 @@ void Encoding::unpack(const std::byte* stored, std::int64_t count, float* values
 
 void Encoding::unpack(const std::byte* stored, std::int64_t count, double* values) const {
   unpack_cells(*this, stored, count, values);
-}
-
-std::int64_t Encoding::count_invalid(const std::byte* stored, std::int64_t count) const {
-  return with_cell_type(*this, [&]<class T, class Swapped>(std::span<const T> absent, Swapped) {
-    return count_outside<T, Swapped::value>(absent, nearest<T>(valid_min), nearest<T>(valid_max),
-                                            stored, count);
-  });
-}
-
-bool Encoding::has_valid_range() const {
-  return std::isfinite(valid_min) || std::isfinite(valid_max);
 }
 
 }  // namespace bw

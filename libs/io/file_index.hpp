@@ -69,6 +69,10 @@ struct ZarrChunks {
   std::optional<Shards> shards;
 };
 
+// What the value means with which NetCDF fills cells by default, if there is no `_FillValue`. It is
+// a number in Zarr, and in bytes that were written without filling, as the netCDF4 package has it.
+enum class DefaultFill : std::uint8_t { is_missing, is_number };
+
 // How the cells of one variable lie in one file. A scalar has one axis here.
 struct Storage {
   std::string unreadable;  // why its cells cannot be read, if so; then the rest means nothing
@@ -76,6 +80,7 @@ struct Storage {
   std::string document;    // the name of its metadata in there
   Encoding encoding;
   std::string fill;  // a cell that was never written, as it would be stored
+  DefaultFill default_fill = DefaultFill::is_missing;
   Coords shape;
   Coords extent;  // what the file holds of the shape; less if other variables have more records
   Coords chunk_shape;
@@ -114,7 +119,8 @@ Attribute numeric_attribute(DataType type, std::string_view stored, bool swapped
 
 // Sets the shapes to that of one chunk, and the encoding and the fill value by the CF attributes.
 // Or says why the variable is unreadable.
-Storage storage_for(const VariableInfo& variable, bool swapped);
+Storage storage_for(const VariableInfo& variable, bool swapped,
+                    DefaultFill default_fill = DefaultFill::is_missing);
 
 // Marks it as unreadable if its chunks are empty, or they or their number are absurdly large.
 void check_chunk_shape(Storage& storage);

@@ -217,7 +217,7 @@ Series::Series(const std::vector<Variable>& parts, int axis, const JoinOptions& 
   read_times(parts);
   if (ignore_dates_) return;
   check_dates_rise();
-  if (warnings_.empty()) look_for_gaps();
+  look_for_gaps();
 }
 
 }  // namespace bw

@@ -156,20 +156,28 @@ void Series::check_dates_rise() {
 }
 
 void Series::look_for_gaps() {
+  const auto warn = [&](const std::vector<std::int64_t>& gaps, const char* consequence) {
+    if (gaps.empty()) return;
+    warnings_.push_back(fmt::format(
+        "warning: {}: the dates of '{}' have a gap from {} to {}{}, and {}; look for a missing "
+        "file",
+        path(gaps[0]), values_.info().name, date(gaps[0] - 1), date(gaps[0]),
+        gaps.size() > 1 ? fmt::format(" (and {} more)", gaps.size() - 1) : "", consequence));
+  };
+  gaps_ = gaps_in_time(times_, time_units_);
+  warn(gaps_, "every track ends there");
   const std::vector<double> steps = steps_of(times_);
   if (steps.empty() || time_units_.empty() || !io::is_even({time_units_})) return;
   // Months differ in length by a tenth, and one missing snapshot doubles a step.
   const double longest = 1.5 * steps[(steps.size() - 1) / 2];
-  std::vector<std::size_t> gaps;
-  for (std::size_t i = 1; i < times_.size(); ++i) {
-    if (times_[i] - times_[i - 1] > longest + errors_[i] + errors_[i - 1]) gaps.push_back(i);
+  std::vector<std::int64_t> shorter;
+  for (std::int64_t i = 1; i < std::ssize(times_); ++i) {
+    if (times_[i] - times_[i - 1] > longest + errors_[i] + errors_[i - 1] &&
+        !std::ranges::binary_search(gaps_, i)) {
+      shorter.push_back(i);
+    }
   }
-  if (gaps.empty()) return;
-  warnings_.push_back(fmt::format(
-      "warning: {}: the dates of '{}' have a gap from {} to {}{}, and the snapshots on either side "
-      "are taken as consecutive; look for a missing file",
-      path(gaps[0]), values_.info().name, date(gaps[0] - 1), date(gaps[0]),
-      gaps.size() > 1 ? fmt::format(" (and {} more)", gaps.size() - 1) : ""));
+  warn(shorter, "the snapshots on either side are taken as consecutive");
 }
 
 void Series::check_same_dates(const Series& other) {
@@ -214,6 +222,28 @@ const std::string& Series::path(std::size_t snapshot) const {
     return segment.box.upper[axis_] <= static_cast<std::int64_t>(snapshot);
   });
   return (holder == segments.end() ? segments.back() : *holder).array->file().path;
+}
+
+std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, int axis) {
+  std::vector<double> times(variable.shape()[axis], NAN);
+  std::optional<io::TimeUnits> wanted;
+  for (const io::Segment& segment : variable.layout().segments) {
+    const DataFile file(segment.array->shared_file());
+    const std::vector<std::string>& dimensions =
+        file.variables()[segment.array->variable()].dimensions;
+    const std::int64_t stored = segment.axes[axis];
+    const bool is_new = stored == Variable::new_axis || dimensions.empty();
+    const FileTimes own(file, is_new ? "" : dimensions[stored]);
+    const std::int64_t first = is_new ? 0 : segment.origin[stored];
+    const std::int64_t count = segment.box.shape()[axis];
+    if (std::ssize(own.values) < first + count) continue;
+    if (!wanted) wanted = own.units;
+    const std::optional<io::Conversion> conversion = io::time_conversion(own.units, *wanted);
+    for (std::int64_t i = 0; conversion && i < count; ++i) {
+      times[segment.box.lower[axis] + i] = (*conversion)(own.values[first + i]);
+    }
+  }
+  return wanted ? std::optional(gaps_in_time(times, wanted->units)) : std::nullopt;
 }
 
 void check_no_file_lacks(std::span<const DataFile> files, const std::string& name) {

@@ -36,6 +36,7 @@ class StoredArray {
   std::uint64_t id() const { return id_; }
   const FileIndex& file() const { return *file_; }
   std::size_t variable() const { return variable_; }  // its place in the file
+  const std::shared_ptr<const FileIndex>& shared_file() const { return file_; }
   const Encoding& encoding() const { return encoding_; }
   const Coords& shape() const { return shape_; }
 

@@ -65,7 +65,8 @@ class AlgorithmSteps:
                          {name: self._source(field) for name, field in checked_measure(measure).items()},
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],
-                         keep_labels=keep_labels, type_found=lambda: types_found[0])
+                         keep_labels=keep_labels, type_found=lambda: types_found[0],
+                         dated=[cells, *self.grid._dimensions.with_coordinates()])
         if keep_labels:
             step.use_labels(file, receive_labels)
         if output is not None:

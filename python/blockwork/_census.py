@@ -177,6 +177,7 @@ def _paths_of(files: Any, options: dict[str, Any], is_node: bool,
         options["copy_of"] = list(dict.fromkeys(_provenance.input_paths([], [files])))  # no output may replace these
         return cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-census-"))
 
+    options["ignore_valid_range"] = True  # a Dataset keeps xarray's values, also where its files are read
     return list(_census_input.files_for(files, options, folder_for_copy))
 
 

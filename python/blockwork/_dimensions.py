@@ -152,6 +152,10 @@ class Dimensions:
         known = {axis: name for name, axis in reversed(self.axis_of.items())}
         return [known.get(axis, f"axis_{axis}") for axis in range(len(self._cells))]
 
+    def with_coordinates(self) -> list[Any]:
+        """The variables from which the grid has its coordinates."""
+        return [self.template, *self._labelled.values()]
+
     def declare(self, source: Any) -> None:
         """Learns from an input of the job, if it is a variable that spans the grid.
 

@@ -33,7 +33,8 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         measure: other fields to summarise in each region, by name. They are broadcast against `field`.
         track: a dimension, usually time, along which regions do not connect but are linked. Two regions
             at consecutive positions are on one track if each is the other's largest overlap in cells.
-            A tie goes to the lowest id.
+            A tie goes to the lowest id. Every track ends at a gap in the coordinate, which is a step of over
+            five times the median of the (up to nine) steps before it.
         output: a .zarr or .nc path for the int64 variable `label`: each cell's region, or -1.
         blocks: how many blocks along some dimensions. No integer in the result depends on them.
         options: run options, such as `machines=3` or `memory="8G"`.
@@ -72,7 +73,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         step = LabelStep(call.job, fields["field"], call.sources["field"],
                          {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,
                          connectivity=connectivity, min_cells=min_cells, track_axis=track_axis,
-                         keep_labels=labels is not None)
+                         keep_labels=labels is not None, dated=[*fields.values(), field])
         if labels is not None:
             step.use_labels(labels)
         regions = step.gather_regions()

@@ -59,7 +59,8 @@ def recognise(paths: Sequence[str] | Dataset, options: Mapping[str, Any]) -> Any
             setattr(known, name, kind(options[name]))
     if (known.x is None) != (known.y is None):
         raise BadInput("give both x and y, or neither")
-    return _engine.find_model_grid(paths._raw if isinstance(paths, Dataset) else _engine.Dataset(paths), known)
+    opened = _engine.Dataset.ignoring_valid_range if options.get("ignore_valid_range") else _engine.Dataset
+    return _engine.find_model_grid(paths._raw if isinstance(paths, Dataset) else opened(paths), known)
 
 
 def faces_to_cells(u: ArrayLike, v: ArrayLike, stagger: Literal["after", "before"]) -> Pair:

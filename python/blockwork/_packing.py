@@ -79,7 +79,7 @@ class StoredForm:
             undone, self._packs = {}, False
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in (*DESCRIBING, *([] if is_changed else IN_STORED_UNITS)) and value is not None}
+                       if key in DESCRIBING and value is not None}
         if "grid_mapping" in self._attrs:  # a script may have put an object there
             self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}

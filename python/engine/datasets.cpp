@@ -129,6 +129,10 @@ void bind_dataset(nb::module_& module) {
       .def("variable", &bw::DataFile::variable);
   nb::class_<bw::Dataset>(module, "Dataset")
       .def(nb::init<const Names&>(), nb::call_guard<Interruptible>())
+      .def_static(
+          "ignoring_valid_range",
+          [](const Names& paths) { return bw::Dataset(paths, bw::OutsideValidRange::kept); },
+          nb::call_guard<Interruptible>())
       .def("files", [](const bw::Dataset& self) { return self.files(); })
       .def("variable_names", &bw::Dataset::variable_names)
       .def("variable",

@@ -1,11 +1,15 @@
 // bw::label as steps of a Python job. blockwork/_label_step.py checks the arguments.
 
+#include <nanobind/stl/array.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
 
 #include <blockwork/algorithms/label.hpp>
+#include <blockwork/io/calendar.hpp>
 #include <blockwork/io/field.hpp>
+#include <blockwork/io/series.hpp>
 
 #include "fields.hpp"
 #include "loan.hpp"
@@ -14,6 +18,7 @@ namespace engine {
 namespace {
 
 using Bound = std::optional<std::variant<std::int64_t, std::uint64_t, double>>;
+using Breaks = decltype(bw::ComponentOptions::breaks);
 using Labels = bw::SparseArray<std::int64_t>;
 using Tables = std::vector<bw::RegionTable>;
 
@@ -70,11 +75,16 @@ class LabelStep {
   // `bounds()` gives `above` and `below`, for the type of the cells that `field` has just given.
   LabelStep(Job& job, const Source& field, Callback bounds, std::vector<Source> measured,
             int connectivity, std::int64_t min_cells, std::optional<int> track_axis,
-            bool keep_labels)
+            bool keep_labels, const Breaks& breaks)
       : labelling_(job),
-        statistics_(bw::detail::label_by(
-            job, labelling_, field, [bounds] { return interval_of(call_back(bounds)); },
-            std::move(measured), {connectivity, min_cells, track_axis, keep_labels})) {}
+        statistics_(bw::detail::label_by(job, labelling_, field,
+                                         [bounds] { return interval_of(call_back(bounds)); },
+                                         std::move(measured),
+                                         {.connectivity = connectivity,
+                                          .min_cells = min_cells,
+                                          .track_axis = track_axis,
+                                          .keep_labels = keep_labels,
+                                          .breaks = breaks})) {}
 
   // `output` may be null. `receive(state, flat_labels, block)` may be None.
   void use_labels(Job& job, const bw::FieldOutput* output, const nb::object& receive) const {
@@ -125,11 +135,15 @@ class LabelStep {
 
 void bind_label(nb::module_& module) {
   using namespace nb::literals;
+  module.def("gaps_in_time", [](const std::vector<double>& times, const std::string& units) {
+    return bw::gaps_in_time(times, units);
+  });
+  module.def("gaps_along", &bw::gaps_along);
   nb::class_<LabelStep>(module, "LabelStep")
       .def(nb::init<Job&, const Source&, Callback, std::vector<Source>, int, std::int64_t,
-                    std::optional<int>, bool>(),
+                    std::optional<int>, bool, const Breaks&>(),
            "job"_a, "field"_a, "bounds"_a, "measured"_a, "connectivity"_a, "min_cells"_a,
-           "track_axis"_a.none(), "keep_labels"_a)
+           "track_axis"_a.none(), "keep_labels"_a, "breaks"_a)
       .def("use_labels", &LabelStep::use_labels, "job"_a, "output"_a.none(), "receive"_a.none())
       .def("receive_regions", &LabelStep::receive_regions)
       .def("gather_regions", &LabelStep::gather_regions)

@@ -31,6 +31,9 @@ struct Problem {
     for (int axis = 0; axis < cell.size(); ++axis) index = index * grid.cells[axis] + cell[axis];
     return index;
   }
+  bool has_break(int axis, std::int64_t position) const {
+    return std::ranges::count(options.breaks[axis], position) > 0;
+  }
   void fill(const auto& kind_of) {
     grid.periodic.resize(grid.cells.size());
     for_each_index(grid.cells, [&](const Coords& cell) { kinds.push_back(kind_of(cell)); });
@@ -45,9 +48,11 @@ std::vector<Coords> neighbors_of(const Coords& cell, const Problem& problem) {
       if (next[axis] != 1 && axis == problem.options.track_axis) return;
       changes += next[axis] != 1 ? 1 : 0;
       const std::int64_t length = problem.grid.cells[axis];
-      next[axis] += cell[axis] - 1;
+      const std::int64_t step = next[axis] - 1;
+      next[axis] = cell[axis] + step;
       if (problem.grid.periodic[axis]) next[axis] = (next[axis] + length) % length;
       if (next[axis] < 0 || next[axis] >= length) return;
+      if (step != 0 && problem.has_break(axis, step > 0 ? next[axis] : cell[axis])) return;
     }
     if (changes <= problem.options.connectivity) neighbors.push_back(next);
   });
@@ -58,7 +63,7 @@ void link_tracks(const Problem& problem, int axis, Answer& answer) {
   std::map<std::pair<std::int64_t, std::int64_t>, int> overlaps;
   for_each_index(problem.grid.cells, [&](Coords cell) {
     const std::int64_t a = problem.index_of(cell);
-    if (++cell[axis] == problem.grid.cells[axis]) return;
+    if (++cell[axis] == problem.grid.cells[axis] || problem.has_break(axis, cell[axis])) return;
     const std::int64_t b = problem.index_of(cell);
     if (answer.labels[a] < 0 || answer.labels[b] < 0) return;
     if (problem.kinds[a] == problem.kinds[b]) ++overlaps[{answer.labels[a], answer.labels[b]}];
@@ -192,6 +197,20 @@ TEST(Labelling, AgreesWithAFloodFillOnRandomGrids) {
   }
 }
 
+TEST(Labelling, ConnectsNothingAcrossBreaksAndEndsTracksThere) {
+  for (std::uint32_t seed = 0; seed < 700 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem = random_problem(seed);
+    std::mt19937 random(seed + 1);
+    for (int axis = 0; axis < problem.grid.cells.size(); ++axis) {
+      for (auto count = random() % 4; count > 0; --count) {
+        problem.options.breaks[axis].push_back(random() % problem.grid.cells[axis]);
+      }
+    }
+    expect_flood_fills_answer(problem);
+  }
+}
+
 TEST(Labelling, ARegionThatWindsThroughEveryBlockTakesLogarithmicRounds) {
   Problem problem{{.cells = {128, 128}, .blocks = {64, 64}}, {.keep_labels = true}};
   problem.fill([](const Coords& at) { return at[0] % 2 == 0 || at[1] == at[0] % 4 / 2 * 127; });
@@ -243,6 +262,7 @@ TEST(Labelling, RefusesOptionsThatMakeNoSense) {
   EXPECT_THAT(refusal({.cells = 8}, {.connectivity = 0}), HasSubstr("connectivity"));
   EXPECT_THAT(refusal({.cells = 8}, {.track_axis = 1}), HasSubstr("no axis 1"));
   EXPECT_THAT(refusal({.cells = 8, .periodic = {true}}, {.track_axis = 0}), HasSubstr("periodic"));
+  EXPECT_THAT(refusal({.cells = 8}, {.breaks = {{{8}}}}), HasSubstr("outside the grid"));
   EXPECT_THAT(refusal(windows, {}), HasSubstr("window"));
   EXPECT_THAT(refusal(windows, {.track_axis = 1}), HasSubstr("window"));
   EXPECT_THAT(refusal({.cells = {100'000, 100'000}}, {}), HasSubstr("more blocks"));

@@ -1,7 +1,5 @@
 #include "census/input/file_source.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "census/input/lost_land.hpp"
@@ -119,34 +117,6 @@ class FileSource : public Source {
     }
   }
 
-  InvalidValues find_invalid(const bw::Box& box) override {
-    InvalidValues invalid;
-    for (std::int64_t c = 0; c < std::ssize(model_.fields); ++c) {
-      const bw::Variable& values = model_.fields[c].values;
-      const bw::Box own = stored_box(model_, values, box);
-      for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis];
-           ++t) {
-        if (!values.encoding_at({t, 0, 0, 0}).has_valid_range()) continue;
-        for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k) {
-          const std::int64_t count =
-              count_invalid(values, {{t, k, own.lower[y_axis], own.lower[x_axis]},
-                                     {t + 1, k + 1, own.upper[y_axis], own.upper[x_axis]}});
-          if (count > 0) invalid.add({count, t, c});
-        }
-      }
-    }
-    return invalid;
-  }
-
-  std::string warning_about(const InvalidValues& invalid) const override {
-    const ModelField& field = model_.fields.at(invalid.field);
-    return fmt::format(
-        "warning: {}: '{}' has values outside its valid_range, valid_min or valid_max ({} in all "
-        "of "
-        "the input), and the census used them; if they are not real, set them to the _FillValue",
-        field.values.path_at({invalid.snapshot, 0, 0, 0}), field.name, invalid.count);
-  }
-
   void look_for_lost_land(const bw::Box& box, Extremes& extremes) override {
     census::look_for_lost_land(model_, box, extremes);
   }
@@ -184,18 +154,6 @@ class FileSource : public Source {
  private:
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
-
-  static std::int64_t count_invalid(const bw::Variable& values, const bw::Box& slice) {
-    std::int64_t count = 0;
-    for (const bw::ChunkView& view : values.view(slice)) {
-      const Rect rect = Rect::of(view.box);
-      const Plane plane{view.first, view.strides[y_axis]};
-      for (std::int64_t j = 0; j < rect.rows; ++j) {
-        count += view.encoding->count_invalid(plane.row(j), rect.columns);
-      }
-    }
-    return count;
-  }
 
   // Land takes next to no room once it is compressed, and a chunk's size is known without reading
   // it.

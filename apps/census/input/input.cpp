@@ -7,7 +7,7 @@
 namespace census {
 
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options) {
-  const bw::Dataset dataset(paths);
+  const bw::Dataset dataset(paths, options.outside_valid_range());
   ModelGrid model = bw::find_model_grid(dataset, options);
   Input input{.zero_is_land = model.is_plain && options.zero_is_land,
               .announcements = {model.summary}};

@@ -5,7 +5,6 @@
 #include <blockwork/input.hpp>
 #include <blockwork/io/encoding.hpp>
 #include <memory>
-#include <tuple>
 
 #include "census/geometry.hpp"
 #include "census/prefetch_queue.hpp"
@@ -55,22 +54,6 @@ struct Plane {
 
 void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
                std::int64_t out_stride_bytes);
-
-// Values that lie outside their variable's valid range. The census uses them all the same.
-struct InvalidValues {
-  std::int64_t count = 0;
-  // Where the first is.
-  std::int64_t snapshot = INT64_MAX;
-  std::int64_t field = 0;
-
-  void add(const InvalidValues& more) {
-    count += more.count;
-    if (std::tie(more.snapshot, more.field) < std::tie(snapshot, field)) {
-      snapshot = more.snapshot;
-      field = more.field;
-    }
-  }
-};
 
 // The least or the greatest value of a field, and the shapes of the cells that hold it.
 struct Extreme {
@@ -145,10 +128,6 @@ class Source {
   virtual bw::Rereadable rereadable() const { return {}; }
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;
-
-  // Reads nothing unless the input gives a valid range. Call it before the box is released.
-  virtual InvalidValues find_invalid(const bw::Box& /*box*/) { return {}; }
-  virtual std::string warning_about(const InvalidValues& /*invalid*/) const { return ""; }
 
   // These throw BadInput for land that has become a number: see lost_land.hpp. Call the first
   // before the box is released, and the second with the extremes of all blocks.

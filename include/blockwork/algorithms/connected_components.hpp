@@ -40,6 +40,10 @@ struct ComponentOptions {
   bool keep_labels = false;
   // Without tracks: how many groups of blocks are joined in one place in each round.
   std::uint32_t ways = 16;
+  // For each axis, the positions at which a cell is no neighbor of the one before it, as where a
+  // coordinate has a hole. Nothing connects across a break, not even through a corner. On the track
+  // axis, every track ends before one: gaps_in_time of io/calendar.hpp finds those.
+  std::array<std::vector<std::int64_t>, max_axes> breaks{};
 };
 
 inline constexpr std::int64_t no_label = -1;
@@ -133,7 +137,8 @@ class Labeller {
   std::vector<RunLayout> snapshots_of(const Block& block) const;
 
   // Given the runs in the order in which they were added, with their components set, it returns a
-  // table of `components` rows. Runs of components that are certain to be dropped have none.
+  // table of `components` rows. Runs of components that are certain to be dropped have none. A run
+  // that crossed a break has been split in two.
   using MeasureRuns = std::function<Bytes(std::span<const LabelRun>, std::uint32_t components)>;
 
   // Labels the runs of the block's next snapshot, within the block. Call it for each in turn.

@@ -133,6 +133,7 @@ class Field {
 
   const Coords& shape() const { return shape_; }
   DataType type() const { return type_; }
+  const std::optional<Variable>& variable() const { return variable_; }   // if it was made of one
   Bytes description() const { return to_bytes(shape_, type_, origin_); }  // for a fingerprint
   // Throws BadInput if both are variables, and one is transposed or reversed against the other.
   void check_matches(const Field& other) const;

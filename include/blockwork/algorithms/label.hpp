@@ -75,7 +75,11 @@ class RegionStatistics {
 
 namespace detail {
 
-// As label(). `Interval interval_of()` is called each time that a block's cells have been found.
+// Adds the gaps in the times of the field's files, if it has any, to the breaks of the track axis.
+ComponentOptions with_time_gaps(ComponentOptions options, const Field* field);
+
+// As label(), but it adds no breaks. `Interval interval_of()` is called each time that a block's
+// cells have been found.
 template <class State>
 RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& field,
                           auto interval_of, std::vector<SourceFor<State>> measured,
@@ -116,14 +120,16 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
 // Adds the steps that label `field`, and that measure it and each of `measured` in every region.
 // Afterwards `member`, which is as in Labeller::declare_rounds, has the results. A Variable or a
 // Field is read by the first step, and no block keeps its cells; name it in Job::load as
-// Rereadable. Throws BadInput if one does not have the grid's shape, and as Labeller does.
+// Rereadable. The tracks of a Variable end at the gaps in its times. Throws BadInput if one does
+// not have the grid's shape, and as Labeller does.
 template <class State>
 RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& field,
                        Interval interval, std::vector<SourceFor<State>> measured = {},
                        const ComponentOptions& options = {}) {
   detail::plan_of(job).describe("interval", interval.description());
   return detail::label_by(
-      job, member, field, [interval] { return interval; }, std::move(measured), options);
+      job, member, field, [interval] { return interval; }, std::move(measured),
+      detail::with_time_gaps(options, field.field()));
 }
 
 }  // namespace bw

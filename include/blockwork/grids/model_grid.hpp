@@ -43,6 +43,14 @@ struct ModelOptions {
   bool zero_is_land = false;
   bool ignore_dates = false;  // see JoinOptions
 
+  // For whoever opens the Dataset: see OutsideValidRange. It is not a gain in speed, and is off
+  // because CF says that such values are missing. Turn it on if a file's range is wrong
+  // (journal/what-is-missing.md).
+  bool ignore_valid_range = false;
+
+  OutsideValidRange outside_valid_range() const {
+    return ignore_valid_range ? OutsideValidRange::kept : OutsideValidRange::missing;
+  }
   // With any of these, even a plain grid is read as a model's.
   bool describes_grid() const { return ssh || x || stagger || components || mask; }
 };
@@ -67,6 +75,7 @@ struct ModelAxes {
   Coordinate1D y;
   Coordinate1D x;
   std::string calendar;
+  std::vector<std::int64_t> time_gaps;  // the snapshots before which tracks end: see gaps_in_time
   // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
   std::vector<std::string> dates;
   bool spherical = false;

@@ -2,8 +2,11 @@
 
 // Dates from a time coordinate, by the CF conventions. Link with Blockwork::io.
 
+#include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 namespace bw {
 
@@ -16,5 +19,11 @@ namespace bw {
 // year is outside 0 to 999,999.
 std::optional<std::string> format_date(double value, const std::string& units,
                                        const std::string& calendar);
+
+// The snapshots that follow a gap, before which every track ends. A gap is a step of over five
+// times the median of the (up to nine) steps before it, so later snapshots never change the answer.
+// Times may rise or fall. Steps of 0, to or from NaN, or against the first step are passed over.
+// Numbers that spell dates, such as 20200131, have no gaps, since their steps are not durations.
+std::vector<std::int64_t> gaps_in_time(std::span<const double> times, const std::string& units);
 
 }  // namespace bw

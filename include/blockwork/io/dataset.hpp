@@ -47,12 +47,19 @@ class DataFile {
   std::shared_ptr<const io::FileIndex> index_;
 };
 
+// What a value outside `valid_range`, `valid_min` or `valid_max` is.
+enum class OutsideValidRange : std::uint8_t {
+  missing,  // as CF says
+  kept,     // as in xarray
+};
+
 // Files that belong together. It is immutable, is cheap to copy, and keeps no file open.
 class Dataset {
  public:
   // Inspects the header of every file, in parallel. A directory is taken for a Zarr store. A path
   // may be an s3://, http:// or https:// URL, or a pattern of those.
-  explicit Dataset(const std::vector<std::string>& paths_or_patterns);
+  explicit Dataset(const std::vector<std::string>& paths_or_patterns,
+                   OutsideValidRange outside = OutsideValidRange::missing);
 
   const std::vector<DataFile>& files() const { return files_; }  // in the order given
   std::vector<DataFile> files_with(const std::string& name) const;

@@ -40,7 +40,7 @@ struct Encoding {
   double offset = 0;
   bool swapped = false;      // the byte order is not this processor's
   bool is_unsigned = false;  // `_Unsigned` says that the signed type holds unsigned numbers
-  // From `valid_range`, `valid_min` and `valid_max`, as stored. Unpacking does not heed them.
+  // From `valid_range`, `valid_min` and `valid_max`, as stored. A cell outside is missing.
   double valid_min = -std::numeric_limits<double>::infinity();
   double valid_max = std::numeric_limits<double>::infinity();
 
@@ -51,10 +51,6 @@ struct Encoding {
   // type of `values`. A missing cell becomes NaN. `stored` need not be aligned.
   void unpack(const std::byte* stored, std::int64_t count, float* values) const;
   void unpack(const std::byte* stored, std::int64_t count, double* values) const;
-
-  // How many of `count` adjacent cells are outside the valid range, and not missing.
-  std::int64_t count_invalid(const std::byte* stored, std::int64_t count) const;
-  bool has_valid_range() const;
 
   friend bool operator==(const Encoding&, const Encoding&) = default;
 };

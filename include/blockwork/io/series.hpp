@@ -48,6 +48,9 @@ class Series {
   // unless every snapshot has one.
   std::vector<std::string> dates() const;
 
+  // As gaps_in_time gives them. There are none with `ignore_dates`.
+  const std::vector<std::int64_t>& gaps() const { return gaps_; }
+
   // Throws BadInput unless each snapshot has the date of the other series' snapshot in its place.
   void check_same_dates(const Series& other);
 
@@ -74,10 +77,15 @@ class Series {
   std::vector<FileDates> of_files_;
   std::vector<double> times_;
   std::vector<double> errors_;  // by how much rounding may have changed each time
+  std::vector<std::int64_t> gaps_;
   std::string time_units_;
   std::string calendar_;
   std::vector<std::string> warnings_;
 };
+
+// As gaps_in_time, for the coordinate of one axis of any view of one or more files. Nothing if they
+// have none there.
+std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, int axis);
 
 // Throws BadInput if one of the files lacks the variable although it belongs among those that have
 // it, so that later snapshots would move up. Files of another kind may lack it: a grid file, or

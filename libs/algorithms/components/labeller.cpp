@@ -1,4 +1,8 @@
+#include <blockwork/algorithms/label.hpp>
+#include <blockwork/io/series.hpp>
+
 #include "algorithms/components/exchanges.hpp"
+#include "algorithms/components/zones.hpp"
 
 namespace bw {
 
@@ -79,6 +83,7 @@ void Labeller::add_snapshot(Labelling& labelling, const Block& block, std::vecto
   const std::int64_t snapshot = settings_->first_snapshot(bounds) + std::ssize(snapshots);
   const RunLayout layout(settings_->snapshot_box(bounds, snapshot));
 
+  components::Zones(layout, *settings_).split(runs);
   components::OwnSnapshot own{components::label_runs(runs, layout, block.id(), *settings_)};
   const std::size_t count = own.local.part.components.size();
   if (count > 0) own.local.part.measures = measure(runs, count);
@@ -98,6 +103,18 @@ void Labeller::add_snapshot(Labelling& labelling, const Block& block, std::vecto
 std::vector<Labeller::Exchange> Labeller::exchanges() const {
   return settings_->options.track_axis ? components::collector_exchanges(settings_)
                                        : components::tree_exchanges(settings_);
+}
+
+ComponentOptions detail::with_time_gaps(ComponentOptions options, const Field* field) {
+  const std::optional<int> axis = options.track_axis;
+  if (field == nullptr || !field->variable() || !axis || *axis < 0 ||
+      *axis >= field->shape().size()) {
+    return options;
+  }
+  if (const auto gaps = gaps_along(*field->variable(), *axis)) {
+    std::ranges::copy(*gaps, std::back_inserter(options.breaks[*axis]));
+  }
+  return options;
 }
 
 Links components::links_of(std::uint32_t block_count,

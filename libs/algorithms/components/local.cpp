@@ -2,6 +2,8 @@
 
 #include <blockwork/algorithms/disjoint_sets.hpp>
 
+#include "algorithms/components/zones.hpp"
+
 namespace bw::components {
 namespace {
 
@@ -9,9 +11,8 @@ namespace {
 // be noticeable.
 constexpr std::size_t usual_count = 16;
 
-DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, int connectivity) {
-  DisjointSets sets(runs.size());
-  const auto join = [&](std::size_t i, std::size_t j) { sets.join(i, j); };
+// Calls `join(i, j)` for the runs that are neighbors.
+void for_each_pair(Runs runs, const RunLayout& layout, int connectivity, const auto& join) {
   for (std::size_t i = 1; i < runs.size(); ++i) {
     if (runs[i].begin > runs[i - 1].end) continue;
     if (runs[i].begin < runs[i - 1].end) throw std::logic_error("runs must rise, and not overlap");
@@ -19,6 +20,20 @@ DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, int connecti
   }
   for (const RowShift& shift : RowShifts(layout, connectivity)) {
     if (shift.offset > 0) for_each_neighbor(runs, shift, runs, join);
+  }
+}
+
+DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, const Settings& settings) {
+  DisjointSets sets(runs.size());
+  const int connectivity = settings.options.connectivity;
+  if (const Zones zones(layout, settings); zones.is_single()) {
+    for_each_pair(runs, layout, connectivity,
+                  [&](std::size_t i, std::size_t j) { sets.join(i, j); });
+  } else {
+    const std::vector<std::uint32_t> zone_of = zones.of(runs);
+    for_each_pair(runs, layout, connectivity, [&](std::size_t i, std::size_t j) {
+      if (zone_of[i] == zone_of[j]) sets.join(i, j);
+    });
   }
   return std::move(sets).number();
 }
@@ -36,7 +51,7 @@ class SideFinder {
       const Step& step = settings.directions[direction];
       for (const int sign : {1, -1}) {
         const std::optional<BlockId> other = settings.neighbor(position, step, sign);
-        if (!other) continue;
+        if (!other || settings.crosses_break(layout.box(), step, sign)) continue;
         unsigned faces = 0;
         for (int axis = 0; axis < position.size(); ++axis) {
           if (step.along[axis] != 0) faces |= face_bit(axis, sign * step.along[axis] > 0);
@@ -131,7 +146,7 @@ Box border_box(Box box, const Step& step, int sign) {
 LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, BlockId block,
                            const Settings& settings) {
   if (runs.empty()) return {};
-  const DisjointSets::Numbering sets = connect(runs, layout, settings.options.connectivity);
+  const DisjointSets::Numbering sets = connect(runs, layout, settings);
   std::vector<Component> all(sets.sets);
   std::vector<bool> on_border(sets.sets);
   SideFinder sides(layout, block, settings);
@@ -162,9 +177,17 @@ std::vector<Entry::Contact> find_contacts(Runs theirs, std::uint32_t their_ports
   const RunLayout layout(border_box(snapshot_box, step, -1));
   std::vector<Entry::Contact> contacts;
   contacts.reserve(usual_count);
+  const Zones zones(layout, settings);
+  std::vector<std::uint32_t> their_zones;
+  std::vector<std::uint32_t> our_zones;
+  if (!zones.is_single()) {
+    their_zones = zones.of(theirs);
+    our_zones = zones.of(ours.runs);
+  }
   DisjointSets ports(their_ports + ours.components.size());
   for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
     for_each_neighbor(theirs, shift, ours.runs, [&](std::size_t i, std::size_t j) {
+      if (!zones.is_single() && their_zones[i] != our_zones[j]) return;
       const std::uint32_t their_port = theirs[i].component;
       const std::uint32_t our_port = ours.runs[j].component;
       if (ports.root(their_port) == ports.root(their_ports + our_port)) return;

@@ -25,7 +25,7 @@ struct LocalComponents {
 };
 
 // Sets the component of each run. A component that is too small is dropped here, unless it lies on
-// a border. Sides without runs are left out.
+// a border. Sides without runs are left out. No run may cross a break.
 LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, BlockId block,
                            const Settings& settings);
 

@@ -19,6 +19,12 @@ void check(const Decomposition& decomposition, const ComponentOptions& options) 
       throw BadInput("tracks have a first snapshot, so their dimension cannot be periodic");
     }
   }
+  for (int axis = 0; axis < max_axes; ++axis) {
+    for (const std::int64_t position : options.breaks[axis]) {
+      if (axis < decomposition.axes() && position >= 0 && position < grid.cells[axis]) continue;
+      throw BadInput(fmt::format("the break at {} of axis {} is outside the grid", position, axis));
+    }
+  }
   if (grid.windows && options.track_axis != grid.windows->axis) {
     throw BadInput(
         "regions cannot connect from one window to the next: track them along the windows' "
@@ -50,6 +56,10 @@ std::vector<Step> steps_along(const std::vector<bool>& may_change, int max_chang
 Settings::Settings(Decomposition decomposition_, const ComponentOptions& options_, Regroup regroup_)
     : decomposition(std::move(decomposition_)), options(options_), regroup(std::move(regroup_)) {
   check(decomposition, options);
+  for (std::vector<std::int64_t>& breaks : options.breaks) {
+    std::ranges::sort(breaks);
+    breaks.erase(std::ranges::unique(breaks).begin(), breaks.end());
+  }
   std::vector<bool> has_borders(decomposition.axes());
   for (int axis = 0; axis < decomposition.axes(); ++axis) {
     has_borders[axis] = axis != options.track_axis &&
@@ -86,6 +96,19 @@ std::optional<BlockId> Settings::neighbor(Coords position, const Step& step, int
     if (outside && !decomposition.grid().periodic[axis]) return std::nullopt;
   }
   return decomposition.block_at(position);
+}
+
+bool Settings::is_break(int axis, std::int64_t position) const {
+  return std::ranges::binary_search(options.breaks[axis], position);
+}
+
+bool Settings::crosses_break(const Box& box, const Step& step, int sign) const {
+  for (int axis = 0; axis < box.lower.size(); ++axis) {
+    if (step.along[axis] == 0 || options.breaks[axis].empty()) continue;
+    const std::int64_t border = sign * step.along[axis] > 0 ? box.upper[axis] : box.lower[axis];
+    if (is_break(axis, border % decomposition.grid().cells[axis])) return true;
+  }
+  return false;
 }
 
 std::int64_t Settings::index_of(const Coords& cell) const {

@@ -9,6 +9,7 @@
 //   step        a direction from a block to a neighbor, across a face, an edge or a corner
 //   exit, entry the two sides of a border between blocks; a step leaves one and reaches the other
 //   port        the number by which a component is known on an exit
+//   break       a position along an axis across which nothing connects
 //
 // How a labelling works, in order:
 //
@@ -45,10 +46,15 @@ struct Settings {
   // The block that `sign` times `step` leads to, across any seam; nothing at the edge of the grid.
   std::optional<BlockId> neighbor(Coords position, const Step& step, int sign) const;
 
+  // Whether the cells at this position are cut off from those before them.
+  bool is_break(int axis, std::int64_t position) const;
+  // Whether `sign` times `step` leads out of the box across a break.
+  bool crosses_break(const Box& box, const Step& step, int sign) const;
+
   std::int64_t index_of(const Coords& cell) const;
 
   Decomposition decomposition;
-  ComponentOptions options;
+  ComponentOptions options;  // with the breaks in order
   Regroup regroup;
   // The forward steps that cross a border between blocks. Each pair of neighboring cells is found
   // once, by the block that such a step leads to.

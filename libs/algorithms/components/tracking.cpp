@@ -100,6 +100,7 @@ class Tracking {
     const Renumbering* before = &predecessor.renumbering;
     const Tracks* tracks_before = predecessor.tracks ? &*predecessor.tracks : nullptr;
     for (auto& [snapshot, now] : state.collected) {
+      if (settings_->is_break(*settings_->options.track_axis, snapshot)) now.overlaps.clear();
       now.tracks =
           Tracks(now.table.regions, std::exchange(now.overlaps, {}), *before, now.renumbering);
       if (tracks_before != nullptr) now.tracks.follow(*tracks_before);

@@ -277,7 +277,7 @@ void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
 
 void add_array(FileIndex& index, VariableInfo variable, const std::string& directory,
                const char* document, bool swapped, const Json& array, auto read_storage) {
-  Storage storage = storage_for(variable, swapped);
+  Storage storage = storage_for(variable, swapped, DefaultFill::is_number);
   storage.directory = directory;
   storage.document = document;
   try {

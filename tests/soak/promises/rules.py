@@ -135,8 +135,8 @@ rule("a renamed file", [124], lambda it: len(it.sizes) == 1 and it.lasts, sizes=
 rule("named directories", [133], lambda it: it.modes == {"new": [0, 0o700], "empty": [0, 0o700], "used": [0, 0o755]}
      and "http:" in it.said, modes={}, said="")
 rule("a model's grid", [130], lambda it: it.velocities and it.areas, velocities=False)
-rule("what the census says", [130], lambda it: "curvilinear grid" in it.model and "valid_range" in it.gap
-     and "gap" in it.gap.replace("gap.", ""), model="", gap="valid_range")
+rule("what the census says", [130], lambda it: "curvilinear grid" in it.model
+     and "gap" in it.gap.replace("gap.", ""), model="", gap="")
 rule("through_xarray", [83, 86, 89, 94], lambda it: it.values and all(it.catalogs) and it.replaced == "BadInput"
      and it.lazy, values=False, catalogs=[True, False], replaced=None, lazy=None)
 rule("a resumed script", [83, 117], lambda it: it.sums == [28] and it.is_untouched and set(it.statuses) == {0},

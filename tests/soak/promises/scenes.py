@@ -857,7 +857,6 @@ def model_grids(it):
     it.saw("a model's grid", **it.seen_by(it.api("model_grid", ROOT / "reference", "model.nc")))
     data = xarray.load_dataset(it.folder / "old.nc", decode_times=False).isel({"time": [0, 1, 2, 3, 7]})
     data.time.attrs["units"] = "days since 2000-01-01"
-    data.u.attrs["valid_range"] = np.array([-1e-3, 1e-3], data.u.dtype)
     data.to_netcdf(it.home / "gap.nc")
     it.saw("what the census says", **{name: it.run(BLOCKWORK, "census", f"{name}.nc", "-o", f"{name}.csv",
                                                    *THREE).stderr() for name in ["model", "gap"]})

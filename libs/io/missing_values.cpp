@@ -1,0 +1,146 @@
+#include "io/missing_values.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "io/coordinates.hpp"
+#include "io/data_type.hpp"
+
+namespace bw::io {
+namespace {
+
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+// The values that NetCDF's formats define for cells that were never written.
+constexpr std::tuple<float, double, std::int8_t, std::uint8_t, std::int16_t, std::uint16_t,
+                     std::int32_t, std::uint32_t, std::int64_t, std::uint64_t>
+    default_fills{0x1.ep122F, 0x1.ep122,  -127,           255,           -32767, 65535,
+                  -INT32_MAX, UINT32_MAX, -INT64_MAX + 1, UINT64_MAX - 1};
+
+// An attribute's values, cast to the variable's type T by the rule of docs/spec/census.md.
+template <class T>
+std::vector<T> values_as(const VariableInfo& variable, const std::string& name) {
+  const auto found = variable.attributes.find(name);
+  if (found == variable.attributes.end()) return {};
+  std::vector<T> values;
+  if (std::is_integral_v<T> && !found->second.integers.empty()) {
+    for (const std::int64_t value : found->second.integers) values.push_back(static_cast<T>(value));
+    return values;
+  }
+  for (const double number : numbers_of(found->second)) {
+    if constexpr (std::is_floating_point_v<T>) {
+      values.push_back(static_cast<T>(number));
+    } else if (std::abs(number) < 0x1p63) {
+      values.push_back(static_cast<T>(static_cast<std::int64_t>(number)));
+    } else if (std::abs(number) > 0x1p64) {
+      values.push_back(0);  // packed ROMS output has a fill of 1e37, and zeros on land
+    } else if (number > 0 && number < 0x1p64) {
+      values.push_back(static_cast<T>(static_cast<std::uint64_t>(number)));
+    }
+  }
+  return values;
+}
+
+template <class T>
+void set_marks(Storage& storage, const VariableInfo& variable) {
+  std::vector<T> values = values_as<T>(variable, "_FillValue");
+  const T fill = values.empty() ? std::get<T>(default_fills) : values[0];
+  storage.fill = stored_form(fill, storage.encoding.swapped);
+  if (values.empty() && storage.default_fill == DefaultFill::is_missing) values.push_back(fill);
+  for (const T value : values_as<T>(variable, "missing_value")) {
+    if (std::ranges::find(values, value) == values.end()) values.push_back(value);
+  }
+  std::erase_if(values, [](T value) { return std::isnan(static_cast<double>(value)); });
+  storage.encoding.missing = std::move(values);
+}
+
+struct Range {
+  double least = -infinity;
+  double greatest = infinity;
+};
+
+// All that an integer variable can hold.
+Range range_of_type(const Encoding& encoding) {
+  return with_type(encoding.type(), [&]<class T>(T) {
+    if (encoding.is_unsigned) return Range{0, std::ldexp(1, 8 * sizeof(T)) - 1};
+    return Range{static_cast<double>(std::numeric_limits<T>::lowest()),
+                 static_cast<double>(std::numeric_limits<T>::max())};
+  });
+}
+
+// CF wants a range in the type and the units in which the cells are stored. Where an attribute has
+// another type, that shows what its writer meant. Nothing if it cannot be meant for these cells.
+std::optional<Range> as_stored(Range range, const Attribute& attribute, const Encoding& encoding) {
+  const bool has_integer_cells = encoding.type() >= DataType::int8;
+  if (!has_integer_cells) {
+    // xarray keeps the range of packed cells when it saves them unpacked.
+    const bool is_left_over = !attribute.integers.empty() && bytes_of(attribute.type) <= 2;
+    return is_left_over ? std::nullopt : std::optional(range);
+  }
+  if (attribute.integers.empty()) {  // in unpacked units, as NCEP's reanalyses have it
+    const double first = (range.least - encoding.offset) / encoding.scale;
+    const double second = (range.greatest - encoding.offset) / encoding.scale;
+    return encoding.scale < 0 ? Range{second, first} : Range{first, second};
+  }
+  const Range possible = range_of_type(encoding);
+  for (double* bound : {&range.least, &range.greatest}) {
+    if (std::isinf(*bound)) continue;
+    if (encoding.is_unsigned && *bound < 0) *bound += possible.greatest + 1;
+    if (*bound < possible.least || *bound > possible.greatest) return std::nullopt;
+  }
+  return range;
+}
+
+// `valid_range` goes before the other two, as in the netCDF4 package.
+Range valid_range_of(const VariableInfo& variable, const Encoding& encoding) {
+  const auto read = [&](const char* name, bool has_least, bool has_greatest) {
+    const auto found = variable.attributes.find(name);
+    if (found == variable.attributes.end()) return std::optional<Range>();
+    const std::vector<double>& numbers = found->second.numbers;
+    if (numbers.size() != (has_least && has_greatest ? 2 : 1)) return std::optional<Range>();
+    return as_stored(
+        {has_least ? numbers.front() : -infinity, has_greatest ? numbers.back() : infinity},
+        found->second, encoding);
+  };
+  if (const std::optional<Range> both = read("valid_range", true, true)) return *both;
+  const Range one = read("valid_min", true, false).value_or(Range());
+  const Range other = read("valid_max", false, true).value_or(Range());
+  return {std::fmax(one.least, other.least), std::fmin(one.greatest, other.greatest)};
+}
+
+// Many files give the extremes of a coordinate as its range, and keep them when they are joined
+// along time or their longitudes are moved by a turn.
+void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
+  const bool is_date = variable.text("units").find(" since ") != std::string::npos;
+  if (variable.dimensions == std::vector{variable.name} || (is_date && variable.shape.size() <= 1))
+    return;
+  const Range range = valid_range_of(variable, encoding);
+  if (!(range.least <= range.greatest)) return;
+  if (std::isinf(range.least) && std::isinf(range.greatest)) return;
+  const double turn = angle_of(variable) == Angle::longitude ? 360 / std::abs(encoding.scale) : 0;
+  encoding.valid_min = range.least - turn;
+  encoding.valid_max = range.greatest + turn;
+}
+
+}  // namespace
+
+void set_missing_values(Storage& storage, const VariableInfo& variable) {
+  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable); });
+  set_valid_range(storage.encoding, variable);
+}
+
+void forget_valid_ranges(FileIndex& file) {
+  for (Storage& storage : file.storage) {
+    storage.encoding.valid_min = -infinity;
+    storage.encoding.valid_max = infinity;
+  }
+}
+
+std::vector<double> numbers_of(const Attribute& attribute) {
+  if (attribute.text.empty()) return attribute.numbers;
+  char* end = nullptr;
+  const double value = std::strtod(attribute.text.c_str(), &end);
+  return *end == '\0' ? std::vector{value} : std::vector<double>();
+}
+
+}  // namespace bw::io

@@ -1,0 +1,17 @@
+#pragma once
+
+// Which stored values a variable's attributes mark as missing. docs/spec/census.md has the rules.
+
+#include "io/file_index.hpp"
+
+namespace bw::io {
+
+// Sets the fill, the missing values and the valid range. The rest of `storage` must be set.
+void set_missing_values(Storage& storage, const VariableInfo& variable);
+
+void forget_valid_ranges(FileIndex& file);
+
+// An attribute's numbers. Some programs write a number as text.
+std::vector<double> numbers_of(const Attribute& attribute);
+
+}  // namespace bw::io
