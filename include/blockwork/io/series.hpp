@@ -12,6 +12,7 @@
 //
 // What a file leaves unsaid contradicts nothing.
 
+#include <blockwork/io/units.hpp>
 #include <blockwork/io/variable.hpp>
 #include <span>
 #include <string>
@@ -86,8 +87,5 @@ void check_no_file_lacks(std::span<const DataFile> files, const std::string& nam
 
 // Whether a coordinate seems to give a depth, a height or a pressure.
 bool is_level(const VariableInfo& variable);
-
-// Whether two spellings name the same units, as "m/s" and "meter second-1" do.
-bool same_units(const std::string& a, const std::string& b);
 
 }  // namespace bw
