@@ -17,12 +17,6 @@ bool contains(const std::string& text, const char* part) {
   return text.find(part) != std::string::npos;
 }
 
-bool is_named_as_coordinate(const FileIndex& file, const std::string& name) {
-  return std::ranges::any_of(file.variables, [&](const VariableInfo& other) {
-    return (' ' + other.text("coordinates") + ' ').find(' ' + name + ' ') != std::string::npos;
-  });
-}
-
 bool is_named_time(const VariableInfo& variable) {
   return variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
          lowered(variable.name) == "time" || variable.name == "ocean_time";
@@ -32,10 +26,8 @@ bool is_named_time(const VariableInfo& variable) {
 bool varies_in_time(const FileIndex& file, const VariableInfo& variable) {
   if (variable.shape.size() < 3) return false;
   const std::string& first = variable.dimensions[0];
-  return std::ranges::count(file.unlimited_dimensions, first) > 0 || lowered(first) == "time" ||
-         std::ranges::any_of(file.variables, [&](const VariableInfo& other) {
-           return other.dimensions == std::vector{first} && may_be_time(file, other);
-         });
+  return std::ranges::count(file.unlimited_dimensions, first) > 0 ||
+         describe_axis(first, file.variables).role == AxisRole::time;
 }
 
 Variable without_single_axes(const Variable& variable) {
@@ -62,22 +54,30 @@ bool holds_whole_numbers(const Variable& variable) {
 
 }  // namespace
 
-bool may_be_time(const FileIndex& file, const VariableInfo& variable) {
+bool is_named_as_coordinate(std::span<const VariableInfo> variables, const std::string& name) {
+  return std::ranges::any_of(variables, [&](const VariableInfo& other) {
+    return (' ' + other.text("coordinates") + ' ').find(' ' + name + ' ') != std::string::npos;
+  });
+}
+
+bool may_be_time(std::span<const VariableInfo> file, const VariableInfo& variable) {
   return is_number(variable.type) && variable.shape.size() <= 1 &&
          variable.text("standard_name") != "forecast_reference_time" &&
          (is_named_time(variable) || (contains(lowered(variable.text("units")), " since ") &&
                                       is_named_as_coordinate(file, variable.name)));
 }
 
-const VariableInfo* time_coordinate(const DataFile& file, const std::string& dimension) {
-  const VariableInfo* own = file.find(dimension);
+const VariableInfo* time_coordinate(std::span<const VariableInfo> file,
+                                    const std::string& dimension) {
+  const auto named = std::ranges::find(file, dimension, &VariableInfo::name);
+  const VariableInfo* own = named == file.end() ? nullptr : &*named;
   if (own != nullptr && (own->dimensions != std::vector{dimension} || !is_number(own->type))) {
     own = nullptr;
   }
   if (own != nullptr && !units_of(file, *own).units.empty()) return own;
   std::vector<const VariableInfo*> unnamed;
-  for (const VariableInfo& other : file.variables()) {
-    if (!may_be_time(file.index(), other) || units_of(file, other).units.empty()) continue;
+  for (const VariableInfo& other : file) {
+    if (!may_be_time(file, other) || units_of(file, other).units.empty()) continue;
     const bool is_single = other.shape.empty() || other.shape[0] == 1;
     if (dimension.empty() ? !is_single : other.dimensions != std::vector{dimension}) continue;
     if (is_named_time(other)) return &other;
@@ -86,13 +86,12 @@ const VariableInfo* time_coordinate(const DataFile& file, const std::string& dim
   return unnamed.size() == 1 ? unnamed[0] : own;
 }
 
-TimeUnits units_of(const DataFile& file, const VariableInfo& variable) {
+TimeUnits units_of(std::span<const VariableInfo> file, const VariableInfo& variable) {
   const auto own = [](const VariableInfo& info) {
-    const std::string units = info.text("units");
-    return TimeUnits{units.empty() ? info.text("Unit") : units, info.text("calendar")};
+    return TimeUnits{written_units(info), info.text("calendar")};
   };
   if (own(variable).units.empty()) {
-    for (const VariableInfo& other : file.variables()) {
+    for (const VariableInfo& other : file) {
       if (other.text("bounds") == variable.name || other.text("climatology") == variable.name) {
         return own(other);
       }
@@ -101,29 +100,21 @@ TimeUnits units_of(const DataFile& file, const VariableInfo& variable) {
   return own(variable);
 }
 
-std::optional<Angle> angle_of(const VariableInfo& variable) {
-  const std::string name = lowered(variable.name);
-  const std::string units = lowered(variable.text("units"));
-  if (!units.empty() && !units.starts_with("degree")) return std::nullopt;
-  if (contains(units, "east") || contains(name, "lon")) return Angle::longitude;
-  if (contains(units, "north") || contains(name, "lat")) return Angle::latitude;
-  return std::nullopt;
-}
-
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable) {
   if (!is_number(variable.type) || variable.dimensions == std::vector{variable.name}) return false;
   const std::string name = lowered(variable.name);
   const std::string units = lowered(variable.text("units"));
   if (variable.shape.empty()) {  // a depth or a place, but not a model's count of its steps
-    return (units.starts_with("degree") || is_level(variable)) &&
-           is_named_as_coordinate(file, variable.name);
+    return (units.starts_with("degree") || is_level(variable) || role_of(variable) == AxisRole::x ||
+            role_of(variable) == AxisRole::y) &&
+           is_named_as_coordinate(file.variables, variable.name);
   }
   static const std::set<std::string> of_models{
       "lon",   "lat",   "longitude", "latitude", "nav_lon", "nav_lat", "lon_rho", "lat_rho",
       "x_rho", "y_rho", "glamt",     "gphit",    "geolon",  "geolat",  "xc",      "yc"};
   return of_models.contains(name) ||
          (units.starts_with("degree") && (contains(name, "lon") || contains(name, "lat"))) ||
-         is_named_as_coordinate(file, variable.name);
+         is_named_as_coordinate(file.variables, variable.name);
 }
 
 std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable,
@@ -161,7 +152,8 @@ std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_
 
 bool holds_labels(const FileIndex& file, const VariableInfo& variable) {
   return variable.type == DataType::text && !variable.shape.empty() &&
-         (variable.dimensions[0] == variable.name || is_named_as_coordinate(file, variable.name));
+         (variable.dimensions[0] == variable.name ||
+          is_named_as_coordinate(file.variables, variable.name));
 }
 
 std::uint64_t digest_of_labels(std::string_view cells, std::size_t width) {
@@ -234,9 +226,7 @@ bool same_values(const Variable& a, const Variable& b) {
 }  // namespace bw::io
 
 bool bw::is_level(const VariableInfo& variable) {
-  static const std::set<std::string> of_levels{"m", "km", "dbar", "hpa", "pa"};
-  const std::string name = io::lowered(variable.name);
-  return variable.attributes.contains("positive") || variable.text("axis") == "Z" || name == "z" ||
-         name.starts_with("depth") || name.starts_with("lev") ||
-         of_levels.contains(io::lowered(variable.text("units")));
+  const AxisRole role = role_of(variable);
+  return role == AxisRole::vertical ||
+         (role == AxisRole::unknown && scale_of(written_units(variable), Quantity::length));
 }

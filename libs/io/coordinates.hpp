@@ -3,25 +3,26 @@
 // Which variables of a file are coordinates, and whether two files have the same ones.
 
 #include <blockwork/io/dataset.hpp>
+#include <blockwork/io/description.hpp>
 
 #include "io/file_index.hpp"
 #include "io/units.hpp"
 
 namespace bw::io {
 
+// Whether one of the variables has it in its attribute `coordinates`.
+bool is_named_as_coordinate(std::span<const VariableInfo> variables, const std::string& name);
+
 // Whether it gives the time of a file's snapshots: see `time_coordinate`.
-bool may_be_time(const FileIndex& file, const VariableInfo& variable);
+bool may_be_time(std::span<const VariableInfo> file, const VariableInfo& variable);
 
 // The variable that has the time of each step along this dimension. If that is "", the one that has
 // the time of the whole file. Null if there is none.
-const VariableInfo* time_coordinate(const DataFile& file, const std::string& dimension);
+const VariableInfo* time_coordinate(std::span<const VariableInfo> file,
+                                    const std::string& dimension);
 
 // Its `units` and `calendar`. The bounds of a coordinate have those of the coordinate.
-TimeUnits units_of(const DataFile& file, const VariableInfo& variable);
-
-// Which of them a coordinate is, by its units or its name.
-enum class Angle : std::uint8_t { longitude, latitude };
-std::optional<Angle> angle_of(const VariableInfo& variable);
+TimeUnits units_of(std::span<const VariableInfo> file, const VariableInfo& variable);
 
 // Whether a variable says where cells are, although it is not named after a dimension.
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable);

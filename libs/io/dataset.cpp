@@ -9,7 +9,6 @@
 #include "io/input_packings.hpp"
 #include "io/inspection.hpp"
 #include "io/rereadable.hpp"
-#include "io/units.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
 #include "objects/signed_urls.hpp"
@@ -83,19 +82,14 @@ Variable DataFile::variable(const std::string& name) const {
 }
 
 bool DataFile::is_time(const std::string& dimension) const {
-  using io::lowered;
-  if (lowered(dimension).starts_with("time")) return true;
-  const VariableInfo* coordinate = find(dimension);
-  return coordinate != nullptr &&
-         (coordinate->text("axis") == "T" ||
-          lowered(coordinate->text("units")).find("since") != std::string::npos);
+  return describe_axis(dimension, variables()).role == AxisRole::time;
 }
 
 std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
+  const std::vector<AxisDescription> axes = describe(variable, variables()).axes;
+  const auto time = std::ranges::find(axes, AxisRole::time, &AxisDescription::role);
+  if (time != axes.end()) return static_cast<int>(time - axes.begin());
   const std::vector<std::string>& dimensions = variable.dimensions;
-  for (int axis = 0; axis < std::ssize(dimensions); ++axis) {
-    if (is_time(dimensions[axis])) return axis;
-  }
   const std::vector<std::string>& unlimited = index_->unlimited_dimensions;
   if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
   return std::nullopt;

@@ -248,7 +248,7 @@ FileIndex inspect_file(const std::string& path, std::size_t files) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
-    if (is_axis || may_be_time(*index, variable)) read_coordinate(index, i);
+    if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
     if (holds_labels(*index, variable)) {
       storage.digest = digest_of_stored_labels(*index, i);

@@ -15,7 +15,9 @@ namespace {
 
 DataFile file_of(const Variable& part) { return DataFile(part.layout().first_file); }
 
-io::TimeUnits units_of(const Variable& part) { return io::units_of(file_of(part), part.info()); }
+io::TimeUnits units_of(const Variable& part) {
+  return io::units_of(file_of(part).variables(), part.info());
+}
 
 const io::Storage& storage_of(const DataFile& file, const VariableInfo& variable) {
   return file.index().storage[&variable - file.variables().data()];
@@ -127,10 +129,10 @@ class Coordinates {
   void compare(const Variable& part) {
     const DataFile file = file_of(part);
     std::vector<std::string> axes = part.dimensions();
-    std::map<io::Angle, std::vector<std::pair<Coordinate*, const VariableInfo*>>> angles;
+    std::map<Angle, std::vector<std::pair<Coordinate*, const VariableInfo*>>> angles;
     const auto compare = [&](Coordinate& coordinate, const VariableInfo& info) {
       coordinate.compare(file, info);
-      if (const auto angle = io::angle_of(info)) angles[*angle].emplace_back(&coordinate, &info);
+      if (const auto angle = angle_of(info)) angles[*angle].emplace_back(&coordinate, &info);
     };
     for (int axis = part.shape().size() - 1; axis >= 0; --axis) {
       const VariableInfo* own = file.find(axes[axis]);
@@ -186,7 +188,7 @@ class Coordinates {
   std::map<int, Coordinate> of_axes_;  // by place, since the files may name a dimension otherwise
   std::map<std::string, Coordinate> others_;
   std::map<std::string, std::pair<Variable, std::uint64_t>> labels_;  // first part, and digest
-  std::map<io::Angle, std::vector<Coordinate*>> angles_;              // among those
+  std::map<Angle, std::vector<Coordinate*>> angles_;                  // among those
 };
 
 Variable compare_and_join(const std::vector<Variable>& parts, int axis,

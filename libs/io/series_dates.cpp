@@ -34,9 +34,9 @@ struct FileTimes {
   double precision = 0;        // relative to a value
 
   FileTimes(const DataFile& file, const std::string& dimension) {
-    const VariableInfo* info = io::time_coordinate(file, dimension);
+    const VariableInfo* info = io::time_coordinate(file.variables(), dimension);
     if (info == nullptr) return;
-    units = io::units_of(file, *info);
+    units = io::units_of(file.variables(), *info);
     const Variable time = file.variable(info->name);
     check_steps_fit(file.index(), time.box().cells());
     std::ranges::copy(time.sample<double>(time.box()).values(), std::back_inserter(values));

@@ -1,10 +1,12 @@
-// Tells spellings of units apart from other units. It converts nothing, and so needs to know only
-// the words that have several spellings. UDUNITS would need its database on every machine.
+// Reads the spellings of units. It knows the sizes only of lengths, times and angles, and of other
+// units just the words that have several spellings. UDUNITS would need its database on every
+// machine.
 
 #include "io/units.hpp"
 
-#include <blockwork/io/series.hpp>
+#include <blockwork/io/units.hpp>
 #include <map>
+#include <numbers>
 #include <regex>
 
 namespace bw {
@@ -30,12 +32,19 @@ std::string with_symbols(std::string text) {
       {word("centimet(?:er|re)s?"), "cm"},
       {word("millimet(?:er|re)s?"), "mm"},
       {word("kilomet(?:er|re)s?"), "km"},
-      {word("ms(?=\\^?-)"), "m s"},  // nobody counts by the millisecond
-      {word("cms(?=\\^?-)"), "cm s"},
+      {word("decimet(?:er|re)s?"), "dm"},
+      {word("nautical[_ ]miles?"), "nmi"},
+      {word("miles?"), "mi"},
+      {word("f(?:ee|oo)t"), "ft"},
+      {word("knots?|kts?"), "knot"},
+      {word("rad(?:ian)?s?(?:[_ ](?:east|north))?"), "rad"},
+      {word("([cmk]?m)s(?=(?:\\^|\\*\\*)?-)"), "$2 s"},  // nobody counts by the millisecond
       {word("sec(?:ond)?s?"), "s"},
       {word("min(?:ute)?s?"), "min"},
       {word("h(?:ou)?rs?"), "h"},
       {word("days?"), "d"},
+      {word("months?"), "month"},
+      {word("y(?:ea)?rs?|a(?=(?:\\^|\\*\\*)?-1)"), "year"},
       {word("kilograms?"), "kg"},
       {word("watts?"), "w"},
       {word("newtons?"), "n"},
@@ -67,10 +76,76 @@ std::optional<Powers> powers_in(const std::string& text) {
   return powers;
 }
 
+constexpr std::size_t max_length = 100;  // std::regex recurses for each letter
+
+std::optional<Unit> unit_of_symbol(const std::string& symbol) {
+  using enum Quantity;
+  constexpr double year = 365.242198781 * 86400;
+  static const std::map<std::string, Unit> units{{"mm", {length, 0.001}},
+                                                 {"cm", {length, 0.01}},
+                                                 {"dm", {length, 0.1}},
+                                                 {"m", {length, 1}},
+                                                 {"km", {length, 1000}},
+                                                 {"ft", {length, 0.3048}},
+                                                 {"mi", {length, 1609.344}},
+                                                 {"nmi", {length, 1852}},
+                                                 {"s", {duration, 1}},
+                                                 {"min", {duration, 60}},
+                                                 {"h", {duration, 3600}},
+                                                 {"d", {duration, 86400}},
+                                                 {"month", {duration, year / 12}},
+                                                 {"year", {duration, year}},
+                                                 {"a", {duration, year}},
+                                                 {"knot", {speed, 1852.0 / 3600, 1852, 3600}},
+                                                 {"mph", {speed, 1609.344 / 3600, 1609.344, 3600}},
+                                                 {"degree", {angle, 1}},
+                                                 {"east", {angle, 1}},
+                                                 {"north", {angle, 1}},
+                                                 {"rad", {angle, 180 / std::numbers::pi}}};
+  const auto found = units.find(symbol);
+  return found == units.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<Unit> unit_of_product(const Powers& powers) {
+  std::optional<Unit> above;
+  std::optional<Unit> below;
+  for (const auto& [symbol, power] : powers) {
+    std::optional<Unit>& place = power > 0 ? above : below;
+    if (std::abs(power) != 1 || place || !(place = unit_of_symbol(symbol))) return std::nullopt;
+  }
+  if (!below) return above;
+  if (!above || above->quantity != Quantity::length || below->quantity != Quantity::duration) {
+    return std::nullopt;
+  }
+  return Unit{Quantity::speed, above->scale / below->scale, above->scale, below->scale};
+}
+
 }  // namespace
 
+std::optional<Unit> parse_unit(const std::string& text) {
+  if (text.empty() || text.size() > max_length) return std::nullopt;
+  // The files of a series repeat a few spellings, each of which takes tens of microseconds to read.
+  constexpr std::size_t max_remembered = 256;
+  thread_local std::map<std::string, std::optional<Unit>> remembered;
+  if (const auto found = remembered.find(text); found != remembered.end()) return found->second;
+  if (remembered.size() == max_remembered) remembered.clear();
+  const std::optional<Powers> powers = powers_in(with_symbols(text));
+  return remembered[text] = powers ? unit_of_product(*powers) : std::nullopt;
+}
+
+std::optional<double> scale_of(const std::string& text, Quantity quantity) {
+  const std::optional<Unit> unit = parse_unit(text);
+  return unit && unit->quantity == quantity ? std::optional(unit->scale) : std::nullopt;
+}
+
+std::string written_units(const VariableInfo& variable) {
+  std::string text = variable.text("units");
+  if (text.empty()) text = variable.text("Unit");
+  text.erase(text.find_last_not_of(' ') + 1);
+  return text.erase(0, text.find_first_not_of(' '));
+}
+
 bool same_units(const std::string& a, const std::string& b) {
-  constexpr std::size_t max_length = 100;  // std::regex recurses for each letter
   if (a == b) return true;
   if (std::max(a.size(), b.size()) > max_length) return false;
   const auto [first, second] = std::minmax({with_symbols(a), with_symbols(b)});

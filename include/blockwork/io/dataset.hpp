@@ -34,8 +34,7 @@ class DataFile {
   // header, so reading those of every file costs no I/O.
   Variable variable(const std::string& name) const;
 
-  // Whether a dimension is time: its name starts with "time" in any case, or its coordinate has
-  // units with "since" or `axis = "T"`.
+  // Whether a dimension is time: see description.hpp.
   bool is_time(const std::string& dimension) const;
   // The axis along which files of this variable are joined: time, or else the first if it is
   // unlimited.

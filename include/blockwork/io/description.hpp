@@ -38,7 +38,8 @@ AxisRole role_of(const VariableInfo& coordinate);
 std::optional<Unit> unit_of(const VariableInfo& coordinate);
 // Which of them a coordinate of any rank is. It may be in radians, or about a rotated pole.
 std::optional<Angle> angle_of(const VariableInfo& coordinate);
-// By its standard name, such as eastward_sea_water_velocity or sea_water_x_velocity.
+// By its standard name, such as eastward_sea_water_velocity or sea_water_x_velocity. If it has
+// none, by "eastward" or "northward" in its long name.
 Direction direction_of(const VariableInfo& field);
 
 struct AxisDescription {
@@ -67,6 +68,8 @@ struct FieldDescription {
 };
 
 // `others` are the variables beside it, such as DataFile::variables(). The result points into them.
+// An axis before or beside y and x is also vertical if it is in units of length, and time if it is
+// in those of a duration.
 FieldDescription describe(const VariableInfo& field, std::span<const VariableInfo> others);
 // One dimension by itself. Its length is left at 1.
 AxisDescription describe_axis(const std::string& dimension, std::span<const VariableInfo> others);
