@@ -1,9 +1,9 @@
 #include "io/missing_values.hpp"
 
 #include <algorithm>
+#include <blockwork/io/description.hpp>
 #include <cmath>
 
-#include "io/coordinates.hpp"
 #include "io/data_type.hpp"
 
 namespace bw::io {
