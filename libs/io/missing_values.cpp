@@ -42,11 +42,12 @@ std::vector<T> values_as(const VariableInfo& variable, const std::string& name) 
 }
 
 template <class T>
-void set_marks(Storage& storage, const VariableInfo& variable) {
+void set_marks(Storage& storage, const VariableInfo& variable, DefaultFill default_fill) {
   std::vector<T> values = values_as<T>(variable, "_FillValue");
   const T fill = values.empty() ? std::get<T>(default_fills) : values[0];
   storage.fill = stored_form(fill, storage.encoding.swapped);
-  if (values.empty() && storage.default_fill == DefaultFill::is_missing) values.push_back(fill);
+  if (values.empty() && default_fill == DefaultFill::is_missing && sizeof(T) > 1)
+    values.push_back(fill);
   for (const T value : values_as<T>(variable, "missing_value")) {
     if (std::ranges::find(values, value) == values.end()) values.push_back(value);
   }
@@ -124,8 +125,8 @@ void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
 
 }  // namespace
 
-void set_missing_values(Storage& storage, const VariableInfo& variable) {
-  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable); });
+void set_missing_values(Storage& storage, const VariableInfo& variable, DefaultFill default_fill) {
+  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable, default_fill); });
   set_valid_range(storage.encoding, variable);
 }
 

@@ -6,8 +6,8 @@
 
 namespace bw::io {
 
-// Sets the fill, the missing values and the valid range. The rest of `storage` must be set.
-void set_missing_values(Storage& storage, const VariableInfo& variable);
+// Sets the fill, the missing values and the valid range. The rest of the encoding must be set.
+void set_missing_values(Storage& storage, const VariableInfo& variable, DefaultFill default_fill);
 
 void forget_valid_ranges(FileIndex& file);
 
