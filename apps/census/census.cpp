@@ -61,8 +61,8 @@ void add_seed(CLI::App& app, std::uint64_t& seed) {
 // Adds the options of docs/spec/grids.md.
 void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   app.add_option("--u", input.u,
-                 "the velocity along the last axis; by default u, uo, UVEL or such");
-  app.add_option("--v", input.v, "the velocity along the axis before it");
+                 "the velocity along x; found by its name or its standard_name if left out");
+  app.add_option("--v", input.v, "the velocity along y");
   app.add_option("--ssh", input.ssh,
                  "a sea-surface height, whose geostrophic flow replaces u and v");
   CLI::Option* x = app.add_option("--x", input.x, "the cells' longitudes or x; found if left out");
@@ -78,11 +78,21 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   add_choice("--stagger", input.stagger, {{"none", none}, {"after", after}, {"before", before}},
              "u and v lie at their cell, or on the faces after or before it; found if left out");
   add_choice("--components", input.components,
-             {{"grid", Orientation::grid}, {"east", Orientation::east}},
-             "u and v point along the grid, or east and north; found if left out");
+             {{"grid", Orientation::grid},
+              {"east", Orientation::east},
+              {"falling-rows", Orientation::falling_rows},
+              {"falling-columns", Orientation::falling_columns}},
+             "u and v point along the grid, or east and north, or one of them against the grid; "
+             "found if left out");
+  add_choice("--leading", input.leading,
+             {{"time", bw::LeadingAxis::time}, {"depth", bw::LeadingAxis::depth}},
+             "what an axis beside y and x counts, if the files do not say");
+  app.add_option("--units", input.units, "those of u and v or the height, in place of their own");
   app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
-  // ModelOptions and JoinOptions say why these two are off, and when to give them.
+  // ModelOptions and JoinOptions say why these three are off, and when to give them.
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
+  app.add_flag("--land-is-marked", input.land_is_marked,
+               "all land is missing or masked, so patches of one value are water");
   app.add_flag("--ignore-dates", input.ignore_dates,
                "take the snapshots as given, although their dates fall, repeat or differ");
   app.add_flag("--ignore-valid-range", input.ignore_valid_range,
@@ -136,8 +146,9 @@ struct Request {
   void check() const {
     require(files.empty() == synthetic.has_value(),
             "give either input files or --synthetic T,Z,Y,X");
-    require(!synthetic || !input.describes_grid(),
-            "--ssh, --x, --stagger, --components and --mask are for files, not for --synthetic");
+    require(!synthetic || !(input.describes_grid() || input.leading || input.units),
+            "--ssh, --x, --stagger, --components, --mask, --leading and --units are for files, not "
+            "for --synthetic");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     const auto normal = [](const std::string& path) {
       return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) /

@@ -50,24 +50,50 @@ Coordinate1D read_spatial(const FileVariable& variable) {
   return coordinate;
 }
 
+// In degrees, or in its own unit of length.
 Coordinate1D read_horizontal(const FileVariable& variable) {
   Coordinate1D coordinate = read_spatial(variable);
-  const std::optional<double> metres =
-      variable.in_degrees() ? metres_per_degree : variable.metres();
+  const std::optional<double> degrees = variable.degrees();
+  const std::optional<double> metres = degrees ? metres_per_degree : variable.metres();
   if (!metres) {
     variable.refuse(fmt::format(
         "the coordinate '{}' has unknown units '{}'; set its units attribute to degrees, m or km",
         variable.name(), coordinate.units));
   }
   coordinate.metres = *metres;
-  const std::vector<double>& values = coordinate.values;
-  if (std::ranges::adjacent_find(values, std::greater_equal()) != values.end() &&
-      std::ranges::adjacent_find(values, std::less_equal()) != values.end()) {
-    variable.refuse(fmt::format(
-        "the coordinate '{}' neither rises nor falls throughout; sort it, or unwrap it by 360",
-        variable.name()));
+  if (degrees && (*degrees != 1 || coordinate.units.empty())) {
+    for (double& value : coordinate.values) value *= *degrees;
+    coordinate.units = "degrees";
   }
   return coordinate;
+}
+
+AxisLayout ordered_layout(const FileVariable& variable, const Coordinate1D& axis,
+                          std::optional<double> period) {
+  AxisLayout layout = layout_of(axis.values, period);
+  if (layout.is_ordered) return layout;
+  variable.refuse(fmt::format("the coordinate '{}' neither rises nor falls throughout; sort it",
+                              variable.name()));
+}
+
+// The cells begin at the layout's first, and leave out those that are repeated. One cell of land in
+// each hole keeps every step of the census from reaching across it.
+void lay_out(const AxisLayout& layout, Coordinate1D& axis) {
+  const std::int64_t count = std::ssize(layout.positions) - layout.repeated;
+  axis.values.assign(layout.positions.begin(), layout.positions.begin() + count);
+  if (layout.holes.empty()) return;
+  const double turn = std::copysign(360, axis.values.back() - axis.values.front());
+  axis.values.clear();
+  for (std::int64_t at = layout.first; at < layout.first + count; ++at) {
+    const std::int64_t place = at % count;
+    const double value = layout.positions[place] + (at < count ? 0 : turn);
+    if (at > layout.first && std::ranges::binary_search(layout.holes, place)) {
+      axis.values.push_back((axis.values.back() + value) / 2);
+      axis.places.push_back(Coordinate1D::in_hole);
+    }
+    axis.values.push_back(value);
+    axis.places.push_back(place);
+  }
 }
 
 }  // namespace
@@ -75,20 +101,40 @@ Coordinate1D read_horizontal(const FileVariable& variable) {
 void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
   axes.y = read_horizontal(pair.y);
   axes.x = read_horizontal(pair.x);
-  axes.spherical = pair.x.in_degrees();
-  if (pair.y.in_degrees() != axes.spherical) pair.refuse_units();
+  axes.spherical = pair.x.degrees().has_value();
+  if (pair.y.degrees().has_value() != axes.spherical) pair.refuse_units();
+  if (angle_of(*pair.y.info) == Angle::longitude && angle_of(*pair.x.info) == Angle::latitude) {
+    pair.y.refuse(fmt::format("x is a latitude and y a longitude; give --x {} --y {}",
+                              pair.y.name(), pair.x.name()));
+  }
+  const AxisLayout rows = ordered_layout(pair.y, axes.y, std::nullopt);
   const double highest = std::max(std::abs(axes.y.values.front()), std::abs(axes.y.values.back()));
   if (axes.spherical && highest > 90.001) {
-    pair.y.refuse("y is not a latitude, as it passes 90 degrees; order the axes as (..., y, x)");
+    pair.y.refuse("y is not a latitude, as it passes 90 degrees; give --x and --y");
   }
-  if (pair.y.in_degrees_toward('e') && pair.x.in_degrees_toward('n')) {
-    pair.y.refuse("the last two axes are longitude and then latitude; swap them (ncpdq -a)");
+  const AxisLayout columns =
+      ordered_layout(pair.x, axes.x, axes.spherical ? std::optional(360.0) : std::nullopt);
+  axes.x_is_closed = columns.is_closed && columns.holes.empty();
+  if (columns.first != 0 || columns.positions != axes.x.values) {
+    axes.least_longitude = std::ranges::min(axes.x.values) < 0 ? -180 : 0;
   }
+  lay_out(rows, axes.y);
+  lay_out(columns, axes.x);
 }
 
-Coordinate1D read_depth(const FileVariable& field) {
+Coordinate1D read_depth(const FileVariable& field, std::span<const DataFile> others) {
   if (!field.has_depth()) return {.values = {0}};
   const std::optional<FileVariable> depth = field.coordinate(-3);
+  if (!depth || depth->written_units().empty()) {
+    for (const DataFile& file : others) {
+      if (file.find(field.name()) != nullptr) continue;
+      const AxisDescription axis = describe_axis(field.dimension(-3), file.variables());
+      if (axis.role == AxisRole::vertical && axis.unit &&
+          axis.coordinate->shape[0] == field.info->shape.end()[-3]) {
+        return read_spatial({&file, axis.coordinate});
+      }
+    }
+  }
   if (depth && is_number(depth->info->type)) return read_spatial(*depth);
   Coordinate1D levels{std::vector<double>(field.info->shape.end()[-3])};
   std::iota(levels.values.begin(), levels.values.end(), 0);

@@ -8,11 +8,12 @@
 
 namespace bw::grids {
 
-// Sets `x`, `y` and `spherical`.
+// Sets `x`, `y`, `spherical`, `x_is_closed` and `least_longitude`.
 void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes);
 
-// The field's levels: 0, 1, 2... if they have no coordinate.
-Coordinate1D read_depth(const FileVariable& field);
+// The field's levels. If its file gives them no more than an index, one of the `others` may have
+// their depths. Without any coordinate they are 0, 1, 2...
+Coordinate1D read_depth(const FileVariable& field, std::span<const DataFile> others);
 
 // Sets `time`, `calendar` and `dates`, if every snapshot has them.
 void set_times(const Series& series, ModelAxes& axes);

@@ -6,7 +6,7 @@
 #include <blockwork/errors.hpp>
 #include <cmath>
 #include <iterator>
-#include <regex>
+#include <numeric>
 #include <sstream>
 
 namespace bw::grids {
@@ -17,41 +17,22 @@ std::string lowered(std::string text) {
   return text;
 }
 
-bool is_named(const std::string& name, const std::regex& names) {
-  constexpr std::size_t max_length = 100;  // std::regex recurses for each letter
-  return std::regex_match(lowered(name.substr(0, max_length)), names);
-}
-
-bool says(const FileVariable& axis, const std::regex& names) {
-  return is_named(axis.name(), names) || is_named(axis.info->text("axis"), names) ||
-         is_named(axis.info->text("standard_name"), names);
-}
-
-bool says_x(const FileVariable& axis) {
-  static const std::regex names("x([cfghqtuv]|_.*)?|(grid_|r)?lon.*|easting|projection_x_.*");
-  return says(axis, names);
-}
-
-bool says_y(const FileVariable& axis) {
-  static const std::regex names("y([cfghqtuv]|_.*)?|(grid_|r)?lat.*|northing|projection_y_.*");
-  return says(axis, names);
-}
-
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
 bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
-  const std::vector<std::int64_t>& shape = candidate.info->shape;
   return candidate.rank() >= 2 && is_number(candidate.info->type) &&
          std::equal(field.info->dimensions.end() - 2, field.info->dimensions.end(),
                     candidate.info->dimensions.end() - 2) &&
          candidate.rows() == field.rows() && candidate.columns() == field.columns() &&
-         std::all_of(shape.begin(), shape.end() - 2, [](std::int64_t n) { return n == 1; });
+         candidate.long_leading_axes() == 0;
 }
 
-bool is_angle(const FileVariable& candidate, char direction, const char* word) {
-  const std::string units = candidate.units();
-  return candidate.in_degrees_toward(direction) ||
-         ((units.empty() || units == "degree" || units == "degrees") &&
-          lowered(candidate.name()).find(word) != std::string::npos);
+bool is_angle(const FileVariable& candidate, Angle angle) {
+  return angle_of(*candidate.info) == angle && candidate.in_degrees();
+}
+
+std::optional<double> size_of_unit(const VariableInfo& coordinate, Quantity quantity) {
+  const std::optional<Unit> unit = unit_of(coordinate);
+  return unit && unit->quantity == quantity ? std::optional(unit->scale) : std::nullopt;
 }
 
 Variable as_map(const FileVariable& variable) {
@@ -103,10 +84,13 @@ Coordinates2D points_of_axes(const CoordinatePair& axes) {
 
 // Compressed coordinates mostly are one chunk each, which finding the seam inflates anyway. So they
 // are kept, and the workers inherit them.
-Coordinates2D points_of_maps(const Variable& xs, const Variable& ys) {
+Coordinates2D points_of_maps(const CoordinatePair& maps) {
+  const Variable xs = as_map(maps.x);
+  const Variable ys = as_map(maps.y);
   const std::int64_t rows = xs.shape()[0];
   const std::int64_t columns = xs.shape()[1];
-  if (xs.is_compressed() || ys.is_compressed()) {
+  if (xs.is_compressed() || ys.is_compressed() || !maps.x.has_stored_rows() ||
+      !maps.y.has_stored_rows()) {
     return Coordinates2D::in_memory(rows, columns, read_whole(xs), read_whole(ys));
   }
   const auto read = [xs, ys](const Box& box, double* x, double* y) {
@@ -118,32 +102,48 @@ Coordinates2D points_of_maps(const Variable& xs, const Variable& ys) {
 
 }  // namespace
 
-std::string FileVariable::written_units() const {
-  const std::string text = info->text("units");
-  return text.empty() ? info->text("Unit") : text;
+Variable FileVariable::values() const {
+  Variable stored = file->variable(name());
+  return arrangement ? stored.with_axes(arrangement->axes) : stored;
 }
 
-std::string FileVariable::units() const { return lowered(written_units()); }
-
-bool FileVariable::in_degrees_toward(char direction) const {
-  const std::string text = units();
-  const std::size_t after = text.find_first_not_of("s_ ", std::size("degree") - 1);
-  return in_degrees() && after != std::string::npos && text[after] == direction;
-}
-
-std::optional<double> FileVariable::metres() const {
-  const std::string text = units();
-  for (const std::string name : {"meter", "meters", "metre", "metres"}) {
-    if (text == name || text == "m") return 1;
-    if (text == "kilo" + name || text == "km") return 1000;
+FileVariable FileVariable::with_axes(const std::vector<int>& axes, bool first_is_time) const {
+  auto view = std::make_shared<Arrangement>(Arrangement{.info = *info, .has_time = first_is_time});
+  view->info.dimensions.clear();
+  view->info.shape.clear();
+  for (const int axis : axes) {
+    view->info.dimensions.push_back(info->dimensions[axis]);
+    view->info.shape.push_back(info->shape[axis]);
+    view->axes.push_back(arrangement ? arrangement->axes[axis] : axis);
   }
-  return std::nullopt;
+  return {file, &view->info, view};
+}
+
+FileVariable FileVariable::transposed() const {
+  std::vector<int> axes(rank());
+  std::iota(axes.begin(), axes.end(), 0);
+  std::swap(axes.end()[-2], axes.back());
+  return with_axes(axes, has_time());
+}
+
+bool FileVariable::has_stored_rows() const {
+  if (!arrangement) return true;
+  const std::vector<std::int64_t>& stored = file->find(name())->shape;
+  return std::all_of(stored.begin() + arrangement->axes.back() + 1, stored.end(),
+                     [](std::int64_t length) { return length == 1; });
+}
+
+std::optional<double> FileVariable::degrees() const { return size_of_unit(*info, Quantity::angle); }
+std::optional<double> FileVariable::metres() const { return size_of_unit(*info, Quantity::length); }
+
+bool FileVariable::has_units_of(Angle angle) const {
+  const VariableInfo only_units{.attributes = {{"units", {.text = written_units()}}}};
+  return angle_of(only_units) == angle;
 }
 
 std::optional<FileVariable> FileVariable::coordinate(int axis) const {
-  const std::string& dimension = info->dimensions[axis < 0 ? rank() + axis : axis];
-  const VariableInfo* found = file->find(dimension);
-  if (found == nullptr || found->dimensions != std::vector{dimension}) return std::nullopt;
+  const VariableInfo* found = describe_axis(dimension(axis), file->variables()).coordinate;
+  if (found == nullptr) return std::nullopt;
   return FileVariable{file, found};
 }
 
@@ -153,19 +153,8 @@ std::vector<std::string> FileVariable::named_coordinates() const {
 }
 
 bool FileVariable::has_time() const {
+  if (arrangement) return arrangement->has_time;
   return rank() == 4 || (rank() == 3 && file->is_time(info->dimensions[0]));
-}
-
-bool FileVariable::is_vertical(int axis) const {
-  static const std::regex names("z([cflt]|_.*)?|depth.*|lev(el)?");
-  if (is_named(info->dimensions[axis < 0 ? rank() + axis : axis], names)) return true;
-  const std::optional<FileVariable> own = coordinate(axis);
-  if (!own) return false;
-  if (own->info->text("axis") == "Z" || own->info->text("standard_name") == "depth") return true;
-  // On a horizontal axis, it only says which way is up in a picture.
-  const std::string positive = lowered(own->info->text("positive"));
-  return (positive == "up" || positive == "down") && !own->in_degrees() && !says_x(*own) &&
-         !says_y(*own);
 }
 
 std::string FileVariable::describe() const {
@@ -207,16 +196,49 @@ std::vector<FileVariable> required_variables(const Dataset& dataset, const std::
       option, fmt::join(dataset.variable_names(), ", ")));
 }
 
+FileVariable ordered_like(const FileVariable& variable, const std::string& rows,
+                          const std::string& columns) {
+  const std::vector<std::string>& names = variable.info->dimensions;
+  if (variable.rank() < 2 || rows == columns ||
+      (variable.dimension(-2) == rows && variable.dimension(-1) == columns)) {
+    return variable;
+  }
+  const auto row = static_cast<int>(std::ranges::find(names, rows) - names.begin());
+  const auto column = static_cast<int>(std::ranges::find(names, columns) - names.begin());
+  if (row == variable.rank() || column == variable.rank()) return variable;
+  std::vector<int> axes;
+  for (int axis = 0; axis < variable.rank(); ++axis) {
+    if (axis != row && axis != column) axes.push_back(axis);
+  }
+  const bool has_time =
+      axes.size() == 2 || (axes.size() == 1 && variable.file->is_time(names[axes[0]]));
+  axes.insert(axes.end(), {row, column});
+  return variable.with_axes(axes, has_time);
+}
+
 Coordinates2D CoordinatePair::points() const {
-  Coordinates2D points = is_1d() ? points_of_axes(*this) : points_of_maps(as_map(x), as_map(y));
+  for (const FileVariable& one : {x, y}) {
+    if (one.metres() || one.degrees() || one.written_units().empty()) continue;
+    one.refuse(fmt::format(
+        "the coordinate '{}' has unknown units '{}'; set its units attribute to degrees, m or km",
+        one.name(), one.written_units()));
+  }
+  Coordinates2D points = is_1d() ? points_of_axes(*this) : points_of_maps(*this);
   const std::optional<double> along_x = x.metres();
   const std::optional<double> along_y = y.metres();
   if (along_x.has_value() != along_y.has_value()) refuse_units();
   if (along_x && along_y) points.metres = {*along_x, *along_y};
+  const std::array degrees{x.degrees().value_or(1), y.degrees().value_or(1)};
+  if (degrees == std::array{1.0, 1.0}) return points;
+  points.read = [read = std::move(points.read), degrees](const Box& box, double* xs, double* ys) {
+    read(box, xs, ys);
+    for (std::int64_t at = 0, cells = box.cells(); at < cells; ++at) {
+      xs[at] *= degrees[0];
+      ys[at] *= degrees[1];
+    }
+  };
   return points;
 }
-
-bool CoordinatePair::is_swapped() const { return says_y(x) && says_x(y); }
 
 void CoordinatePair::refuse_units() const {
   y.refuse(
@@ -227,7 +249,7 @@ void CoordinatePair::refuse_units() const {
 std::optional<CoordinatePair> own_axes(const FileVariable& field) {
   const std::optional<FileVariable> x = field.coordinate(-1);
   const std::optional<FileVariable> y = field.coordinate(-2);
-  const auto is_known = [](const FileVariable& axis) { return axis.metres() || axis.in_degrees(); };
+  const auto is_known = [](const FileVariable& axis) { return axis.metres() || axis.degrees(); };
   if (!x || !y || !is_known(*x) || !is_known(*y)) return std::nullopt;
   return CoordinatePair{*x, *y};
 }
@@ -241,35 +263,38 @@ std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const D
   for (const VariableInfo& info : field.file->variables()) {
     candidates.push_back({field.file, &info});
   }
-  const auto first = [&](char direction, const char* word) {
-    return std::ranges::find_if(candidates, [&](const FileVariable& candidate) {
-      return is_map_of(candidate, field) && is_angle(candidate, direction, word);
-    });
+  const auto first = [&](Angle angle) -> std::optional<FileVariable> {
+    for (const FileVariable& candidate : candidates) {
+      if (!is_angle(candidate, angle)) continue;
+      FileVariable map = ordered_like(candidate, field.dimension(-2), field.dimension(-1));
+      if (is_map_of(map, field)) return map;
+    }
+    return std::nullopt;
   };
-  const auto x = first('e', "lon");
-  const auto y = first('n', "lat");
-  if (x == candidates.end() || y == candidates.end()) return own_axes(field);
+  const std::optional<FileVariable> x = first(Angle::longitude);
+  const std::optional<FileVariable> y = first(Angle::latitude);
+  if (!x || !y) return own_axes(field);
   return CoordinatePair{*x, *y};
 }
 
 std::optional<CoordinatePair> maps_on(const std::function<bool(const FileVariable&)>& fits,
                                       const Dataset& dataset) {
   for (const DataFile& file : dataset.files()) {
-    const auto first = [&](char direction, const std::string& word) -> const VariableInfo* {
+    const auto first = [&](Angle angle, const std::string& word) -> const VariableInfo* {
       for (const VariableInfo& info : file.variables()) {
         const FileVariable map{&file, &info};
         // "along" and "relative" have those words in them too.
         const bool is_named = lowered(info.name).starts_with(word) ||
                               lowered(info.name).find("_" + word) != std::string::npos;
-        if (is_map_of(map, map) && is_angle(map, direction, word.c_str()) &&
-            (is_named || map.in_degrees()) && fits(map)) {
+        if (is_map_of(map, map) && is_angle(map, angle) &&
+            (is_named || !map.written_units().empty()) && fits(map)) {
           return &info;
         }
       }
       return nullptr;
     };
-    const VariableInfo* x = first('e', "lon");
-    const VariableInfo* y = first('n', "lat");
+    const VariableInfo* x = first(Angle::longitude, "lon");
+    const VariableInfo* y = first(Angle::latitude, "lat");
     if (x != nullptr && y != nullptr) return CoordinatePair{{&file, x}, {&file, y}};
   }
   return std::nullopt;
@@ -292,12 +317,11 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
   };
   for (const std::string& other : field.named_coordinates()) {
     const std::vector<FileVariable> found = variables_named(dataset, other);
-    if (other == chosen.name() || found.empty() || !is_map_of(found[0], field) ||
-        !is_angle(found[0], 'e', "lon")) {
-      continue;
-    }
+    if (other == chosen.name() || found.empty()) continue;
+    const FileVariable map = ordered_like(found[0], field.dimension(-2), field.dimension(-1));
+    if (!is_map_of(map, field) || !is_angle(map, Angle::longitude)) continue;
     const Array<double> ours = middle_row(chosen);
-    const Array<double> theirs = middle_row(found[0]);
+    const Array<double> theirs = middle_row(map);
     if (std::ranges::equal(ours.values(), theirs.values(), is_same)) continue;
     // A map with only "lon" in its name may be in radians, or a spacing. That of other points
     // would lie within a cell of ours.
@@ -305,7 +329,8 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
     for (std::int64_t i = 0; i < field.columns(); ++i) {
       distant += std::abs(std::remainder(ours.values()[i] - theirs.values()[i], 360)) > 5 ? 1 : 0;
     }
-    const bool is_surer = chosen.in_degrees_toward('e') && !found[0].in_degrees_toward('e');
+    const bool is_surer =
+        chosen.has_units_of(Angle::longitude) && !map.has_units_of(Angle::longitude);
     if (is_surer && 2 * distant > field.columns()) continue;
     field.refuse(fmt::format("'{}' names both '{}' and '{}' as its longitude; give --x and --y",
                              field.name(), chosen.name(), other));
@@ -315,9 +340,12 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
   if (axes.x.metres() || field.rows() == 0) return false;
   for (const std::string& name : field.named_coordinates()) {
-    const FileVariable latitude{field.file, field.file->find(name)};
-    if (latitude.info == nullptr || latitude.rank() != 2 || !is_map_of(latitude, field) ||
-        !latitude.in_degrees_toward('n')) {
+    const VariableInfo* info = field.file->find(name);
+    if (info == nullptr) continue;
+    const FileVariable latitude =
+        ordered_like({field.file, info}, field.dimension(-2), field.dimension(-1));
+    if (latitude.rank() != 2 || !is_map_of(latitude, field) ||
+        !latitude.has_units_of(Angle::latitude)) {
       continue;
     }
     const Variable y = axes.y.values();

@@ -2,38 +2,59 @@
 
 // What the header of a file says about the place of a variable, in the terms of grids.md.
 
+#include <algorithm>
 #include <blockwork/grids/curvilinear.hpp>
 #include <blockwork/io/dataset.hpp>
+#include <blockwork/io/description.hpp>
 #include <optional>
 
 namespace bw::grids {
 
 // A variable and the file that has it. Both belong to a Dataset, which outlives this.
 struct FileVariable {
+  // A view of some of the variable's axes, in another order.
+  struct Arrangement {
+    VariableInfo info;      // with those axes
+    std::vector<int> axes;  // their places in the file
+    bool has_time = false;
+  };
+
   const DataFile* file;
   const VariableInfo* info;
+  std::shared_ptr<const Arrangement> arrangement{};  // which then owns `info`
 
   const std::string& name() const { return info->name; }
   int rank() const { return static_cast<int>(info->shape.size()); }
   std::int64_t rows() const { return info->shape.end()[-2]; }
   std::int64_t columns() const { return info->shape.back(); }
-  Variable values() const { return file->variable(name()); }
+  // How many axes before the last two have another length than 1.
+  std::int64_t long_leading_axes() const {
+    return std::count_if(info->shape.begin(), info->shape.end() - 2, [](auto n) { return n != 1; });
+  }
+  // Here and below, a negative axis counts from the end.
+  const std::string& dimension(int axis) const {
+    return info->dimensions[axis < 0 ? rank() + axis : axis];
+  }
+  Variable values() const;
 
-  std::string written_units() const;
-  std::string units() const;  // in lower case
-  bool in_degrees() const { return units().starts_with("degree"); }
-  bool in_degrees_toward(char direction) const;  // 'e' or 'n', in any of CF's spellings
-  std::optional<double> metres() const;          // in one unit, if that is a length
+  // The view whose axis i is `axes[i]`. Those that are left out have length 1.
+  FileVariable with_axes(const std::vector<int>& axes, bool first_is_time) const;
+  FileVariable transposed() const;  // along its last two axes
+  // Whether the cells of a row follow each other in the file.
+  bool has_stored_rows() const;
 
-  // The 1-D coordinate of one of its axes. A negative axis counts from the end.
-  std::optional<FileVariable> coordinate(int axis) const;
-  std::vector<std::string> named_coordinates() const;  // by its `coordinates` attribute
+  std::string written_units() const { return bw::written_units(*info); }
+  std::optional<double> degrees() const;  // in one unit, if it is an angle
+  std::optional<double> metres() const;   // in one unit, if it is a length
+  bool in_degrees() const { return degrees() == 1; }
+  bool has_units_of(Angle angle) const;  // degrees east or north, in any of CF's spellings
+
+  AxisRole role(int axis) const { return describe_axis(dimension(axis), file->variables()).role; }
+  std::optional<FileVariable> coordinate(int axis) const;  // its 1-D coordinate
+  std::vector<std::string> named_coordinates() const;      // by its `coordinates` attribute
   // Whether its first axis is time.
   bool has_time() const;
   bool has_depth() const { return rank() == (has_time() ? 4 : 3); }
-
-  // Whether an axis says so by its name or its coordinate's attributes.
-  bool is_vertical(int axis) const;
 
   // As in 'uo'(time: 12, y: 300, x: 400).
   std::string describe() const;
@@ -49,6 +70,11 @@ std::vector<FileVariable> variables_named(const Dataset& dataset, const std::str
 std::vector<FileVariable> required_variables(const Dataset& dataset, const std::string& name,
                                              const std::string& option);
 
+// A map or a mask, with the axes that are named like these rows and columns last, and in that
+// order.
+FileVariable ordered_like(const FileVariable& variable, const std::string& rows,
+                          const std::string& columns);
+
 // Two variables that hold coordinates, both 1-D or both on the last two axes of a field.
 struct CoordinatePair {
   FileVariable x;
@@ -56,7 +82,6 @@ struct CoordinatePair {
 
   bool is_1d() const { return x.rank() == 1; }
   Coordinates2D points() const;
-  bool is_swapped() const;                 // by their names or attributes, x is y and y is x
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 

@@ -151,7 +151,8 @@ void check_no_patch(const FileVariable& field, const Plane& plane, const ModelGr
   if (!has_any_value && plane.has_less_than(*land)) return;
   field.refuse(fmt::format(
       "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
-      "masked; give the model's own files, or mask the land with .where(){}",
+      "masked; give the model's own files, or mask the land with .where(){}. If it is water, give "
+      "--land-is-marked",
       field.name(), *land, model.stagger == Stagger::none ? " or --mask" : ""));
 }
 
@@ -166,7 +167,7 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
         "give the model's own files, or --stagger after (NEMO), before (MITgcm) or none",
         u.name(), v.name(), trace));
   };
-  if (model.components == Orientation::grid && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
+  if (model.is_along_grid() && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
   const Plane us(u);
   const Plane vs(v);
   if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) {

@@ -10,18 +10,10 @@
 
 namespace bw::grids {
 
-void refuse_tiles(const FileVariable& field);
 // Throws BadInput if both say on which levels they are, and those differ.
 void check_same_levels(const FileVariable& u, const FileVariable& other);
-// That they are ([time,] [depth,] y, x).
-void check_axes(const FileVariable& field);
 
-bool in_centimetres(const FileVariable& field);
-
-// Where u points, by its `standard_name`.
-Orientation orientation_by_name(std::span<const FileVariable> us);
-
-// Sets `fields` and `warnings`, and the axes of time and depth, once `is_plain` is set.
+// Sets `fields` and `warnings`, and the axes of time and depth, once `components` is set.
 void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
                 std::span<const FileVariable> vs, const CoordinatePair& cells,
                 const ModelOptions& options, ModelGrid& model);

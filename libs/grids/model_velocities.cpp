@@ -24,44 +24,28 @@ void for_each_row(const Box& box, const auto& visit) {
   }
 }
 
-// Calls `visit(stored, shift)` for each part of `box` that lies in `variable`, once its columns
-// have been wrapped at the seam. Column i of `stored` is column i + shift of `box`.
-void for_each_stored_part(const ModelAxes& axes, const Variable& variable, const Box& box,
-                          const auto& visit) {
-  const bool periodic = axes.periodic();
-  const std::int64_t width = (periodic ? axes.shape() : variable.shape())[x_axis];
-  for_each_stretch(box.lower[x_axis], box.upper[x_axis], width, periodic,
-                   [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-                     Box stored = box;
-                     stored.lower[x_axis] = inside;
-                     stored.upper[x_axis] = inside + count;
-                     stored = stored.intersect(variable.box());
-                     if (stored.cells() > 0) visit(stored, column - inside);
-                   });
-}
-
-// `convert(value, t)` of each value of snapshot t, and NaN outside the variable.
+// `convert(value)` of each value, and NaN outside the variable.
 template <class T>
 Array<T> read_wrapped(const ModelAxes& axes, const Variable& variable, const Box& box,
                       const auto& convert) {
   Array<T> values(box, NAN);
-  for_each_stored_part(axes, variable, box, [&](const Box& stored, std::int64_t shift) {
-    const Array<T> part = variable.read<T>(stored);
-    const std::int64_t west = stored.lower[x_axis];
-    for_each_row(stored, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
-      std::ranges::transform(std::span(&part(t, k, j, west), stored.shape()[x_axis]),
-                             &values(t, k, j, west + shift),
-                             [&](T value) { return convert(value, t); });
+  for (const StoredPart& stored : axes.stored_parts(variable, box)) {
+    const Array<T> part = variable.read<T>(stored.box);
+    const std::int64_t west = stored.box.lower[x_axis];
+    for_each_row(stored.box, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+      std::ranges::transform(std::span(&part(t, k, j, west), stored.box.shape()[x_axis]),
+                             &values(t, k, j + stored.row_shift, west + stored.column_shift),
+                             convert);
     });
-  });
+  }
   return values;
 }
 
 // A face that is missing becomes 0, so that NaN marks only those outside the variable.
 Array<float> read_field(const ModelGrid& model, std::size_t field, const Box& cells) {
   const ModelField& stored = model.fields[field];
-  const auto convert = [&](float value, std::int64_t t) {
-    if (!model.is_plain) value *= stored.scales[t];
+  const auto convert = [&](float value) {
+    value *= stored.scale;
     return model.stagger != Stagger::none && !std::isfinite(value) ? 0 : value;
   };
   return read_wrapped<float>(model.axes, stored.values, model.cells_read(field, cells), convert);
@@ -93,7 +77,7 @@ void apply_mask(const ModelAxes& axes, const Variable& mask, Array<float>& u) {
     box.lower[axis] = 0;
     box.upper[axis] = 1;
   }
-  const auto sea = read_wrapped<double>(axes, mask, box, [](double value, auto) { return value; });
+  const auto sea = read_wrapped<double>(axes, mask, box, [](double value) { return value; });
   for_each_row(cells, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
     for (std::int64_t i = cells.lower[x_axis]; i < cells.upper[x_axis]; ++i) {
       if (!(sea(0, has_levels ? k : 0, j, i) >= 0.01)) u(t, k, j, i) = NAN;
@@ -145,9 +129,8 @@ std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   }
   if (mask) apply_mask(axes, *mask, u);
   if (axes.curvilinear) {
-    components == Orientation::grid ? axes.curvilinear->turn(u, v)
-                                    : mark_unusable(*axes.curvilinear, u);
-  } else if (components == Orientation::grid) {
+    is_along_grid() ? axes.curvilinear->turn(u, v) : mark_unusable(*axes.curvilinear, u);
+  } else if (is_along_grid()) {
     negate_if_falling(axes.x, u);
     negate_if_falling(axes.y, v);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <blockwork/grid.hpp>
 #include <blockwork/grids/seam.hpp>
 #include <blockwork/kernel.hpp>
@@ -52,6 +53,16 @@ void for_each_rectangle(const Box& box, std::int64_t margin, std::int64_t rows,
   };
   for_each_stretch(planes.first_column + margin, planes.end_column() - margin, columns, periodic,
                    visit_stretch);
+}
+
+// Whether `holds` for one of the strips of rows that cover a plane. It reads no further than that.
+bool any_strip(std::int64_t rows, const auto& holds) {
+  constexpr std::int64_t max_rows_at_once = 256;
+  for (std::int64_t first = 0, end = 0; first < rows; first = end) {
+    end = std::min(first + std::clamp<std::int64_t>(first, 1, max_rows_at_once), rows);
+    if (holds(first, end)) return true;
+  }
+  return false;
 }
 
 }  // namespace bw::grids

@@ -230,7 +230,7 @@ bool is_rotated(const FileVariable& x, const VariableInfo* mapping) {
   const std::string meaning = x.info->text("standard_name");
   return meaning == "grid_longitude" ||
          (mapping != nullptr && x.rank() == 1 && meaning != "longitude" &&
-          (!x.in_degrees_toward('e') || x.name() == "rlon") &&
+          (!x.has_units_of(Angle::longitude) || x.name() == "rlon") &&
           kind_of(*mapping) == "rotated_latitude_longitude");
 }
 
@@ -241,7 +241,14 @@ void check_projection(const FileVariable& u, const CoordinatePair& cells, const 
   const VariableInfo* mapping = u.file->find(name);
   const std::vector<FileVariable> elsewhere = variables_named(dataset, name);
   if (mapping == nullptr && !elsewhere.empty()) mapping = elsewhere[0].info;
-  if (cells.x.metres() ? name.empty() : !is_rotated(cells.x, mapping)) return;
+  if (!cells.x.metres() && !is_rotated(cells.x, mapping)) return;
+  if (cells.x.metres() && name.empty()) {
+    u.refuse(fmt::format(
+        "'{}' is eastward, but '{}' and '{}' are lengths, and nothing says where the east lies on "
+        "them; if it points along x, give --components east, or else add 2-D longitudes and "
+        "latitudes and give them as --x and --y",
+        u.name(), cells.x.name(), cells.y.name()));
+  }
   const std::optional<bool> turned =
       mapping != nullptr
           ? is_turned(with_zone_spelled_out(*mapping, cells.x.metres().value_or(1)), cells.points())

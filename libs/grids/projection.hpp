@@ -12,7 +12,7 @@ namespace bw::grids {
 inline constexpr double max_angle_to_east = 5 * std::numbers::pi / 180;
 
 // For an eastward u whose cells have no true longitudes, so that it would be taken to point along
-// x. Throws BadInput if its projection says otherwise, or if it has one that is not known.
+// x. Throws BadInput if its projection says otherwise, or is missing or not known.
 void check_projection(const FileVariable& u, const CoordinatePair& cells, const Dataset& dataset);
 
 }  // namespace bw::grids

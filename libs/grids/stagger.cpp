@@ -32,15 +32,6 @@ Stagger from_median(double median) {
   return median < -0.25 ? Stagger::after : median > 0.25 ? Stagger::before : Stagger::none;
 }
 
-// Bands that cover all pairs of adjacent rows. They are read if a sample leaves doubt.
-std::vector<Box> all_rows(const Coordinates2D& points) {
-  const std::int64_t step = std::max<std::int64_t>(max_sampled_points / points.columns, 1);
-  std::vector<Box> boxes;
-  for (std::int64_t row = 0; row + 1 < points.rows; row += step)
-    boxes.push_back({{row, 0}, {std::min(row + step + 1, points.rows), points.columns}});
-  return boxes;
-}
-
 // Of the shifts that `add_shifts` finds in some rows. A sample counts only if `is_like` holds
 // between its median and half of its points. One without a position gives no shift.
 std::optional<double> median_shift(const Coordinates2D& points, auto add_shifts, auto is_like) {
@@ -293,6 +284,14 @@ std::vector<Box> sample_rows(const Coordinates2D& points) {
     const std::int64_t row = (2 * i + 1) * (points.rows - 1) / (2 * pairs);
     boxes.push_back({{row, 0}, {row + 2, points.columns}});
   }
+  return boxes;
+}
+
+std::vector<Box> all_rows(const Coordinates2D& points) {
+  const std::int64_t step = std::max<std::int64_t>(max_sampled_points / points.columns, 1);
+  std::vector<Box> boxes;
+  for (std::int64_t row = 0; row + 1 < points.rows; row += step)
+    boxes.push_back({{row, 0}, {std::min(row + step + 1, points.rows), points.columns}});
   return boxes;
 }
 

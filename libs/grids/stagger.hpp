@@ -38,6 +38,8 @@ void check_no_unused_maps(const CoordinatePair& chosen, const FileVariable& u,
 // Pairs of adjacent rows, evenly spread. They cover a small grid. Of a large one they are a sample,
 // since every machine looks at them before its workers start.
 std::vector<Box> sample_rows(const Coordinates2D& points);
+// Bands that cover all pairs of adjacent rows. They are read if a sample leaves doubt.
+std::vector<Box> all_rows(const Coordinates2D& points);
 
 // As --stagger spells it.
 const char* name_of(Stagger stagger);

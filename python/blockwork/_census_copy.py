@@ -19,7 +19,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _fields, _graphs, _urls
+from . import _engine, _fields, _graphs, _urls
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
 from ._retries import repeated
@@ -55,12 +55,26 @@ def is_longitude_or_latitude(name: Any, variable: Any) -> bool:
         "(^|_|geo|^[tux])(lon|lat)(g|gitude|itude)?($|_)|^(glamt|gphit|[xy]c|[xy]_rho)$", str(name).lower())))
 
 
+def header_of(name: Any, variable: Any) -> Any:
+    """What the engine's description of a field needs to know of a variable."""
+    texts = {str(key): value for key, value in (variable.encoding | variable.attrs).items() if isinstance(value, str)}
+    return _engine.Header(str(name), list(map(str, variable.dims)), variable.shape, variable.dtype.kind in "fiub", texts)
+
+
+def is_eastward(name: Any, variable: Any) -> bool:
+    return header_of(name, variable).direction().name == "east"
+
+
 def used_names(dataset: Any, named: Collection[str]) -> list[str]:
     """The variables that can bear on the catalog. `named` are those that options name."""
     variables = dataset.variables
     wanted = {name for name, variable in variables.items() if variable.dtype.kind in "fiub" and (
         name in named or VELOCITIES.fullmatch(str(name)) or _is_coordinate(name, variable))}
     axes = {axis for name in wanted for axis in variables[name].dims}
+    lines = [header_of(name, variable) for name, variable in variables.items() if variable.ndim == 1]
+    wanted |= {coordinate for name in wanted for role, coordinate, _ in header_of(name, variables[name]).axes(lines)
+               if role.name != "time"}
+    wanted |= {name for name in dataset.coords if variables[name].ndim == 0 and _holds_dates(variables[name])}
     return [name for name in variables if name in wanted or (name in axes and variables[name].dims == (name,))]
 
 
@@ -84,17 +98,16 @@ class Description:
     """For each file to be written, its variables. Those of fields stay lazy until they are written."""
 
     def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str],
-                 axes_in_files: Callable[[str], tuple[Any, ...]],
                  projections_of: Callable[[str], dict[str, dict[str, Any]]]) -> None:
-        """`axes_in_files` gives the axes with which a field was stored, or none if no file tells. `projections_of`
-        gives the attributes of the variables that may be its `grid_mapping`."""
-        self._dataset, self._axes_in_files = dataset, functools.cache(axes_in_files)
+        """`projections_of` gives the attributes of the variables that may be a field's `grid_mapping`."""
+        self._dataset = dataset
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
             VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
         self._projections = {name: attrs for field in self._fields for name, attrs in projections_of(field).items()}
         self.chosen_coordinates: Collection[str] = ()  # those that the census takes for the cells'
+        self.time_axes: dict[str, str] = {}  # of each field, the one that the census takes for time, or ""
         self._has_values: dict[str, np.ndarray] = {}  # for each field with snapshots, whether each has any
         self._files: dict[str | None, dict[str, Any]] = {}
         for name in self._fields:  # one that was computed has no source, and goes with another
@@ -120,29 +133,10 @@ class Description:
     def _dates_beside_axis(self) -> dict[str, Any]:
         """The coordinates that give the dates of an axis of time which has none of its own."""
         variables = self._dataset.variables
-        undated = {axis for field in self._fields for axis in variables[field].dims[:1]
+        undated = {axis for field in self._fields for axis in variables[field].dims[:-2]
                    if axis not in variables or not _holds_dates(variables[axis])}
         return {name: variables[name] for name in self._dataset.coords
                 if variables[name].dims in [(axis,) for axis in undated] and _holds_dates(variables[name])}
-
-    def _unmarked_times(self) -> set[str]:
-        """The census takes the first of four axes for time, but that of three for depth unless it says otherwise."""
-        variables, found = self._dataset.variables, set()
-        for name, field in ((name, variables[name]) for name in self._fields if variables[name].ndim == 3):
-            axis, stored_axes = field.dims[0], list(field.encoding.get("preferred_chunks", ()))
-            if len(field.encoding.get("original_shape", ())) != 3 and not str(axis).lower().startswith("time"):
-                stored_axes = stored_axes or list(self._axes_in_files(name))
-            is_duration = axis in variables and (variables[axis].dtype.kind == "m" or bool(
-                re.fullmatch("s|sec(ond)?s?|min(ute)?s?|h|hours?|days?|months?|years?", _units(variables[axis]))))
-            if len(field.encoding.get("original_shape", stored_axes)) == 4:  # a level or a snapshot was picked
-                was_snapshot = any(str(one).lower().startswith("time") or (one in variables and _holds_dates(
-                    variables[one])) for one in stored_axes if one not in field.dims)
-                is_time = is_duration or (not was_snapshot and axis in [
-                    *stored_axes[:1], *self._dataset.encoding.get("unlimited_dims", ())])
-            else:
-                is_time = is_duration and "dtype" not in field.encoding
-            found |= {axis} if is_time else set()
-        return found
 
     def _refuse_moving_coordinates(self) -> None:
         """As the census would the files. Models write NaN, 0 or -1 for the tiles that they leave out."""
@@ -170,7 +164,8 @@ class Description:
             for file in with_fields:
                 if name in (own or {}).get(file, ()):
                     self._files[file][name] = (own or {})[file][name]
-                elif variable.dims == (name,) or source in (file, None) or file is None:
+                elif variable.dims == (name,) or source in (file, None) or file is None or (
+                        variable.ndim < 2 and not _is_coordinate(name, variable)):
                     self._files[file][name] = variable
             if not any(name in self._files[file] for file in with_fields):
                 self._files.setdefault("grid", {})[name] = variable
@@ -205,13 +200,8 @@ class Description:
         import netCDF4
         import xarray
 
-        # An axis without a coordinate can say that it is time only by its name.
-        new_names = {axis: f"time_{axis}" for axis in self._unmarked_times() if axis not in self._dataset.variables}
-        variables = {name: _with_axes_renamed(variable, new_names) for name, variable in variables.items()}
         axes = {name: _as_axis(variable) for name, variable in variables.items()
-                if variable.dims == (name,) or (variable.ndim == 1 and _holds_dates(variable))}
-        for name in axes.keys() & self._unmarked_times():
-            axes[name].attrs["axis"] = "T"
+                if variable.dims == (name,) or (variable.ndim < 2 and _holds_dates(variable))}
         dates = " ".join(str(name) for name, variable in axes.items() if variable.dims != (name,))
         # These mark a made-up ocean, and NEMO's files.
         source = {key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")}
@@ -242,19 +232,14 @@ class Description:
 
     def _note_snapshots(self, name: str, index: Any, part: np.ndarray) -> None:
         field = self._dataset.variables[name]
-        if not (field.ndim == 4 or (field.ndim == 3 and self._is_time(field.dims[0]))):
+        if self.time_axes.get(name) not in field.dims:
             return
-        has = self._has_values.setdefault(name, np.zeros(len(field), bool))
-        if index is ...:
-            has |= np.isfinite(part).any(axis=tuple(range(1, part.ndim)))
-        elif not has[index[0]]:
-            has[index[0]] = np.isfinite(part).any()
-
-    def _is_time(self, axis: Any) -> bool:
-        """As the census will take the first of three axes in the copy."""
-        coordinate = self._dataset.variables.get(axis)
-        return str(axis).lower().startswith("time") or axis in self._unmarked_times() or (
-            coordinate is not None and (_holds_dates(coordinate) or coordinate.attrs.get("axis") == "T"))
+        axis, place = field.dims.index(self.time_axes[name]), () if index is ... else index
+        has = self._has_values.setdefault(name, np.zeros(field.shape[axis], bool))
+        if axis >= len(place):
+            has |= np.isfinite(part).any(axis=tuple(one for one in range(part.ndim) if one != axis - len(place)))
+        elif not has[place[axis]]:
+            has[place[axis]] = np.isfinite(part).any()
 
     def refuse_padded_snapshots(self, u: str, v: str) -> None:
         """After `write`. xarray's outer join gives NaN for a velocity whose file is missing, which would be land."""
@@ -299,20 +284,13 @@ def _is_computed_elsewhere(data: Any) -> bool:
     return not ("distributed" in sys.modules and sys.modules["distributed"].futures_of(data))
 
 
-def _with_axes_renamed(variable: Any, new_names: Mapping[Any, str]) -> Any:
-    if new_names.keys() & set(variable.dims):
-        variable = variable.to_base_variable()
-        variable.dims = tuple(new_names.get(axis, axis) for axis in variable.dims)
-    return variable
-
-
 def _as_axis(variable: Any) -> Any:
     """Dates keep their units and calendar. Other values are written as they are."""
     import xarray
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
     attrs = {key: value for key, value in variable.attrs.items()
-             if key in (*DESCRIBING, *PACKING, "axis", "calendar", "positive")}
+             if key in (*DESCRIBING, *PACKING, "calendar")}
     return xarray.Variable(variable.dims, variable.values, attrs,
                            encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {})
 

@@ -93,7 +93,8 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
             require(holders)
             theirs = files[holders[0]].variables[name]
             require(theirs.dims == ours.dims[ours.ndim - theirs.ndim:])
-            require(all(ours.attrs.get(key) == theirs.attrs.get(key) for key in ("units", "Unit", "standard_name")))
+            require(all(ours.attrs.get(key) == theirs.attrs.get(key)
+                        for key in ("units", "Unit", "standard_name", "long_name", "axis", "positive")))
             if name in lazy:
                 # The census joins a field over every file that has it, and takes all else from the first.
                 is_field = name in named or VELOCITIES.fullmatch(name)

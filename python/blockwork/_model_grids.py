@@ -44,16 +44,23 @@ def _stagger(name: str) -> Any:
 
 
 def _orientation(name: str) -> Any:
-    if name not in ("grid", "east"):
-        raise BadInput(f"components are 'grid' or 'east', not {name!r}")
-    return getattr(_engine.Orientation, name)
+    if name not in ("grid", "east", "falling-rows", "falling-columns"):
+        raise BadInput(f"components are 'grid', 'east', 'falling-rows' or 'falling-columns', not {name!r}")
+    return getattr(_engine.Orientation, name.replace("-", "_"))
+
+
+def _leading(name: str) -> Any:
+    if name not in ("time", "depth"):
+        raise BadInput(f"`leading` is 'time' or 'depth', not {name!r}")
+    return getattr(_engine.LeadingAxis, name)
 
 
 def recognise(paths: Sequence[str] | Dataset, options: Mapping[str, Any]) -> Any:
     """The engine's ModelGrid. `options` are the census's, of which only those about the input count."""
     known = _engine.ModelOptions()
-    kinds = dict.fromkeys(("u", "v", "x", "y", "mask", "ssh"), str) | dict(
-        stagger=_stagger, components=_orientation, zero_is_land=bool, ignore_dates=bool)
+    kinds = dict.fromkeys(("u", "v", "x", "y", "mask", "ssh", "units"), str) | dict(
+        stagger=_stagger, components=_orientation, leading=_leading, zero_is_land=bool, land_is_marked=bool,
+        ignore_dates=bool)
     for name, kind in kinds.items():
         if options.get(name) is not None:
             setattr(known, name, kind(options[name]))
@@ -175,12 +182,16 @@ class ModelGrid:
 
     Args:
         paths: NetCDF files or Zarr stores in order of time, and any grid file; or a pattern.
-        u, v: the names of the velocities along the last axis and the one before it.
+        u, v: the names of the velocities along x and y.
         x, y: the names of the cells' coordinates.
         stagger: "none", "after" or "before", as for `faces_to_cells`.
-        components: "grid" if u and v point toward rising columns and rows, or "east".
+        components: "grid" if u and v point toward rising columns and rows; "falling-rows" or
+            "falling-columns" if v or u points the other way; or "east".
+        leading: "time" or "depth", for an axis beside y and x that the files do not mark.
+        units: those of the velocities, such as "cm/s", in place of their own.
         mask: the name of a variable that is missing or 0 on land.
         zero_is_land: whether a cell is land if both of its velocities are 0.
+        land_is_marked: all land is missing or masked, so a patch of one value is water.
         ignore_dates: take the snapshots as given, although their dates fall, repeat or differ between u and v.
 
     Attributes:
@@ -194,17 +205,19 @@ class ModelGrid:
         curvilinear: the `CurvilinearGrid`, or None if the coordinates are 1-D.
     """
 
-    # ModelOptions in grids/model_grid.hpp says why `zero_is_land` and `ignore_dates` are off, and when to
-    # turn them on.
+    # ModelOptions in grids/model_grid.hpp says why `zero_is_land`, `land_is_marked` and `ignore_dates` are off,
+    # and when to turn them on.
     def __init__(self, paths: Paths, *, u: str | None = None, v: str | None = None, x: str | None = None,
                  y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
-                 components: Literal["grid", "east"] | None = None, mask: str | None = None,
-                 zero_is_land: bool = False, ignore_dates: bool = False) -> None:
+                 components: Literal["grid", "east", "falling-rows", "falling-columns"] | None = None,
+                 leading: Literal["time", "depth"] | None = None, units: str | None = None, mask: str | None = None,
+                 zero_is_land: bool = False, land_is_marked: bool = False, ignore_dates: bool = False) -> None:
         if hasattr(paths, "dims"):
             raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
         self.paths: list[str] = expanded_paths(paths)
         files, options = Dataset(self.paths), dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
-                                                   mask=mask, zero_is_land=zero_is_land, ignore_dates=ignore_dates)
+                                                   leading=leading, units=units, mask=mask, zero_is_land=zero_is_land,
+                                                   land_is_marked=land_is_marked, ignore_dates=ignore_dates)
         self._model = model = recognise(files, options)
         self._made_from = [files, options]  # for a job's fingerprint
         for warning in model.warnings:
@@ -212,7 +225,7 @@ class ModelGrid:
         self.summary: str = model.summary
         self.shape: tuple[int, ...] = tuple(model.shape())
         self.stagger: str = model.stagger.name
-        self.components: str = model.components.name
+        self.components: str = model.components.name.replace("_", "-")
         self.periodic: bool = model.periodic()
         self.dates: list[str] = model.dates()
         self.depth: NDArray[np.float64] = np.array(model.depth())

@@ -9,7 +9,7 @@ from ._errors import BadInput
 
 # The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
 PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
-DESCRIBING = "units", "Unit", "standard_name", "coordinates", "grid_mapping"
+DESCRIBING = "units", "Unit", "standard_name", "long_name", "axis", "positive", "coordinates", "grid_mapping"
 IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 _DEFAULT_FILL = 9.969209968386869e36  # NetCDF's, for real numbers

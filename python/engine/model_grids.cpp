@@ -3,6 +3,7 @@
 
 #include <nanobind/ndarray.h>
 #include <nanobind/stl/array.h>
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
@@ -10,6 +11,7 @@
 #include <blockwork/grids/model_grid.hpp>
 
 #include "engine.hpp"
+#include "grids/field_names.hpp"
 
 namespace engine {
 namespace {
@@ -62,7 +64,12 @@ void bind_model(nb::module_& module) {
   using Corner = std::vector<std::int64_t>;
   nb::enum_<bw::Orientation>(module, "Orientation")
       .value("grid", bw::Orientation::grid)
-      .value("east", bw::Orientation::east);
+      .value("east", bw::Orientation::east)
+      .value("falling_rows", bw::Orientation::falling_rows)
+      .value("falling_columns", bw::Orientation::falling_columns);
+  nb::enum_<bw::LeadingAxis>(module, "LeadingAxis")
+      .value("time", bw::LeadingAxis::time)
+      .value("depth", bw::LeadingAxis::depth);
   nb::class_<Options>(module, "ModelOptions")
       .def(nb::init<>())
       .def_rw("u", &Options::u)
@@ -73,8 +80,12 @@ void bind_model(nb::module_& module) {
       .def_rw("ssh", &Options::ssh)
       .def_rw("stagger", &Options::stagger)
       .def_rw("components", &Options::components)
+      .def_rw("leading", &Options::leading)
+      .def_rw("units", &Options::units)
+      .def_rw("land_is_marked", &Options::land_is_marked)
       .def_rw("ignore_dates", &Options::ignore_dates)
       .def_rw("zero_is_land", &Options::zero_is_land);
+  module.def("velocity_names", bw::grids::velocity_names);
   module.def("find_model_grid", bw::find_model_grid);
   nb::class_<Model>(module, "ModelGrid")
       .def_ro("summary", &Model::summary)
@@ -91,6 +102,10 @@ void bind_model(nb::module_& module) {
              std::vector<std::string> names;
              for (const bw::ModelField& field : self.fields) names.push_back(field.name);
              return names;
+           })
+      .def("dimensions",
+           [](const Model& self, std::size_t field) {
+             return self.fields.at(field).values.dimensions();
            })
       .def("coordinate_names", [](const Model& self) { return self.coordinate_names; })
       .def("periodic", [](const Model& self) { return self.axes.periodic(); })

@@ -72,7 +72,8 @@ std::array<double, 2> mean_position(const EddySums::Weighted& whole, const Axes&
     return {is_ring ? undefined : longitude, latitude};
   }
   const double degrees = std::atan2(x, cos) * (180 / std::numbers::pi);
-  const double middle = (axes.x.values.front() + axes.x.values.back()) / 2;
+  const double middle = axes.least_longitude ? *axes.least_longitude + 180
+                                             : (axes.x.values.front() + axes.x.values.back()) / 2;
   return {is_ring ? undefined : degrees + 360 * std::round((middle - degrees) / 360), y};
 }
 

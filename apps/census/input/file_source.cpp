@@ -110,9 +110,8 @@ class FileSource : public Source {
   void prefetch(const bw::Box& box) override {
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      for (const bw::Box& part :
-           ModelRows(model_, values).stored_boxes(model_.cells_read(c, box))) {
-        values.prefetch(part);
+      for (const bw::StoredPart& part : axes().stored_parts(values, model_.cells_read(c, box))) {
+        values.prefetch(part.box);
       }
     }
   }
@@ -127,11 +126,14 @@ class FileSource : public Source {
   void release(const bw::Box& box) override {
     for (const ModelField& field : model_.fields) {
       const bw::Box own = stored_box(model_, field.values, box);
-      if (own.cells() > 0) field.values.release(own);
+      for (const bw::StoredPart& part : axes().stored_parts(field.values, own)) {
+        field.values.release(part.box);
+      }
     }
   }
 
   std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land) override {
+    if (!model_.has_stored_rows) return {};
     const bw::Coords cells = model_.axes.shape();
     const bw::Box snapshot{{0, 0, 0, 0}, {1, cells[depth_axis], 1, 1}};
     const bool by_size = u().slice(snapshot).is_compressed();

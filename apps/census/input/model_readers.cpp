@@ -158,22 +158,34 @@ class VelocityReader : public Reader {
 
   float sign_along(const Coordinate& axis) const {
     const bool falls = axis.values.back() < axis.values.front();
-    return falls && model_.components == Orientation::grid ? -1 : 1;
+    return falls && model_.is_along_grid() ? -1 : 1;
   }
 
   // A cell is land if one of its faces lies outside the array, though not if the face is merely
-  // missing. That affects only the outermost cells.
+  // missing. That affects only the outermost cells, and those in and beside a hole.
   void mark_cells_that_lack_a_face(const Rect& rect, float* cells) const {
-    if (lacks_face(rect.first_row, v_faces_, 0)) std::fill_n(cells, rect.columns, undefined);
-    for (const std::int64_t i : {std::int64_t{0}, rect.columns - 1}) {
-      if (lacks_face(rect.first_column + i, u_faces_, period_)) cells[i] = undefined;
+    if (lacks_face(model_.axes.y, rect.first_row, v_faces_, 0)) {
+      std::fill_n(cells, rect.columns, undefined);
+    }
+    for (const std::int64_t column : columns_that_lack_a_face_) {
+      const std::int64_t i = column - rect.first_column;
+      if (i >= 0 && i < rect.columns) cells[i] = undefined;
     }
   }
 
-  bool lacks_face(std::int64_t cell, std::int64_t faces, std::int64_t period) const {
-    const std::int64_t before = cell + shift_ < 0 ? period - 1 : cell + shift_;
-    const std::int64_t after = cell + shift_ + 1 == period ? 0 : cell + shift_ + 1;
-    return before < 0 || before >= faces || after >= faces;
+  bool lacks_face(const Coordinate& axis, std::int64_t cell, std::int64_t faces,
+                  std::int64_t period) const {
+    const std::int64_t before = axis.place_of(cell + shift_ < 0 ? period - 1 : cell + shift_);
+    const std::int64_t after = axis.place_of(cell + shift_ + 1 == period ? 0 : cell + shift_ + 1);
+    return before < 0 || before >= faces || after < 0 || after >= faces;
+  }
+
+  std::vector<std::int64_t> find_columns_that_lack_a_face() const {
+    std::vector<std::int64_t> columns;
+    for (std::int64_t i = box_.lower[x_axis]; staggered_ && i < box_.upper[x_axis]; ++i) {
+      if (lacks_face(model_.axes.x, i, u_faces_, period_)) columns.push_back(i);
+    }
+    return columns;
   }
 
   const ModelGrid& model_;
@@ -182,16 +194,16 @@ class VelocityReader : public Reader {
   std::int64_t level_ = -1;
   std::optional<Metrics> metrics_;
   bool staggered_ = model_.stagger != bw::Stagger::none;
-  bool turned_ = model_.axes.curvilinear && model_.components == Orientation::grid;
+  bool turned_ = model_.axes.curvilinear && model_.is_along_grid();
   std::int64_t shift_ = bw::first_face(model_.stagger);
   std::int64_t period_ = model_.axes.periodic() ? std::ssize(model_.axes.x.values) : 0;
   std::int64_t u_faces_ = model_.fields[0].values.shape()[x_axis];
   std::int64_t v_faces_ = model_.fields[1].values.shape()[y_axis];
-  StoredVelocities stored_{
-      .is_staggered = staggered_,
-      .scales = {model_.fields[0].scales[snapshot_], model_.fields[1].scales[snapshot_]},
-      .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
-      .zero_is_land = model_.zero_is_land};
+  std::vector<std::int64_t> columns_that_lack_a_face_ = find_columns_that_lack_a_face();
+  StoredVelocities stored_{.is_staggered = staggered_,
+                           .scales = {model_.fields[0].scale, model_.fields[1].scale},
+                           .signs = {sign_along(model_.axes.x), sign_along(model_.axes.y)},
+                           .zero_is_land = model_.zero_is_land};
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
   Mask mask_{model_};
@@ -244,7 +256,7 @@ class GeostrophicReader : public Reader {
       rows_.unpack(j, rect.first_column, rect.columns, &height(j, rect.first_column));
       mask_.apply(j, rect, &height(j, rect.first_column));
     }
-    const float scale = model_.fields[0].scales[snapshot_];
+    const float scale = model_.fields[0].scale;
     for (float& value : height.values()) {
       value *= scale;
       value = is_sea(value, value, model_.zero_is_land) ? value : undefined;

@@ -1,7 +1,6 @@
 #include "census/input/model_rows.hpp"
 
 #include <algorithm>
-#include <blockwork/grids/seam.hpp>
 
 #include "census/kernel.hpp"
 
@@ -9,45 +8,56 @@ namespace census {
 
 bw::Box stored_box(const ModelGrid& model, const bw::Variable& values, bw::Box box) {
   if (box.cells() == 0) return box;
+  bw::Box all = values.box();
   for (const Axis axis : {y_axis, x_axis}) {
+    const Coordinate& along = axis == y_axis ? model.axes.y : model.axes.x;
+    if (!along.places.empty()) all.upper[axis] = std::ssize(along.places);
     if (box.upper[axis] == model.axes.shape()[axis]) ++box.upper[axis];
   }
-  return box.intersect(values.box());
+  return box.intersect(all);
 }
 
 ModelRows::ModelRows(const ModelGrid& model, const bw::Variable& variable)
-    : variable_(variable), period_(model.axes.periodic() ? std::ssize(model.axes.x.values) : 0) {}
+    : axes_(model.axes), variable_(variable) {}
 
-// Calls `visit(box, column)`, where `column` is that of the box's first cell among `cells`.
-void ModelRows::for_each_stored_box(const bw::Box& cells, const auto& visit) const {
-  const auto visit_stretch = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-    bw::Box box = cells;
-    box.lower[x_axis] = inside;
-    box.upper[x_axis] = inside + count;
-    box = box.intersect(variable_.box());
-    if (box.cells() > 0) visit(box, column);
+// A few columns at a time, so that the lines of the cache that hold them serve for several rows.
+void ModelRows::Part::put_in_rows() {
+  const std::int64_t cell_bytes = view.encoding->cell_bytes();
+  const auto rows = std::make_shared<bw::Bytes>(rect.cells() * cell_bytes);
+  const auto copy = [&]<std::size_t Bytes>() {
+    constexpr std::int64_t columns_at_once = 16;
+    for (std::int64_t west = 0; west < rect.columns; west += columns_at_once) {
+      for (std::int64_t j = 0; j < rect.rows; ++j) {
+        const std::byte* from = view.first + j * view.strides[y_axis];
+        std::byte* to = rows->data() + j * rect.columns * cell_bytes;
+        for (std::int64_t i = west; i < std::min(west + columns_at_once, rect.columns); ++i) {
+          std::memcpy(to + i * cell_bytes, from + i * view.strides[x_axis], Bytes);
+        }
+      }
+    }
   };
-  bw::for_each_stretch(cells.lower[x_axis], cells.upper[x_axis],
-                       period_ > 0 ? period_ : variable_.shape()[x_axis], period_ > 0,
-                       visit_stretch);
-}
-
-std::vector<bw::Box> ModelRows::stored_boxes(const bw::Box& cells) const {
-  std::vector<bw::Box> boxes;
-  for_each_stored_box(cells, [&](const bw::Box& box, std::int64_t) { boxes.push_back(box); });
-  return boxes;
+  cell_bytes == 1   ? copy.operator()<1>()
+  : cell_bytes == 2 ? copy.operator()<2>()
+  : cell_bytes == 4 ? copy.operator()<4>()
+                    : copy.operator()<8>();
+  view.first = rows->data();
+  view.strides[y_axis] = rect.columns * cell_bytes;
+  view.strides[x_axis] = cell_bytes;
+  view.pin = rows;  // The encoding belongs to the variable.
 }
 
 void ModelRows::select(const bw::Box& cells) {
   if (cells == selected_) return;
   std::vector<Part> parts;
-  for_each_stored_box(cells, [&](const bw::Box& box, std::int64_t column) {
-    for (bw::ChunkView& view : variable_.view(box)) {
+  for (const bw::StoredPart& stored : axes_.stored_parts(variable_, cells)) {
+    for (bw::ChunkView& view : variable_.view(stored.box)) {
       Rect rect = Rect::of(view.box);
-      rect.first_column += column - box.lower[x_axis];
-      parts.push_back({std::move(view), rect});
+      rect.first_row += stored.row_shift;
+      rect.first_column += stored.column_shift;
+      Part& part = parts.emplace_back(Part{std::move(view), rect});
+      if (part.view.strides[x_axis] != part.view.encoding->cell_bytes()) part.put_in_rows();
     }
-  });
+  }
   std::ranges::sort(parts, {}, [](const Part& part) { return part.rect.first_column; });
   parts_ = std::move(parts);
   selected_ = cells;

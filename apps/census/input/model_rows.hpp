@@ -4,7 +4,8 @@
 
 namespace census {
 
-// The values that belong to a box of cells. A face beyond the last cell goes with that cell.
+// The part of a box of cells for which there may be values. A face beyond the last cell goes with
+// that cell.
 bw::Box stored_box(const ModelGrid& model, const bw::Variable& values, bw::Box box);
 
 // Unpacks, a row at a time, part of one level of one of a model's variables. Its columns
@@ -26,9 +27,6 @@ class ModelRows {
   // Adds the stored cells of one of its rows.
   void expect(std::int64_t row, PrefetchQueue& queue) const;
 
-  // The boxes of the variable that hold a box of cells.
-  std::vector<bw::Box> stored_boxes(const bw::Box& cells) const;
-
  private:
   struct Part {
     bw::ChunkView view;
@@ -38,12 +36,12 @@ class ModelRows {
       return view.first + (row - rect.first_row) * view.strides[y_axis] +
              (column - rect.first_column) * view.strides[x_axis];
     }
+    // Copies the cells of a variable whose last axis is not x.
+    void put_in_rows();
   };
 
-  void for_each_stored_box(const bw::Box& cells, const auto& visit) const;
-
+  const Axes& axes_;
   const bw::Variable& variable_;
-  std::int64_t period_;  // 0 unless the grid is periodic
   bw::Box selected_;
   std::vector<Part> parts_;
   std::vector<std::byte> gathered_;

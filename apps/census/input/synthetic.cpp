@@ -383,7 +383,8 @@ Axes make_axes(const bw::Coords& shape) {
             .depth = {std::vector<double>(shape[depth_axis]), "m"},
             .y = {middles(y_axis, -latitudes / 2, latitudes), "degrees_north", metres_per_degree},
             .x = {middles(x_axis, 0, 360), "degrees_east", metres_per_degree},
-            .spherical = true};
+            .spherical = true,
+            .x_is_closed = shape[x_axis] > 1};
   std::iota(axes.time.values.begin(), axes.time.values.end(), 0);
   std::iota(axes.depth.values.begin(), axes.depth.values.end(), 0);
   for (double& level : axes.depth.values) level = 5 + level * (10 + 2 * level);

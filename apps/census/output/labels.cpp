@@ -10,8 +10,9 @@
 namespace census {
 namespace {
 
-std::vector<std::int64_t> indices(std::int64_t first, std::int64_t count) {
-  std::vector<std::int64_t> values(count);
+std::vector<std::int64_t> indices(std::int64_t first, const Coordinate& axis) {
+  if (!axis.places.empty()) return axis.places;
+  std::vector<std::int64_t> values(axis.values.size());
   std::iota(values.begin(), values.end(), first);
   return values;
 }
@@ -74,9 +75,9 @@ bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition&
   }
   field.coordinate("depth", {"depth"}, axes.depth.values, as_text(depth_attributes(axes)));
   const std::int64_t first_column = axes.curvilinear ? axes.curvilinear->first_column() : 0;
-  field.coordinate("j", {"j"}, indices(0, axes.shape()[y_axis]),
+  field.coordinate("j", {"j"}, indices(0, axes.y),
                    as_text({{"long_name", "row of the input's arrays"}}));
-  field.coordinate("i", {"i"}, indices(first_column, axes.shape()[x_axis]),
+  field.coordinate("i", {"i"}, indices(first_column, axes.x),
                    as_text({{"long_name", "column of the input's arrays"}}));
   add_horizontal_coordinates(field, axes);
   return field;

@@ -23,13 +23,18 @@ namespace bw {
 
 // Where u and v point.
 enum class Orientation : std::uint8_t {
-  grid,  // toward rising columns and rows
-  east,  // and north; on a plane, along x and y
+  grid,             // toward rising columns and rows
+  east,             // and north; on a plane, along x and y
+  falling_rows,     // as `grid`, but v points toward falling rows, as in MPI-ESM's CMIP6 files
+  falling_columns,  // as `grid`, but u points toward falling columns
 };
+
+// What an axis beside y and x counts, if the files do not say.
+enum class LeadingAxis : std::uint8_t { time, depth };
 
 // What is known about a model's files. What is left out is found from them.
 struct ModelOptions {
-  std::optional<std::string> u;  // the velocity along the last axis
+  std::optional<std::string> u;  // the velocity along x, or along the last axis of 2-D coordinates
   std::optional<std::string> v;
   std::optional<std::string> x;  // the cells' coordinates, both 1-D or both 2-D
   std::optional<std::string> y;
@@ -37,11 +42,17 @@ struct ModelOptions {
   std::optional<std::string> ssh;   // a height of the sea, in place of u and v
   std::optional<Stagger> stagger;
   std::optional<Orientation> components;
+  std::optional<LeadingAxis> leading;
+  std::optional<std::string> units;  // of the velocities or the height, in place of their own
   // Finds the coast in files that store land as 0; it is not a gain in speed. It is off because
   // still water is 0 too. Turn it on if land is neither missing nor given by a mask. No journal
   // entry weighs it; journal/one-route.md has a case, and docs/spec/census.md the definition.
   bool zero_is_land = false;
   bool ignore_dates = false;  // see JoinOptions
+  // Stops looking for land that xarray has written as a number, and so admits clipped velocities,
+  // which look the same. It is off because such land would be taken for water. Turn it on if all
+  // land is missing or masked (journal/reading-what-a-file-says.md).
+  bool land_is_marked = false;
 
   // For whoever opens the Dataset: see OutsideValidRange. It is not a gain in speed, and is off
   // because CF says that such values are missing. Turn it on if a file's range is wrong
@@ -63,6 +74,23 @@ struct Coordinate1D {
   std::vector<double> values;
   std::string units;
   double metres = 1;  // in one unit of x or y; of a degree, along the equator
+  // The place of each cell along the files' axis, if that is not its own index. A sorted box across
+  // the seam begins in the middle of it. A hole gets one cell of land, whose place is `in_hole`.
+  std::vector<std::int64_t> places{};
+  static constexpr std::int64_t in_hole = -1;
+
+  // Of any index, such as that of a face beyond the last cell.
+  std::int64_t place_of(std::int64_t cell) const {
+    if (places.empty()) return cell;
+    return cell >= 0 && cell < std::ssize(places) ? places[cell] : in_hole;
+  }
+};
+
+// A box of a variable, whose cell (j, i) is the cell (j + row_shift, i + column_shift) of the grid.
+struct StoredPart {
+  Box box;
+  std::int64_t row_shift = 0;
+  std::int64_t column_shift = 0;
 };
 
 // Where a model's cells are. There are always four axes: one that the files lack has a single cell.
@@ -79,19 +107,27 @@ struct ModelAxes {
   // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
   std::vector<std::string> dates;
   bool spherical = false;
+  bool x_is_closed = false;  // whether 1-D longitudes go once around the globe
+  // -180 or 0, if the files' longitudes wrap there, while those of `x` go on by 360.
+  std::optional<double> least_longitude;
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
 
   Coords shape() const;
-  bool periodic() const;  // in x
+  bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x
+  // Where a field or the mask has the values of a box, which may reach outside the grid. Columns
+  // wrap if it is periodic, and what the variable lacks is left out.
+  std::vector<StoredPart> stored_parts(const Variable& variable, const Box& cells) const;
 };
 
 // A model's variable on the axes (time, depth, y, x), joined over the files that have it, and
-// without any columns that repeat others at the seam.
+// without any columns that repeat others at the seam. See ModelAxes::stored_parts for its cells.
 struct ModelField {
   std::string name;
   Variable values;
-  std::vector<float> scales;  // from each snapshot's units to metres, or to metres per second
+  // From its units to metres, or to metres per second. It is negative if the component points
+  // toward falling indices.
+  float scale = 1;
   // xarray has written or computed it, so land that its model did not mark may now be a number.
   bool may_have_lost_land = false;
 };
@@ -99,9 +135,11 @@ struct ModelField {
 // What the files were taken to hold: all that is needed to make east and north velocities on cells.
 // It outlives its Dataset.
 struct ModelGrid {
-  // u and v share their 1-D coordinates, as in docs/spec/census.md, and the options say nothing of
-  // the grid. Their values are then taken as they are, whatever their units.
+  // u and v share their 1-D coordinates, as in docs/spec/census.md, and their values can be used as
+  // they lie: in metres per second, in rows along x, and without a mask or a hole.
   bool is_plain = false;
+  // Whether each row of cells is a row of the files: not if they have x before y, or a hole.
+  bool has_stored_rows = true;
   ModelAxes axes;
   std::vector<ModelField> fields;               // u and v; or the height of the sea alone
   std::optional<Variable> mask;                 // on (1, depth or 1, y, x)
@@ -120,6 +158,7 @@ struct ModelGrid {
   // Throws BadInput for a fill value that xarray has written as a number.
   std::array<Array<float>, 2> velocities(const Box& cells) const;
 
+  bool is_along_grid() const { return components != Orientation::east; }
   bool has_heights() const { return fields.size() == 1; }
   // The cells or faces of a field that a box of cells is made from. They may lie outside the grid.
   Box cells_read(std::size_t field, Box box) const;
