@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
+#include <blockwork/io/description.hpp>
 #include <blockwork/serialize.hpp>
 
 #include "base/fd.hpp"
@@ -105,6 +106,8 @@ Storage checked(Storage told, const VariableInfo& variable) {
   storage.chunk_shape = told.chunk_shape;
   storage.codecs = std::move(told.codecs);
   storage.chunks = std::move(told.chunks);
+  if (auto* tree = std::get_if<Hdf5BTree>(&storage.chunks))
+    tree->surplus_axes = surplus_axes(variable);
   check_chunk_shape(storage);
   if (storage.unreadable.empty()) check_chunks(storage);
   return storage;

@@ -62,7 +62,7 @@ AxisRole role_by_name(std::string_view name) {
   if (is_among(name, {"face", "faces", "nface", "nf", "tile", "tiles"})) return tiles;
   const bool is_other =
       is_among(name, {"member", "members", "member_id", "ens", "ensemble", "ensemble_member",
-                      "realization", "number", "station", "bnds", "nbnd", "bounds", "nv"});
+                      "realization", "number", "bnds", "nbnd", "bounds", "nv"});
   return is_other ? other : unknown;
 }
 
@@ -131,7 +131,7 @@ AxisRole role_by_auxiliaries(std::span<const VariableInfo* const> on_axis,
     const AxisRole role = is_number(candidate->type) ? role_of(*candidate) : unknown;
     if (role == unknown || role == found) continue;
     if (role == time && !io::may_be_time(others, *candidate)) continue;
-    if (found != unknown) return found == time || role == time ? time : other;
+    if (found != unknown) return found == time || role == time ? time : unknown;
     found = role;
   }
   return found;
@@ -242,6 +242,20 @@ AxisDescription describe_axis(const std::string& dimension, std::span<const Vari
   AxisDescription axis = describe_without_hints(dimension, others);
   if (axis.role == unknown && hints_at_time(dimension)) axis.role = time;
   return axis;
+}
+
+std::vector<int> surplus_axes(const VariableInfo& variable) {
+  const std::int64_t excess = std::ssize(variable.shape) - max_axes;
+  if (excess <= 0) return {};
+  const std::vector<AxisDescription> axes = describe(variable, {}).axes;
+  std::vector<int> surplus;
+  for (const AxisRole role : {other, tiles, unknown, vertical}) {
+    for (int axis = 0; axis < std::ssize(axes) - 2 && std::ssize(surplus) < excess; ++axis) {
+      if (axes[axis].role == role && axes[axis].length == 1) surplus.push_back(axis);
+    }
+  }
+  std::ranges::sort(surplus);
+  return std::ssize(surplus) == excess ? surplus : std::vector<int>{};
 }
 
 FieldDescription describe(const VariableInfo& field, std::span<const VariableInfo> others) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/io/description.hpp>
 #include <cmath>
 
 #include "io/data_type.hpp"
@@ -43,7 +44,7 @@ double bytes_in(std::span<const std::int64_t> shape, std::int64_t cell_bytes) {
 
 std::string why_unreadable(const VariableInfo& variable) {
   if (!is_number(variable.type)) return "does not hold integers, float32 or float64";
-  if (variable.shape.size() > max_axes) {
+  if (variable.shape.size() > max_axes && surplus_axes(variable).empty()) {
     return fmt::format("has {} axes, and at most {} can be read", variable.shape.size(), max_axes);
   }
   if (std::ranges::any_of(variable.shape, [](std::int64_t length) { return length < 0; }) ||
@@ -85,7 +86,9 @@ Storage storage_for(const VariableInfo& variable, bool swapped, DefaultFill defa
   Storage storage;
   storage.unreadable = why_unreadable(variable);
   if (!storage.unreadable.empty()) return storage;
-  storage.shape = variable.shape.empty() ? Coords{1} : Coords(variable.shape);
+  storage.shape = variable.shape.empty()
+                      ? Coords{1}
+                      : Coords(without_axes(variable.shape, surplus_axes(variable)));
   storage.extent = storage.chunk_shape = storage.shape;
   for (int axis = 0; axis < storage.shape.size(); ++axis) {
     storage.chunk_shape[axis] = std::max<std::int64_t>(storage.shape[axis], 1);

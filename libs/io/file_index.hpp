@@ -25,6 +25,7 @@ struct Hdf5BTree {
   std::int64_t base = 0;  // of all addresses in the file
   std::uint64_t root = 0;
   std::int64_t max_children = 0;
+  std::vector<int> surplus_axes{};  // which its keys have too: see description.hpp
 };
 
 // Chunks that are found through one of the indexes that came with HDF5 1.10.
@@ -67,6 +68,7 @@ struct ZarrChunks {
   char separator = '.';
   bool is_scalar = false;
   std::optional<Shards> shards;
+  std::vector<int> surplus_axes{};  // which its keys have too: see description.hpp
 };
 
 // What the value means with which NetCDF fills cells by default, if there is no `_FillValue`. It is
@@ -116,6 +118,17 @@ std::int64_t bytes_of(DataType type);  // 1 for text and other
 
 // An attribute of numbers that are stored one after another.
 Attribute numeric_attribute(DataType type, std::string_view stored, bool swapped);
+
+// A list that has an element for each of a variable's axes, without those of its surplus axes.
+template <class T>
+std::vector<T> without_axes(std::vector<T> list, std::span<const int> surplus) {
+  for (auto axis = surplus.rbegin(); axis != surplus.rend(); ++axis)
+    list.erase(list.begin() + *axis);
+  return list;
+}
+
+inline constexpr const char* surplus_axis_in_chunks =
+    "has more than 4 axes, and its chunks reach beyond one of length 1; drop that axis (ncwa -a)";
 
 // Sets the shapes to that of one chunk, and the encoding and the fill value by the CF attributes.
 // Or says why the variable is unreadable.

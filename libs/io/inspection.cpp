@@ -243,6 +243,12 @@ Bytes decompress(const Bytes& packed) {
 
 FileIndex inspect_file(const std::string& path, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
+  for (VariableInfo& variable : index->variables) {
+    const std::vector<int> surplus = surplus_axes(variable);
+    if (surplus.empty()) continue;
+    variable.dimensions = without_axes(variable.dimensions, surplus);
+    variable.shape = without_axes(variable.shape, surplus);
+  }
   const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];

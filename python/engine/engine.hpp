@@ -36,6 +36,7 @@ class Interruptible {
 };
 
 void bind_datasets(nb::module_& module);
+void bind_description(nb::module_& module);
 void bind_fields(nb::module_& module);
 void bind_grid(nb::module_& module);
 void bind_label(nb::module_& module);

@@ -1,3 +1,6 @@
+#include <nanobind/stl/array.h>
+#include <nanobind/stl/vector.h>
+
 #include <blockwork/algorithms/persistence.hpp>
 
 #include "fields.hpp"
@@ -16,13 +19,18 @@ nb::dict columns_of(std::span<const bw::Bytes> lists) {
   return columns;
 }
 
+using Breaks = decltype(bw::PersistenceOptions::breaks);
+
 // The steps of one merge tree in a Python job.
 struct Persistence {
   Slot<bw::MergeTree> tree;
 
-  Persistence(Job& job, const Source& cells, bool of_maxima, double min_persistence) : tree(job) {
-    bw::persistence(job, cells, tree,
-                    {of_maxima ? bw::Extrema::maxima : bw::Extrema::minima, min_persistence});
+  Persistence(Job& job, const Source& cells, bool of_maxima, double min_persistence,
+              const Breaks& breaks)
+      : tree(job) {
+    bw::persistence(
+        job, cells, tree,
+        {of_maxima ? bw::Extrema::maxima : bw::Extrema::minima, min_persistence, breaks});
   }
 };
 
@@ -30,7 +38,7 @@ struct Persistence {
 
 void bind_persistence(nb::module_& module) {
   nb::class_<Persistence>(module, "Persistence")
-      .def(nb::init<Job&, const Source&, bool, double>())
+      .def(nb::init<Job&, const Source&, bool, double, const Breaks&>())
       .def("gather", [](const Persistence& self, Job& job) {
         return nb::cpp_function(
             [pairs = bw::gather_pairs(job, self.tree)](const bw::Result& result) {

@@ -119,7 +119,7 @@ TEST(Description, PrefersAnAuxiliaryCoordinateToABareIndex) {
 
 TEST(Description, TakesAnAxisWithBothLongitudesAndLatitudesForNeither) {
   EXPECT_THAT(roles_of({"site"}, {variable("lon", {"site"}), variable("lat", {"site"})}),
-              ElementsAre(AxisRole::other));
+              ElementsAre(AxisRole::unknown));
 }
 
 TEST(Description, FindsScalarCoordinatesUnitsAndDirections) {

@@ -22,7 +22,9 @@ enum class Surface : std::uint8_t {
 };
 
 // A velocity on the job's grid, whose axes are time, y and x. The grid says which of y and x are
-// periodic. Along those the cells are evenly spaced, and the first follows the last.
+// periodic. Along those the cells are evenly spaced, and the first follows the last. On the sphere,
+// x may jump by 360 or go beyond one turn. A hole in y or x (io/description.hpp) is outside the
+// grid.
 struct Flow {
   Field u;                    // toward rising x
   Field v;                    // toward rising y

@@ -22,6 +22,9 @@ struct PersistenceOptions {
   Extrema of = Extrema::maxima;
   // An extremum is reported only if its birth and death differ by more than this.
   double min_persistence = 0;
+  // For each axis, the positions at which a cell is no neighbor of the one before it, such as the
+  // holes that layout_of (io/description.hpp) finds.
+  std::array<std::vector<std::int64_t>, max_axes> breaks{};
 };
 
 // An extremum. It dies where its region first touches one that has a more extreme cell.
@@ -97,7 +100,7 @@ class MergeTreeSteps {
 // min_persistence is negative.
 template <class State>
 void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells, auto tree,
-                 PersistenceOptions options = {}) {
+                 const PersistenceOptions& options = {}) {
   cells.check_fits(job.decomposition());
   detail::plan_of(job).describe("persistence", cells.description(), detail::offset_of(tree),
                                 options);

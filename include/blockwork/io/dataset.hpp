@@ -30,7 +30,8 @@ class DataFile {
   const VariableInfo* find(const std::string& name) const;  // null if there is none
 
   // The variable as this file alone has it. Throws BadInput if there is none, if it does not hold
-  // numbers, or if it has more than four axes. The values of 1-D coordinates were read with the
+  // numbers, or if it has more than four axes. Its surplus_axes (description.hpp) do not count,
+  // since it is listed and read without them. The values of 1-D coordinates were read with the
   // header, so reading those of every file costs no I/O.
   Variable variable(const std::string& name) const;
 

@@ -23,7 +23,7 @@ enum class AxisRole : std::uint8_t {
   y,
   x,
   tiles,  // the faces of a cube or the like, whose cells of equal index are not neighbors
-  other,  // the members of an ensemble, stations, and so on
+  other,  // the members of an ensemble, or the bounds of a cell
 };
 
 // Where a vector's component points. `x` and `y` are along the grid's own axes.
@@ -73,6 +73,10 @@ struct FieldDescription {
 FieldDescription describe(const VariableInfo& field, std::span<const VariableInfo> others);
 // One dimension by itself. Its length is left at 1.
 AxisDescription describe_axis(const std::string& dimension, std::span<const VariableInfo> others);
+
+// The axes of length 1 that a variable of more than four is read without, in rising order. They are
+// as few as will do, and are never time or one of the last two. None if it has too few such axes.
+std::vector<int> surplus_axes(const VariableInfo& variable);
 
 // How the cells of a horizontal 1-D axis lie.
 //

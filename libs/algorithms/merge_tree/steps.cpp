@@ -29,14 +29,18 @@ struct GroupStage {
   std::vector<Node> node_counts;
 };
 
-std::vector<std::pair<Side, BlockId>> neighbors_of(const Decomposition& blocks, BlockId block) {
+std::vector<std::pair<Side, BlockId>> neighbors_of(const Decomposition& blocks, BlockId block,
+                                                   const Breaks& breaks) {
+  const Box bounds = blocks.bounds(block);
   std::vector<std::pair<Side, BlockId>> neighbors;
   for (int axis = 0; axis < blocks.axes(); ++axis) {
     for (const bool is_upper : {false, true}) {
       Coords position = blocks.position(block);
       position[axis] += is_upper ? 1 : -1;
       const bool is_inside = position[axis] >= 0 && position[axis] < blocks.blocks()[axis];
-      if (is_inside || blocks.grid().periodic[axis]) {
+      const std::int64_t edge = (is_upper ? bounds.upper : bounds.lower)[axis];
+      if ((is_inside || blocks.grid().periodic[axis]) &&
+          !std::ranges::binary_search(breaks[axis], edge % blocks.grid().cells[axis])) {
         neighbors.emplace_back(Side{axis, is_upper}, blocks.block_at(position));
       }
     }
@@ -95,21 +99,23 @@ Bytes packed(const std::vector<T>& elements) {
 
 MergeTreeSteps::MergeTreeSteps(const Decomposition& decomposition, PersistenceOptions options)
     : decomposition_(decomposition),
-      options_(options),
+      options_(std::move(options)),
       group_shapes_(choose_group_shapes(decomposition)) {
   if (decomposition.grid().windows) {
     throw BadInput("a merge tree spans the whole grid, so the grid cannot have windows");
   }
-  if (!(options.min_persistence >= 0)) throw BadInput("min_persistence must be 0 or more");
+  if (!(options_.min_persistence >= 0)) throw BadInput("min_persistence must be 0 or more");
+  for (std::vector<std::int64_t>& along : options_.breaks) std::ranges::sort(along);
 }
 
 Links MergeTreeSteps::face_links() const {
-  return {decomposition_.block_count(), [&](BlockId block) {
-            std::vector<BlockId> targets;
-            for (const auto& [side, neighbor] : neighbors_of(decomposition_, block))
-              targets.push_back(neighbor);
-            return targets;
-          }};
+  return {
+      decomposition_.block_count(), [&](BlockId block) {
+        std::vector<BlockId> targets;
+        for (const auto& [side, neighbor] : neighbors_of(decomposition_, block, options_.breaks))
+          targets.push_back(neighbor);
+        return targets;
+      }};
 }
 
 void MergeTreeSteps::sweep(MergeTree& tree, const Values& values, const Block& block,
@@ -117,9 +123,10 @@ void MergeTreeSteps::sweep(MergeTree& tree, const Values& values, const Block& b
   // Blocks may mix float and double, which have the same ranks.
   tree.type_ = values.type() == data_type_of<float>() ? data_type_of<double>() : values.type();
   const Box bounds = block.bounds();
-  SweptBlock swept(values, bounds, all_cells(decomposition_), Ranking(tree.type_, options_.of));
+  SweptBlock swept(values, bounds, all_cells(decomposition_), options_.breaks,
+                   Ranking(tree.type_, options_.of));
   std::vector<Bytes> faces;
-  for (const auto& [side, neighbor] : neighbors_of(decomposition_, block.id())) {
+  for (const auto& [side, neighbor] : neighbors_of(decomposition_, block.id(), options_.breaks)) {
     const std::int64_t at = side.is_upper ? bounds.upper[side.axis] - 1 : bounds.lower[side.axis];
     faces.push_back(to_bytes(BlockFace{side, tree.type_, swept.face(bounds, side.axis, at)}));
     outbox.send(neighbor, faces.back());
@@ -143,7 +150,8 @@ void MergeTreeSteps::join_faces(MergeTree& tree, Inbox<Bytes>& inbox) const {
     const Face& ours = std::ranges::find(faces, side, &BlockFace::side)->face;
     const Face& lower = side.is_upper ? ours : theirs.face;
     const Face& upper = side.is_upper ? theirs.face : ours;
-    for (const Crossing& crossing : needed_crossings(lower, upper, all_cells(decomposition_))) {
+    for (const Crossing& crossing :
+         needed_crossings(lower, upper, all_cells(decomposition_), options_.breaks)) {
       graph.ports.push_back(
           {crossing.level, crossing.index * max_axes + side.axis, ours.nodes[crossing.offset]});
     }

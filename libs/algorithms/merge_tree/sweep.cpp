@@ -140,31 +140,39 @@ class SweptBlock::TileSweep {
   Node first_node_ = 0;
 };
 
-SweptBlock::SweptBlock(const Values& values, const Box& bounds, const Box& grid, Ranking ranking)
-    : values_(values), bounds_(bounds), grid_(grid), ranking_(ranking) {
+SweptBlock::SweptBlock(const Values& values, const Box& bounds, const Box& grid,
+                       const Breaks& breaks, Ranking ranking)
+    : values_(values), bounds_(bounds), grid_(grid), breaks_(breaks), ranking_(ranking) {
   if (bounds.cells() >= no_node)
     throw BadInput("a block of a merge tree has over 4 billion cells: use more blocks");
   nodes_.resize(bounds.cells());
   const Coords shape = tile_shape(bounds);
   TileSweep tiles(*this);
   Coords corner = bounds.lower;
+  Box tile;
   do {
-    Box tile{corner, corner};
-    for (int axis = 0; axis < shape.size(); ++axis) tile.upper[axis] += shape[axis];
+    tile = {corner, corner};
+    for (int axis = 0; axis < shape.size(); ++axis) {  // no tile has a break inside it
+      tile.upper[axis] += shape[axis];
+      const auto next = std::ranges::upper_bound(breaks[axis], corner[axis]);
+      if (next != breaks[axis].end()) tile.upper[axis] = std::min(tile.upper[axis], *next);
+    }
     tile = tile.intersect(bounds);
     tiles.sweep(tile);
     join_to_earlier_tiles(tile);
-  } while (advance(corner, bounds, shape));
+  } while (advance(corner, bounds, tile.shape()));
 }
 
 // One tile's face at a time. On a face that spanned several tiles, two edges at a corner could each
 // be dropped in favor of a path through the other.
 void SweptBlock::join_to_earlier_tiles(const Box& tile) {
   for (int axis = 0; axis < tile.lower.size(); ++axis) {
-    if (tile.lower[axis] == bounds_.lower[axis]) continue;
+    if (tile.lower[axis] == bounds_.lower[axis] ||
+        std::ranges::binary_search(breaks_[axis], tile.lower[axis]))
+      continue;
     const Face lower = face(tile, axis, tile.lower[axis] - 1);
     const Face upper = face(tile, axis, tile.lower[axis]);
-    for (const Crossing& crossing : needed_crossings(lower, upper, grid_)) {
+    for (const Crossing& crossing : needed_crossings(lower, upper, grid_, breaks_)) {
       graph_.arcs.push_back(
           {crossing.level, lower.nodes[crossing.offset], upper.nodes[crossing.offset]});
     }
@@ -185,7 +193,8 @@ Face SweptBlock::face(const Box& box, int axis, std::int64_t coordinate) const {
   return face;
 }
 
-std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, const Box& grid) {
+std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, const Box& grid,
+                                       const Breaks& breaks) {
   const Coords shape = lower.box.shape();
   const std::int64_t upper_shift =
       Values::offset_in(grid, upper.box.lower) - Values::offset_in(grid, lower.box.lower);
@@ -207,8 +216,15 @@ std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, con
   for (int axis = shape.size() - 1; axis >= 0; stride *= shape[axis--]) {
     const std::size_t line = stride * shape[axis];
     for (std::size_t first = 0; first < levels.size(); first += line) {
-      for (std::size_t i = first; i + stride < first + line; ++i) {
-        is_redundant[levels[i] < levels[i + stride] ? i + stride : i] = 1;
+      // Edges on the two sides of a break are not next to each other.
+      auto next = std::ranges::upper_bound(breaks[axis], lower.box.lower[axis]);
+      for (std::size_t begin = first, end = 0; begin < first + line; begin = end) {
+        std::int64_t stop = lower.box.upper[axis];
+        if (next != breaks[axis].end()) stop = std::min(stop, *next++);
+        end = first + (stop - lower.box.lower[axis]) * stride;
+        for (std::size_t i = begin; i + stride < end; ++i) {
+          is_redundant[levels[i] < levels[i + stride] ? i + stride : i] = 1;
+        }
       }
     }
   }

@@ -6,6 +6,9 @@
 
 namespace bw::merge_tree {
 
+// As PersistenceOptions::breaks, in rising order.
+using Breaks = std::array<std::vector<std::int64_t>, max_axes>;
+
 // A layer of cells, one cell thick, in C order.
 struct Face {
   Box box;
@@ -16,8 +19,9 @@ struct Face {
 // The graph of a box of cells, without ports.
 class SweptBlock {
  public:
-  // `values` covers `bounds`, and outlives this. `grid` is the box of all cells.
-  SweptBlock(const Values& values, const Box& bounds, const Box& grid, Ranking ranking);
+  // `values` covers `bounds`. It and `breaks` outlive this. `grid` is the box of all cells.
+  SweptBlock(const Values& values, const Box& bounds, const Box& grid, const Breaks& breaks,
+             Ranking ranking);
 
   // The layer of cells that has this coordinate along the axis, and the extent of `box` along the
   // others.
@@ -32,6 +36,7 @@ class SweptBlock {
   const Values& values_;
   Box bounds_;
   Box grid_;
+  const Breaks& breaks_;
   Ranking ranking_;
   std::vector<Node> nodes_;  // for each cell
   Graph graph_;
@@ -47,6 +52,7 @@ struct Crossing {
 // The edges that the merge tree needs. An edge adds nothing if a parallel one next to it connects
 // earlier, since its cells are then already joined through that one. Of a smooth field very few
 // remain, and of noise a fifth.
-std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, const Box& grid);
+std::vector<Crossing> needed_crossings(const Face& lower, const Face& upper, const Box& grid,
+                                       const Breaks& breaks);
 
 }  // namespace bw::merge_tree

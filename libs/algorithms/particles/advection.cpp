@@ -36,7 +36,7 @@ std::int64_t wrapped(std::int64_t cell, std::int64_t length) {
   return (cell % length + length) % length;
 }
 
-const Flow& checked(const Flow& flow, const Decomposition& blocks, const AdvectOptions& options) {
+Flow checked(Flow flow, const Decomposition& blocks, const AdvectOptions& options) {
   if (blocks.axes() != 3 || blocks.blocks()[time_axis] != 1 || blocks.grid().windows ||
       blocks.grid().periodic[time_axis]) {
     throw BadInput(
@@ -71,13 +71,13 @@ class AdvectionSteps::Integrator {
 
   Integrator(const Decomposition& blocks, Flow flow, const AdvectOptions& options)
       : blocks_(blocks),
-        flow_(checked(flow, blocks, options)),
+        flow_(checked(std::move(flow), blocks, options)),
         options_(options),
         step_length_((options.end - options.start) / static_cast<double>(options.steps)),
-        y_(std::move(flow.y), "y", blocks.grid().periodic[y_axis]),
-        x_(std::move(flow.x), "x", blocks.grid().periodic[x_axis],
-           flow.surface == Surface::sphere ? std::optional(360.0) : std::nullopt) {
-    if (flow.times.size() > 1) times_.emplace(std::move(flow.times), "time", false);
+        y_(flow_.y, "y", blocks.grid().periodic[y_axis]),
+        x_(flow_.x, "x", blocks.grid().periodic[x_axis],
+           flow_.surface == Surface::sphere ? std::optional(360.0) : std::nullopt) {
+    if (flow_.times.size() > 1) times_ = Axis::of_times(flow_.times);
     choose_batches();
   }
 

@@ -54,7 +54,7 @@ struct Node {
 // Reads a node of the tree. Nodes have no checksum, so every field that can be checked is checked.
 Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk_shape,
                std::uint64_t address) {
-  const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + 1);
+  const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + std::ssize(tree.surplus_axes) + 1);
   const std::string bytes =
       read_hdf5_bytes(file, tree.base, address,
                       8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
@@ -68,7 +68,10 @@ Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk
     Node::Child child;
     child.bytes = fields.number(4);
     child.skipped_codecs = fields.number(4);
-    for (int axis = 0; axis < chunk_shape.size(); ++axis) {
+    for (int axis = 0, stored = 0; axis < chunk_shape.size(); ++axis, ++stored) {
+      for (; std::ranges::count(tree.surplus_axes, stored) > 0; ++stored) {
+        if (fields.number(8) != 0) damaged_index(file);
+      }
       child.first[axis] = fields.number(8);
       if (child.first[axis] % chunk_shape[axis] != 0) damaged_index(file);
     }

@@ -5,6 +5,7 @@
 #include <hdf5_hl.h>
 
 #include <bit>
+#include <blockwork/io/description.hpp>
 #include <map>
 
 #include "base/arithmetic.hpp"
@@ -95,7 +96,7 @@ class Hdf5Dataset {
     read_fill(storage);
     const H5D_layout_t layout = H5Pget_layout(properties_);
     if (layout == H5D_CHUNKED) {
-      read_chunking(storage);
+      read_chunking(storage, surplus_axes(variable));
     } else if (storage.extent != storage.shape) {
       storage.unreadable = "is shorter than its dimensions";
     } else if (layout == H5D_COMPACT) {
@@ -138,11 +139,16 @@ class Hdf5Dataset {
     std::array<hsize_t, H5S_MAX_RANK> sizes{};
     const int rank = check(H5Sget_simple_extent_dims(space, sizes.data(), nullptr));
     if (rank != std::ssize(variable.shape)) check(-1);
-    for (int axis = 0; axis < rank; ++axis) {
-      if (sizes[axis] > static_cast<hsize_t>(storage.shape[axis])) {
+    const std::vector<int> surplus = surplus_axes(variable);
+    for (int axis = 0, kept = 0; axis < rank; ++axis) {
+      if (sizes[axis] > static_cast<hsize_t>(variable.shape[axis])) {
         storage.unreadable = "is longer than its dimensions";
       }
-      storage.extent[axis] = static_cast<std::int64_t>(sizes[axis]);
+      if (std::ranges::count(surplus, axis) == 0) {
+        storage.extent[kept++] = static_cast<std::int64_t>(sizes[axis]);
+      } else if (sizes[axis] == 0) {
+        storage.unreadable = "is shorter than its dimensions";
+      }
     }
   }
 
@@ -184,9 +190,15 @@ class Hdf5Dataset {
     }
   }
 
-  void read_chunking(Storage& storage) const {
-    std::array<hsize_t, max_axes> sizes{};
-    if (H5Pget_chunk(properties_, max_axes, sizes.data()) != storage.shape.size()) check(-1);
+  void read_chunking(Storage& storage, const std::vector<int>& surplus) const {
+    std::vector<hsize_t> sizes(storage.shape.size() + surplus.size());
+    const auto rank = static_cast<int>(sizes.size());
+    if (H5Pget_chunk(properties_, rank, sizes.data()) != rank) check(-1);
+    if (std::ranges::any_of(surplus, [&](int axis) { return sizes[axis] != 1; })) {
+      storage.unreadable = surplus_axis_in_chunks;
+      return;
+    }
+    sizes = without_axes(sizes, surplus);
     for (int axis = 0; axis < storage.shape.size(); ++axis) {
       storage.chunk_shape[axis] = static_cast<std::int64_t>(sizes[axis]);
     }
@@ -202,7 +214,10 @@ class Hdf5Dataset {
                           : Hdf5Index();
     if (auto* tree = std::get_if<Hdf5BTree>(&index)) {
       tree->max_children = 2 * std::int64_t{file_.min_btree_children};
+      tree->surplus_axes = surplus;
       if (tree->root != hdf5_no_address) storage.chunks = *tree;
+    } else if (!surplus.empty()) {
+      refuse_index(storage);
     } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
       newer->strides = strides_of_numbers(storage.chunk_shape);
       storage.chunks = *newer;

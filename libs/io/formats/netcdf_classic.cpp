@@ -167,7 +167,7 @@ class Parser {
       const Place& place = places_[i];
       Storage& storage = index_.storage.emplace_back(storage_for(index_.variables[i], swapped));
       storage.chunks = Contiguous{place.offset, stride};
-      if (place.has_records && place.bytes != stride) storage.chunk_shape[0] = 1;
+      if (place.has_records && records_ != 1 && place.bytes != stride) storage.chunk_shape[0] = 1;
       if (place.has_records && records_ == 0) continue;
       const std::int64_t last = place.has_records ? product(records_ - 1, stride) : 0;
       needed = std::max(needed, place.offset + last + place.bytes);

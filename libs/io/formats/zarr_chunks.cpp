@@ -93,7 +93,9 @@ ChunkLocation locate_in_shard(const Storage& storage, const Coords& position, st
 
 std::string zarr_key(const ZarrChunks& chunks, const Coords& position) {
   if (chunks.is_scalar) return chunks.prefix.empty() ? "0" : "c";
-  return fmt::format("{}{}", chunks.prefix, fmt::join(position, std::string(1, chunks.separator)));
+  std::vector<std::int64_t> all(position.begin(), position.end());
+  for (const int axis : chunks.surplus_axes) all.insert(all.begin() + axis, 0);
+  return fmt::format("{}{}", chunks.prefix, fmt::join(all, std::string(1, chunks.separator)));
 }
 
 std::vector<std::string> zarr_keys(const Storage& storage, std::int64_t most) {

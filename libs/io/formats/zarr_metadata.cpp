@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <blockwork/io/description.hpp>
 #include <charconv>
 #include <numeric>
 
@@ -59,7 +60,11 @@ Coords chunk_shape(const Json& list, const VariableInfo& variable) {
   require(values.size() == variable.shape.size(), "the chunks do not have the array's axes");
   require(std::ranges::count(values, 0) == 0 || std::ranges::count(variable.shape, 0) > 0,
           "the chunks are empty");
-  Coords shape = values.empty() ? Coords{1} : Coords(values);
+  const std::vector<int> surplus = surplus_axes(variable);
+  if (std::ranges::any_of(surplus, [&](int axis) { return values[axis] != 1; })) {
+    throw Unreadable(surplus_axis_in_chunks);
+  }
+  Coords shape = values.empty() ? Coords{1} : Coords(without_axes(values, surplus));
   for (int axis = 0; axis < shape.size(); ++axis) shape[axis] += shape[axis] == 0 ? 1 : 0;
   return shape;
 }
@@ -190,7 +195,7 @@ void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
   chunks.separator = separator(array, "dimension_separator", ".");
   require(array.at("order") == "C" || array.at("order") == "F", "the order is neither C nor F");
   if (array.at("order") == "F" && variable.shape.size() > 1) {
-    std::vector<std::uint32_t> order(variable.shape.size());
+    std::vector<std::uint32_t> order(storage.shape.size());
     std::iota(order.rbegin(), order.rend(), 0);
     storage.codecs.push_back({Codec::Kind::transpose, order});
   }
@@ -222,6 +227,11 @@ void read_zarr3_codecs(Storage& storage, const VariableInfo& variable, const Jso
       for (std::size_t i = 0; i < axes.size(); ++i) order[i] = before[axes[i]];
     } else if (name == "bytes") {
       has_bytes = true;
+      const std::vector<int> surplus = surplus_axes(variable);
+      for (auto axis = surplus.rbegin(); axis != surplus.rend(); ++axis) {
+        std::erase(order, static_cast<std::uint32_t>(*axis));
+        for (std::uint32_t& other : order) other -= std::cmp_greater(other, *axis) ? 1 : 0;
+      }
       if (!std::ranges::is_sorted(order)) storage.codecs.push_back({Codec::Kind::transpose, order});
       if (stores_big_endian(codec) != is_big_endian) storage.encoding.swapped = true;
     } else {
@@ -282,7 +292,8 @@ void add_array(FileIndex& index, VariableInfo variable, const std::string& direc
   storage.document = document;
   try {
     if (storage.unreadable.empty()) {
-      ZarrChunks chunks{.is_scalar = variable.shape.empty()};
+      ZarrChunks chunks{.is_scalar = variable.shape.empty(),
+                        .surplus_axes = surplus_axes(variable)};
       read_storage(storage, chunks, variable, array);
       storage.chunks = std::move(chunks);
       storage.fill = stored_fill(member(array, "fill_value"), storage.encoding);
