@@ -37,34 +37,6 @@ Variable values_of(const FileVariable& mask, const FileVariable& u, std::int64_t
                           mask.describe(), levels, rows, columns));
 }
 
-// An image has 255 for the sea. But that is NetCDF's default fill, and so all would be land.
-void check_not_an_image(const FileVariable& mask, const Variable& values) {
-  const Attributes& attributes = mask.info->attributes;
-  if (mask.info->type != DataType::uint8 || attributes.contains("_FillValue") ||
-      attributes.contains("missing_value")) {
-    return;
-  }
-  const std::int64_t rows = values.shape()[y_axis];
-  const std::int64_t columns = values.shape()[x_axis];
-  constexpr std::int64_t rows_at_once = 256;
-  bool has_fill = false;
-  for (std::int64_t first = 0; first < rows; first += rows_at_once) {
-    const std::int64_t end = std::min(first + rows_at_once, rows);
-    const Array<float> cells = values.sample({{0, 0, first, 0}, {1, 1, end, columns}});
-    for (std::int64_t j = first; j < end; ++j) {
-      for (std::int64_t i = 0; i < columns; ++i) {
-        if (cells(0, 0, j, i) > 0) return;
-        has_fill = has_fill || std::isnan(cells(0, 0, j, i));
-      }
-    }
-  }
-  if (!has_fill) return;
-  mask.refuse(fmt::format(
-      "the mask '{}' has only 0 and 255, which is NetCDF's default fill, so all would be land; "
-      "give the sea 1, or give the mask a _FillValue",
-      mask.name()));
-}
-
 // Whether `holds` for a value of the first snapshot, in the first `levels` levels.
 bool any_value(const Variable& values, std::int64_t levels, const auto& holds) {
   for (std::int64_t k = 0; k < levels; ++k) {
@@ -76,6 +48,21 @@ bool any_value(const Variable& values, std::int64_t levels, const auto& holds) {
     if (any_strip(values.shape()[y_axis], in_strip)) return true;
   }
   return false;
+}
+
+// An image has 255 for the sea. Beside 1, that may as well be land that was never written.
+void check_bytes_are_clear(const FileVariable& mask, const Variable& values) {
+  const Attributes& attributes = mask.info->attributes;
+  if (mask.info->type != DataType::uint8 || attributes.contains("_FillValue") ||
+      attributes.contains("missing_value") ||
+      !any_value(values, 1, [](double one) { return one == 255; }) ||
+      !any_value(values, 1, [](double one) { return one == 1; })) {
+    return;
+  }
+  mask.refuse(fmt::format(
+      "the mask '{}' has both 1 and 255, which is NetCDF's default fill; give it a _FillValue of "
+      "255 if that is land, or else of 0",
+      mask.name()));
 }
 
 // A tile that is all land has no sea in its mask either, but then nothing flows there.
@@ -168,7 +155,7 @@ Variable find_mask(const Dataset& dataset, const Fields& fields, const Coordinat
       values_of(mask, u, std::ssize(model.axes.depth.values), v.columns(), options.ssh.has_value());
   check_mask(mask, u, cells, dataset, options);
   check_mask_is_constant(dataset, mask, values, fields);
-  check_not_an_image(mask, values);
+  check_bytes_are_clear(mask, values);
   check_has_sea(mask, values, model.fields[0]);
   return values;
 }

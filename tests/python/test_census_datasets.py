@@ -580,12 +580,14 @@ def test_a_mask_whose_sea_is_the_default_fill_is_not_taken_for_land(tmp_path):
     sea = open_sea()
     is_sea = ((sea.x > 5) & (sea.y >= 0)).transpose("y", "x")
     sea.assign(sea=is_sea * np.uint8(255)).to_netcdf(tmp_path / "sea.nc")
+    expected = bw.census(sea.assign(sea=is_sea), mask="sea", processes=1)
     for source in tmp_path / "sea.nc", xr.load_dataset(tmp_path / "sea.nc"):
-        with pytest.raises(bw.BadInput, match="only 0 and 255"):
-            bw.census(source, mask="sea", processes=1)
+        assert bw.census(source, mask="sea", processes=1).equals(expected)
     unwritten_land = sea.assign(sea=is_sea.copy(data=np.where(is_sea, 1, 255).astype("u1")))
-    assert bw.census(unwritten_land, mask="sea", processes=1).equals(
-        bw.census(sea.assign(sea=is_sea), mask="sea", processes=1))
+    with pytest.raises(bw.BadInput, match="both 1 and 255.* a _FillValue"):
+        bw.census(unwritten_land, mask="sea", processes=1)
+    unwritten_land.sea.attrs["_FillValue"] = np.uint8(255)
+    assert bw.census(unwritten_land, mask="sea", processes=1).equals(expected)
 
 
 @pytest.mark.parametrize("change", [lambda one: one, lambda one: one.where(one.lat > 0),
