@@ -110,9 +110,8 @@ AxisLayout layout_of(std::span<const double> values, std::optional<double> perio
   layout.is_ordered = true;
   if (values.size() < 2) return layout;
 
-  // Two cells that are a period apart are the corners of a box, and no axis goes round with one.
   if (period) layout.repeated = count_repeated(layout.positions, *period);
-  if (std::ssize(values) - layout.repeated < 2) {
+  if (std::ssize(values) - layout.repeated < 2) {  // no axis goes round with one cell
     layout.repeated = 0;
     return layout;
   }
@@ -136,7 +135,13 @@ AxisLayout layout_of(std::span<const double> values, std::optional<double> perio
 
 AxisLayout layout_of(std::span<const double> values, const AxisDescription& axis) {
   if (!axis.is_longitude() || !axis.unit) return layout_of(values, std::nullopt);
-  return layout_of(values, 360 / axis.unit->scale);
+  const bool is_index = !axis.is_unit_stated && values.size() > 361 && values.front() == 0 &&
+                        values.back() == static_cast<double>(values.size() - 1);
+  if (is_index) return layout_of(values, std::nullopt);
+  // Converting radians to degrees in xarray leaves the attribute behind.
+  const bool passes_two_turns = std::ranges::any_of(
+      values, [&](double value) { return std::abs(value) * axis.unit->scale > 720; });
+  return layout_of(values, passes_two_turns ? 360 : 360 / axis.unit->scale);
 }
 
 }  // namespace bw

@@ -29,17 +29,15 @@ bool has_stem(std::string_view name, std::string_view stem, std::string_view let
 
 // As lon, longitude, lonh, nav_lon, rlon and LON161_200 are, but not long_term_mean or nlon.
 bool is_named_angle(std::string_view name, std::string_view word) {
-  const auto is_word = [&](std::string_view rest) {
-    return rest == "long" || rest.starts_with(word) ||
-           has_stem(rest, word.substr(0, 3), "cfhpqrstuv");
+  const auto is_word_after = [&](std::string_view prefix) {
+    if (!name.starts_with(prefix)) return false;
+    const std::string_view rest = name.substr(prefix.size());
+    return rest.starts_with(word) || has_stem(rest, word.substr(0, 3), "cfhpqrstuv") ||
+           (word == "longitude" && has_stem(rest, "long", "") && !rest.starts_with("long_"));
   };
-  if (name == "long" && word != "longitude") return false;
-  if (is_word(name)) return true;
-  return std::ranges::any_of(Words{"nav_", "geo", "grid_", "r", "g", "x", "y", "t", "u", "v"},
-                             [&](std::string_view prefix) {
-                               return name.starts_with(prefix) && !name.ends_with("long") &&
-                                      is_word(name.substr(prefix.size()));
-                             });
+  return has_stem(name, word == "longitude" ? "glam" : "gphi", "ftuv") ||  // NEMO's
+         std::ranges::any_of(Words{"", "nav_", "geo", "grid_", "r", "g", "x", "y", "t", "u", "v"},
+                             is_word_after);
 }
 
 AxisRole role_by_name(std::string_view name) {
@@ -159,7 +157,9 @@ AxisDescription describe_without_hints(const std::string& dimension,
       }
     }
   }
-  if (axis.coordinate != nullptr) axis.unit = unit_of(*axis.coordinate);
+  if (axis.coordinate == nullptr) return axis;
+  axis.unit = unit_of(*axis.coordinate);
+  axis.is_unit_stated = !written_units(*axis.coordinate).empty();
   return axis;
 }
 
@@ -206,7 +206,7 @@ std::optional<Angle> angle_of(const VariableInfo& coordinate) {
   for (const auto& [angle, word] : {std::pair{Angle::longitude, std::string_view("longitude")},
                                     {Angle::latitude, "latitude"}}) {
     if (standard == word || (standard.starts_with("grid_") && standard.substr(5) == word) ||
-        (is_loose ? contains(name, word.substr(0, 3)) : is_named_angle(name, word))) {
+        (is_loose && contains(name, word.substr(0, 3))) || is_named_angle(name, word)) {
       return angle;
     }
   }

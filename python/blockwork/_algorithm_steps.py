@@ -7,6 +7,8 @@ from typing import Any
 
 from . import _outputs, _particle_step, _persistence_step
 from ._block import Answer
+from ._description import Adjacency
+from ._dimensions import names_of
 from ._errors import BadInput
 from ._grid import Grid
 from ._label_step import LabelStep, checked_measure
@@ -20,6 +22,10 @@ class AlgorithmSteps:
     _field_paths: set[str]
     _source: Callable[..., Any]
     _check_may_write_field: Callable[..., None]
+
+    def _adjacency(self, cells: Any) -> Adjacency:
+        known = self.grid._dimensions
+        return Adjacency(one for one in (cells, *known.with_coordinates()) if names_of(one) and known.spans(one))
 
     def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
               connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,
@@ -66,7 +72,7 @@ class AlgorithmSteps:
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],
                          keep_labels=keep_labels, type_found=lambda: types_found[0],
-                         dated=[cells, *self.grid._dimensions.with_coordinates()])
+                         dated=[cells, *self.grid._dimensions.with_coordinates()], adjacency=self._adjacency(cells))
         if keep_labels:
             step.use_labels(file, receive_labels)
         if output is not None:
@@ -94,7 +100,8 @@ class AlgorithmSteps:
             >>> job.run().get(peaks)["id"].tolist()
             [1, 3]
         """
-        return _persistence_step.declare(self, self._source(cells), of, min_persistence)
+        return _persistence_step.declare(self, self._source(cells), of, min_persistence,
+                                         self._adjacency(cells))
 
     def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
                duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:

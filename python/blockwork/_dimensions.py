@@ -27,10 +27,6 @@ def names_of(source: Any) -> tuple[Hashable, ...] | None:
     return tuple(names) if isinstance(names, (tuple, list)) and None not in names else None
 
 
-def is_time(field: Any, dim: Hashable) -> bool:
-    return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
-
-
 def labels_of(field: Any, dim: Hashable) -> Any:
     """None if it has no coordinate there. A variable of `bw.open` has none along a dimension that was cut."""
     if not isinstance(field, Variable):

@@ -7,11 +7,15 @@ from ._errors import BadInput, warn
 from ._input import periodic_names
 from ._label_step import LabelStep, checked_measure
 from ._library import LibraryCall
-from ._matching import Fields, without_epoch
+from ._matching import Fields
 
 if TYPE_CHECKING:
     import pandas
     import xarray
+
+# These say what the field's values mean, and would be false of the ids.
+_ATTRIBUTES_OF_VALUES = {"calendar", "cell_methods", "flag_masks", "flag_meanings", "flag_values", "standard_name",
+                         "Unit", "units"}
 
 
 @library_call
@@ -26,7 +30,8 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         field: of 1 to 4 dimensions, in memory or lazy. It may be larger than memory. NaN is in no region.
         above, below: numbers, which are compared with the values as NumPy would. None sets no bound,
             except that a field of booleans with neither selects its true cells.
-        periodic: the dimensions across whose ends regions connect.
+        periodic: the dimensions across whose ends regions connect. They never connect across a hole in the
+            coordinate of x or y, and a box that crosses the seam of the longitudes needs no `periodic`.
         connectivity: cells connect if they differ by one along at most this many dimensions, as in
             SciPy's `generate_binary_structure`.
         min_cells: smaller regions are dropped, and their cells get no label.
@@ -66,14 +71,17 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
     track_axis = None if track is None else fields.axis(track, "track")
     if track is not None and track in periodic_names(periodic):
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
+    fields.adjacency.refuse_overlap(periodic_names(periodic))
+    periodic = fields.adjacency.periodic(periodic_names(periodic), [dim for dim in fields.dims if dim != track])
     call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
     call.job.record_settings(above=above, below=below, connectivity=connectivity, min_cells=min_cells, track=track)
-    labels = None if output is None else call.output(output, "label", without_epoch(fields.attrs))
+    labels = None if output is None else call.output(output, "label", {
+        name: value for name, value in fields.attrs.items() if name not in _ATTRIBUTES_OF_VALUES})
     with call.job.each_window():
         step = LabelStep(call.job, fields["field"], call.sources["field"],
                          {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,
                          connectivity=connectivity, min_cells=min_cells, track_axis=track_axis,
-                         keep_labels=labels is not None, dated=[*fields.values(), field])
+                         keep_labels=labels is not None, dated=[*fields.values(), field], adjacency=fields.adjacency)
         if labels is not None:
             step.use_labels(labels)
         regions = step.gather_regions()

@@ -9,6 +9,7 @@ import numpy as np
 
 from . import _engine, _sources
 from ._block import Answer
+from ._description import Adjacency
 from ._errors import BadInput, warn
 from ._time_gaps import gaps_along
 
@@ -69,13 +70,13 @@ class LabelStep:
 
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
     `type_found()` gives the type of the array that `source` last found in a state. Tracks end at the gaps in the times
-    of the first of `dated` that has any. `holes` has, by axis, the other positions across which nothing connects.
+    of the first of `dated` that has any. Nothing connects across the holes of `adjacency`.
     """
 
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
                  type_found: Callable[[], np.dtype] | None = None, dated: Sequence[Any] = (),
-                 holes: Mapping[int, Sequence[int]] | None = None) -> None:
+                 adjacency: Adjacency) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
@@ -96,8 +97,8 @@ class LabelStep:
                  "mask such as (field < low) | (field > high)")
         if connectivity > len(dims):
             warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
-                 "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
-        breaks = [list((holes or {}).get(axis, ())) for axis in range(4)]
+                 "adjacency. On a map, give 1 for 4 neighbors, and 2 for 8")
+        breaks = adjacency.breaks(dims, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
         job._identity.append(repr(self._names))  # in the order of the measures

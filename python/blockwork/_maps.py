@@ -5,14 +5,18 @@ from typing import Any
 
 import numpy as np
 
-from ._census_copy import is_longitude_or_latitude
-from ._dimensions import is_reordered, is_time
+from ._description import Role, header_of, times_of
+from ._dimensions import is_reordered
 from ._errors import BadInput
 from ._retries import repeated
 
 _SAMPLED_ROWS = 4
 _MAX_LINE_CELLS = 1 << 20  # of a line that is read whole
 _MAX_STEPS_APART = 0.75  # the points of a staggered grid are half a step apart, and other cells at least one
+
+
+def _is_horizontal(name: Any, variable: Any) -> bool:
+    return header_of(variable, name).role() in (Role.x, Role.y)
 
 
 def _maps_of(field: Any) -> dict[Any, Any]:
@@ -23,8 +27,8 @@ def _maps_of(field: Any) -> dict[Any, Any]:
     found = {}
     for name, coordinate in getattr(field, "coords", {}).items():
         variable = coordinate.variable
-        if variable.ndim >= 2 and variable.dtype.kind in "fiu" and is_longitude_or_latitude(name, variable):
-            axes = [dim for dim in variable.dims if not is_time(field, dim)][-2:]
+        if variable.ndim >= 2 and variable.dtype.kind in "fiu" and _is_horizontal(name, variable):
+            axes = [dim for dim in variable.dims if dim not in times_of(field)][-2:]
             if len(axes) == 2 and min(map(variable.sizes.get, axes)) >= 2 and variable.size > 0:
                 others = {dim: 0 for dim in variable.dims if dim not in axes}
                 found[name, frozenset(axes)] = variable[others] if others else variable
@@ -35,7 +39,7 @@ def _lines_of(field: Any) -> dict[Any, Any]:
     """Its 1-D longitudes and latitudes that are no index, by their names and their axes."""
     return {(name, one.dims): one.variable for name, one in getattr(field, "coords", {}).items()
             if one.ndim == 1 and one.dims != (name,) and one.dtype.kind in "fiu"
-            and is_longitude_or_latitude(name, one.variable)}
+            and _is_horizontal(name, one.variable)}
 
 
 def _values_of(line: Any) -> np.ndarray:

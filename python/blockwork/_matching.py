@@ -1,13 +1,15 @@
 """Checks the fields of a call, and matches them by the names of their dimensions."""
 
+import functools
 import os
-from collections.abc import Hashable, Mapping
+from collections.abc import Container, Hashable, Mapping
 from typing import Any
 
 import numpy as np
 
-from . import _fields, _input, _maps, _outputs, _sources
+from . import _engine, _fields, _input, _maps, _outputs, _sources
 from ._datasets import Variable
+from ._description import Adjacency
 from ._dimensions import is_reordered, is_same_coordinate, labels_of, names_of, stored_labels
 from ._errors import BadInput
 from ._packing import has_unmasked_land
@@ -119,7 +121,13 @@ class Fields(Mapping[str, Any]):
         self._fields = _named(fields)
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
-        self.dims: tuple[Hashable, ...] = tuple(whole[0].dims if whole else sizes)
+        self._all_dims = tuple(whole[0].dims if whole else sizes)
+        self.surplus = [self._all_dims[axis] for axis in _engine.Header(
+            "", list(map(str, self._all_dims)), [sizes[dim] for dim in self._all_dims], True, {}).surplus_axes()]
+        """The dimensions of length 1 that are left out, since there are too many otherwise."""
+        for name, field in self.items() if self.surplus else ():
+            self._fields[name] = field.isel(**{dim: 0 for dim in self.surplus if dim in field.dims})
+        self.dims: tuple[Hashable, ...] = tuple(dim for dim in self._all_dims if dim not in self.surplus)
         self.sizes: dict[Hashable, int] = {dim: sizes[dim] for dim in self.dims}
         self.shape: tuple[int, ...] = tuple(self.sizes.values())
         if not 1 <= len(self.dims) <= MAX_DIMS:
@@ -179,6 +187,21 @@ class Fields(Mapping[str, Any]):
         for argument, dims in arguments.items():
             for dim in _input.names_in(dims) if argument != "blocks" or isinstance(dims, Mapping) else ():
                 self.axis(dim, argument)
+
+    def restored(self, result: Any, without: Container[Hashable] = ()) -> Any:
+        """A DataArray with the surplus dimensions again, but for those that it has been reduced along."""
+        for dim in self.surplus:
+            if dim in without:
+                result = result.drop_vars(dim, errors="ignore")
+                continue
+            earlier = self._all_dims[:self._all_dims.index(dim)]
+            result = result.expand_dims(dim, max((result.dims.index(one) + 1 for one in earlier if one in result.dims),
+                                                 default=0))
+        return result
+
+    @functools.cached_property
+    def adjacency(self) -> Adjacency:
+        return Adjacency(self.values())
 
     @property
     def coords(self) -> dict[Hashable, Any]:

@@ -1,6 +1,7 @@
 """Applies a function to every block of some fields, with halos, and writes the result."""
 
 import contextlib
+import functools
 import inspect
 import math
 import os
@@ -9,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from . import _depth_check, _engine, _fields, _input, _options, _outputs, _sources
+from . import _depth_check, _engine, _fields, _input, _options, _outputs, _pieces, _sources
 from ._arguments import library_call
 from ._block import Block
 from ._dimensions import Dimensions
@@ -76,8 +77,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         depth: the cells of halo on each side, such as {"time": 0, "lat": 2, "lon": 2}; or one number for all
             dimensions. Those that it does not name stay whole, unless `blocks` names them.
         periodic: the dimension that wraps around, or a list of them.
-        fill: the halo's value beyond other edges. Each field keeps its type: a mask has False in place of NaN, and a
-            field of integers needs a `fill` that it can hold.
+        fill: the halo's value beyond other edges, and beyond a hole in the coordinate of x or y. Each field keeps its
+            type: a mask has False in place of NaN, and a field of integers needs a `fill` that it can hold.
         output: a .zarr or .nc path. It gets the variable `result`, of the type that `func` returns, with the
             fields' coordinates and the first one's attributes.
         blocks: how many along some dimensions; the others stay whole, also in the output's chunks.
@@ -109,8 +110,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
 
     boundaries = [] if blocks else inputs.chunk_boundaries()
     whole = [] if blocks else [dim for dim in inputs.dims if dim not in depth and inputs.sizes[dim] > 1]
-    wrapping = _input.periodic_names(periodic)
-    has_edges = any(width > 0 and dim not in wrapping for dim, width in depth.items())
+    with_halos = [dim for dim, width in zip(inputs.dims, depths) if width > 0]
+    inputs.adjacency.refuse_overlap(_input.periodic_names(periodic))
+    periodic = wrapping = inputs.adjacency.periodic(_input.periodic_names(periodic), with_halos)
+    holes = [inputs.adjacency.axes[dim].holes if dim in with_halos else [] for dim in inputs.dims]
+    has_edges = any(holes) or any(dim not in wrapping for dim in with_halos)
     dtypes = {name: _sources.type_of(field) for name, field in inputs.items()}
     fills = {name: _fill_of(name, dtype, fill, has_edges) for name, dtype in dtypes.items()}
     windows = _dimension_of_windows(inputs, wrapping + whole, boundaries, blocks)
@@ -121,6 +125,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         _check_blocks_fit(grid, depth, whole, run_options)
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
+    call.job._identity.append(repr(holes))
     readers = [_reader(call.inputs[name], dtypes[name], fills[name]) for name in inputs]
     cells, dims = inputs.shape, inputs.dims  # not the job, of which the fingerprint would take in all
 
@@ -133,17 +138,17 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     interior = tuple(slice(width, -width or None) for width in depths)
     check = _depth_check.DepthCheck(on_grid, call.job.grid, depths)
 
-    def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
-        with_halo = tuple(length + 2 * width for length, width in zip(shape, depths))
-        box = [range(along.start, along.stop) for along in Block(call.job.grid, lent).bounds]
+    def result_of(lent: Any, box: _depth_check.Box, limits: list[_pieces.Limits]) -> np.ndarray:
+        with_halo = tuple(len(along) + 2 * width for along, width in zip(box, depths))
 
         def read(box: _depth_check.Box) -> list[np.ndarray]:
             lower = [along.start - width for along, width in zip(box, depths)]
             upper = [along.stop + width for along, width in zip(box, depths)]
-            return [reader(lent, lower, upper) for reader in readers]
+            return [_pieces.filled_beyond(limits, reader(lent, lower, upper), lower, own_fill)
+                    for reader, own_fill in zip(readers, fills.values())]
 
         result = _checked(apply(lent, *read(box)), with_halo).copy()  # it may return the same buffer each time
-        if 0 not in shape:
+        if all(box):
             axis = check.axis_with_too_little_depth(read, result, box)
             if axis is not None:
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
@@ -154,14 +159,19 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result is wrong at the seam: raise `depth`, or leave "
                                f"{inputs.dims[axis]} out of `periodic` if its ends are meant to be edges")
-        return [], [_outputs.cells_for_engine(result[interior], has_ghosts=False)]
+        return result[interior]
+
+    def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
+        box = [range(along.start, along.stop) for along in Block(call.job.grid, lent).bounds]
+        result = _pieces.joined(functools.partial(result_of, lent), box, holes, cells, call.job.grid._periodic_axes)
+        return [], [_outputs.cells_for_engine(result, has_ghosts=False)]
 
     file = call.output(output, "result")
     if blocks:
         file.keep_axes_whole()
     with contextlib.nullcontext() if windows is None else call.job.each_window():
         call.job._plan.write_field(file, arrays_of)
-    return call.run_and_open(file, output, "result", inputs.coords)
+    return inputs.restored(call.run_and_open(file, output, "result", inputs.coords))
 
 
 def _warn_of_outer_product(fields: Fields) -> None:

@@ -13,74 +13,48 @@ import numpy as np
 
 from . import _engine, _fields
 from ._block import Answer
-from ._dimensions import is_time
+from ._description import Axis, Role, describe, header_of, unit_of, units_of
 from ._errors import BadInput, warn
 from ._matching import Fields
 
 if TYPE_CHECKING:
     import xarray
 
-_ANGLES = {"x": r"(nav_|geo|grid_|r)?lon.*", "y": r"(nav_|geo|grid_|r)?lat.*"}
-_NAMES = {axis: rf"{axis}|{axis}[tuqh_].*|projection_{axis}_coordinate|{_ANGLES[axis]}" for axis in "xy"}
-_NAMES_IN_PAIRS = "x[cfgv]|easting|xi_.*", "y[cfgv]|northing|eta_.*"  # alone, yC may be the x of a section (zC, yC)
-_DEGREES = {"x": r"deg(rees?)?[_ ]?e(ast)?", "y": r"deg(rees?)?[_ ]?n(orth)?"}
-_LENGTHS = {"mm": r"mm|millimet(er|re)s?", "cm": r"cm|centimet(er|re)s?", "m": r"m|met(er|re)s?",
-            "km": r"km|kilomet(er|re)s?", "mi": r"miles?", "nmi": r"nautical[ _]miles?|nmi", "ft": r"ft|feet"}
-_SPEED = r"(c|centi)?m(et(er|re)s?)?\s*(/\s*|per )?[ .*]?s(ec(ond)?)?(\^?-1|\*\*-1)?"
-_SECONDS_IN = {"s": 1, "sec": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400}
-_TIMES = {"second": r"s|secs?|seconds?", "minute": r"mins?|minutes?", "hour": r"h|hrs?|hours?", "day": r"d|days?",
-          "month": r"months?", "year": r"a|yrs?|years?"}
+_Quantity = _engine.Quantity
+_DAY = 86400  # months and years have no fixed length
 
 
-def _units(variable: Any) -> str:
-    return str(variable.attrs.get("units") or variable.attrs.get("Unit") or "").strip()
-
-
-def _is_named(coordinate: Any, pattern: str) -> bool:
-    names = coordinate.name, coordinate.attrs.get("standard_name")
-    return any(re.fullmatch(pattern, str(name), re.I) for name in names)
-
-
-def _is_axis(field: Any, dim: Hashable, axis: str) -> bool:
-    return bool(_is_named(field[dim], _NAMES[axis]) or field[dim].attrs.get("axis") == axis.upper()
-                or re.fullmatch(_DEGREES[axis], _units(field[dim]), re.I))
-
-
-def _is_x_before_y(field: Any, first: Hashable, second: Hashable) -> bool:
-    return (_is_axis(field, first, "x") or _is_axis(field, second, "y")
-            or all(map(_is_named, (field[first], field[second]), _NAMES_IN_PAIRS)))
-
-
-def _length_in(variable: Any, after: str = "") -> str | None:
-    """The unit of length with which its units begin, if the pattern `after` follows that."""
-    return next((name for name, pattern in _LENGTHS.items()
-                 if re.fullmatch(f"({pattern}){after}", _units(variable), re.I)), None)
-
-
-def _is_on_sphere(x: Any, y: Any) -> bool:
-    in_degrees = ["deg" in _units(axis).lower() for axis in (x, y)]
-    if any(in_degrees) and (_length_in(x) or _length_in(y)):
-        raise BadInput(f"{x.name} is in {_units(x)}, but {y.name} in {_units(y)}: correct their `units`, or give "
+def _is_on_sphere(x: Any, y: Any, is_longitude: bool) -> bool:
+    in_degrees = [(unit := unit_of(axis, _Quantity.angle)) is not None and unit.scale == 1 for axis in (x, y)]
+    if any(in_degrees) and any(unit_of(axis, _Quantity.length) for axis in (x, y)):
+        raise BadInput(f"{x.name} is in {units_of(x)}, but {y.name} in {units_of(y)}: correct their `units`, or give "
                        "sphere=False if each velocity is in the units of its axis")
-    return any(in_degrees) or (_is_named(x, _ANGLES["x"]) and not _length_in(x))
+    return any(in_degrees) or is_longitude
 
 
 def _names_in_radians(axes: Any) -> list[Hashable]:
     """None if one goes beyond a whole turn, which shows that the attributes are left over from np.degrees."""
-    labelled = [axis for axis in axes if re.match(r"rad(ians?)?\b|radians?_", _units(axis), re.I)]
+    labelled = [axis for axis in axes if (unit := unit_of(axis, _Quantity.angle)) and unit.scale != 1]
     return [axis.name for axis in labelled] if all(float(abs(axis).max()) < 7 for axis in labelled) else []
 
 
+def _is_x_before_y(first: Axis, second: Axis) -> bool:
+    """In a section such as (z, y), y is the horizontal axis, and so stays last."""
+    return first.role == Role.x or (second.role == Role.y and first.role != Role.vertical)
+
+
 def _flow_dims(field: Any) -> tuple[Hashable, ...]:
-    """(time, y, x), or (y, x), by their names and attributes; or in their order, if those say nothing."""
-    times = [dim for dim in field.dims if is_time(field, dim)]
-    space = [dim for dim in field.dims if dim not in times and field.sizes[dim] > 1]
+    """(time, y, x), or (y, x), by their roles; or in their order, if those are unknown."""
+    axes = describe(field).values()
+    times = [axis for axis in axes if axis.role == Role.time]
+    times = [axis for axis in times if axis.length > 1] or times[:1]
+    space = [axis for axis in axes if axis.role != Role.time and axis.length > 1]
     if len(times) > 1 or len(space) != 2:
         raise BadInput(f"the flow has the dimensions {field.dims}, but particles move in two, and in time: select "
                        "one level with .isel(), or name the dimensions with dims=(time, y, x)")
-    if _is_x_before_y(field, *space):
+    if _is_x_before_y(*space):
         space.reverse()
-    return (*times, *space)
+    return tuple(axis.dim for axis in (*times, *space))
 
 
 def arranged(u: Any, v: Any, dims: Sequence[Hashable] | None) -> list[Any]:
@@ -95,8 +69,9 @@ def arranged(u: Any, v: Any, dims: Sequence[Hashable] | None) -> list[Any]:
             raise BadInput(f"{name} has the dimensions {field.dims}, and not {dims}: u and v must be on the same "
                            "cells, so bring a staggered velocity to the cells' centers first")
         fields.append(field.transpose(*dims))
+    axes = describe(fields[0])
     for dim in dims[-2:]:
-        if dim not in u.coords:
+        if axes[dim].coordinate is None:
             raise BadInput(f"{dim} has no coordinate, so the particles' positions would have no meaning: give it one "
                            "with assign_coords. Grids with two-dimensional coordinates are not supported")
     if len(dims) == 3:
@@ -105,23 +80,25 @@ def arranged(u: Any, v: Any, dims: Sequence[Hashable] | None) -> list[Any]:
 
 
 def _velocity_scale(field: Any, name: str) -> float:
-    """To m/s."""
-    units = _units(field) or "m/s"
-    if not (form := re.fullmatch(_SPEED, units, re.I)):
-        raise BadInput(f"on the sphere {name} must be in m/s or cm/s, but its units are {units!r}")
-    return 0.01 if form[1] else 1
+    """To m/s, which is what a velocity without units is in."""
+    if not units_of(field):
+        return 1
+    if (unit := unit_of(field, _Quantity.speed)) is None:
+        raise BadInput(f"on the sphere {name} must be a speed, as in m/s or cm/s, but its units are "
+                       f"{units_of(field)!r}: correct them with .assign_attrs(units=...)")
+    return unit.scale
 
 
 def _is_plain_number(span: Any) -> bool:
     return isinstance(span, numbers.Real) and not isinstance(span, np.timedelta64)
 
 
-def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
+def _check_units(u: Any, v: Any, axes: Sequence[Any], sphere: bool, scale: float) -> None:
+    """`axes` are the coordinates of x and y."""
     if scale != 1:
-        warn(f"the velocity is divided by 100, since its units are {_units(u)!r}. Arithmetic may keep "
+        warn(f"the velocity is divided by {1 / scale:g}, since its units are {units_of(u)!r}. Arithmetic may keep "
              'that attribute: if it is in m/s already, say so with .assign_attrs(units="m/s")')
-    axes = u[u.dims[-1]], u[u.dims[-2]]
-    speeds = [_length_in(field, r"(\s*/|[ .*]|s).+") for field in (u, v)]
+    speeds = [unit_of(field, _Quantity.speed) for field in (u, v)]
     for speed, axis in zip(speeds, axes):
         if (sphere or speed) and axis.name in _names_in_radians(axes):
             raise BadInput(f"{axis.name} is in radians: convert it and the particles' positions to degrees, and "
@@ -129,27 +106,39 @@ def _check_units(u: Any, v: Any, sphere: bool, scale: float) -> None:
     if sphere:
         return
     for field, speed, axis in zip((u, v), speeds, axes):
-        if speed and _length_in(axis) not in (None, speed):
-            raise BadInput(f"on a plane nothing is converted, but the velocity is in {_units(field)} and the "
-                           f"coordinates are in {_units(axis)} along {axis.name}: scale one of them, and correct its "
+        if speed and (length := unit_of(axis, _Quantity.length)) and length.scale != speed.metres:
+            raise BadInput(f"on a plane nothing is converted, but the velocity is in {units_of(field)} and the "
+                           f"coordinates are in {units_of(axis)} along {axis.name}: scale one of them, and correct its "
                            "`units`")
-    if all(speeds) and speeds[0] != speeds[1] and not all(map(_units, axes)):
+    if all(speeds) and speeds[0].metres != speeds[1].metres and not all(map(units_of, axes)):
         raise BadInput("u and v have different units")
+
+
+def _check_directions(u: Any, v: Any, x: Axis) -> None:
+    first, second = (header_of(field).direction().name for field in (u, v))
+    if x.role == Role.x and first in ("north", "y") and second in ("east", "x"):
+        raise BadInput(f"by their attributes, u points toward {first} and v toward {second}: swap them")
 
 
 def _check_unit_of_time(velocity: Any, clock: "_Clock") -> None:
     """On a plane. The time of a steady flow says nothing about a step that is a plain number."""
-    own = "s" if clock.has_dates else _units(clock.coordinate).split(" ")[0] if clock.coordinate.size > 1 else ""
-    counted = next((name for name, pattern in _TIMES.items() if re.fullmatch(pattern, own, re.I)), None)
-    for name, pattern in _TIMES.items():
-        per_time = rf"(\s*/\s*|\s+per\s+)({pattern})|[ .*]*({pattern})(\^|\*\*)?-1"
-        if counted not in (None, name) and _length_in(velocity, f"({per_time})"):
-            raise BadInput(f"on a plane nothing is converted, but the velocity is in {_units(velocity)} and time "
-                           f"counts in {counted}s: scale the velocity, and correct its `units`")
+    counted = "s" if clock.has_dates else clock.written_unit if clock.coordinate.size > 1 else ""
+    speed, own = unit_of(velocity, _Quantity.speed), _seconds_in(counted)
+    if speed and own and speed.seconds != own:
+        raise BadInput(f"on a plane nothing is converted, but the velocity is in {units_of(velocity)} and time "
+                       f"counts in {counted}: scale the velocity, and correct its `units`")
 
 
-def _warn_of_seeds_outside(seeds: np.ndarray, axis: list[float], name: str, dim: Hashable) -> None:
-    low, high = min(axis), max(axis)
+def _seconds_in(text: str) -> float | None:
+    unit = _engine.parse_unit(text)
+    return unit.scale if unit is not None and unit.quantity == _Quantity.duration else None
+
+
+def _warn_of_seeds_outside(seeds: np.ndarray, values: list[float], name: str, axis: Axis, sphere: bool) -> None:
+    positions, dim = axis.layout.positions if axis.layout else values, axis.dim
+    low, high = min(positions), max(positions)
+    if sphere and positions != values:  # the longitudes jump at the seam, so the seeds may too
+        seeds = low + (seeds - low) % 360
     if outside := np.count_nonzero((seeds < low) | (seeds > high)):
         warn(f"{outside} of {seeds.size} particles start with {name} outside the grid, whose {dim} goes from {low:g} "
              f"to {high:g}, so they are NaN. If {dim} wraps around, name it in `periodic`")
@@ -177,13 +166,14 @@ class _Clock:
         self.origin = self.coordinate.values[0]
         self.has_dates = self.coordinate.dtype.kind in "MmO"
         self.unit = 1.0  # of a plain number on the axis
+        self.written_unit = units_of(self.coordinate).split(" ")[0]
         if self.on_sphere and not self.has_dates:
-            unit = str(self.coordinate.attrs.get("units", "")).split(" ")[0].lower()
-            unit = unit if unit == "s" else unit.rstrip("s")
-            if unit not in _SECONDS_IN and self.coordinate.size > 1:
+            seconds = _seconds_in(self.written_unit)
+            if seconds is not None and seconds <= _DAY:
+                self.unit = seconds
+            elif self.coordinate.size > 1:
                 raise BadInput(f"{self.coordinate.name} holds plain numbers of an unknown unit: give it dates, or "
                                'a `units` attribute such as "days"')
-            self.unit = _SECONDS_IN.get(unit, 1)
 
     def length(self, span: Any, name: str) -> float:
         import pandas
@@ -243,14 +233,17 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
     """`u` and `v` have the dimensions time, y and x."""
     import xarray
 
-    time_dim, y_dim, x_dim = u.dims
+    time_dim = u.dims[0]
+    described = list(describe(u).values())
+    in_time, in_y, in_x = (u[axis.dim if axis.coordinate is None else axis.coordinate] for axis in described)
     if sphere is None:
-        sphere = _is_on_sphere(u[x_dim], u[y_dim])
+        sphere = _is_on_sphere(in_x, in_y, described[2].described.is_longitude())
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")
-    _check_units(u, v, sphere, scale)
-    clock = _Clock(u[time_dim], sphere)
+    _check_units(u, v, (in_x, in_y), sphere, scale)
+    _check_directions(u, v, described[2])
+    clock = _Clock(in_time, sphere)
     for velocity in () if sphere else (u, v):
         _check_unit_of_time(velocity, clock)
     times = [clock.number(time, "time") for time in clock.coordinate.values]
@@ -278,10 +271,10 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
 
     x, y = _seeds(x, y)
     flat = [np.ascontiguousarray(seeds.values, float).ravel() for seeds in (x, y)]
-    axes = [times, *(u[dim].values.astype(float).tolist() for dim in (y_dim, x_dim))]
+    axes = [times, *(one.values.astype(float).tolist() for one in (in_y, in_x))]
     for name, seeds, axis in ("x", flat[0], 2), ("y", flat[1], 1):
         if axis not in job.grid._periodic_axes:
-            _warn_of_seeds_outside(seeds, axes[axis], name, u.dims[axis])
+            _warn_of_seeds_outside(seeds, axes[axis], name, described[axis], sphere)
     job._identity.append(repr((hashlib.sha256(b"".join(flat)).hexdigest(), axes, sphere, scale)))
     positions_of = _engine.advect(job._plan, job._field(u), job._field(v), axes, sphere, scale, *flat, first, last,
                                   steps, every if record_every else 0)
@@ -290,9 +283,9 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
         dims = ("time", *x.dims) if record_every else x.dims
         shape = (steps // every + 1, *x.shape) if record_every else x.shape
         recorded = [clock.time(at) for at in np.linspace(first, last, steps // every + 1 if record_every else 2)]
-        return xarray.Dataset({name: (dims, values.reshape(shape), u[dim].attrs.get("units") and
-                                      {"units": u[dim].attrs["units"]})
-                               for name, dim, values in zip("xy", (x_dim, y_dim), positions_of(result))},
+        return xarray.Dataset({name: (dims, values.reshape(shape), own.attrs.get("units") and
+                                      {"units": own.attrs["units"]})
+                               for name, own, values in zip("xy", (in_x, in_y), positions_of(result))},
                               coords={**x.coords, "time": recorded if record_every else recorded[-1]})
 
     return Answer(job.grid, read)
@@ -303,7 +296,8 @@ def declare_in_own_job(job: Any, u: Any, v: Any, *others: Any) -> Answer:
         raise BadInput("particles need a job with the dimensions time, y and x, as Job.like(u) makes it")
     u, v = arranged(u, v, job.grid._dimensions.declared)
     Fields({"u": u, "v": v})
-    if _is_x_before_y(u, *u.dims[1:]) or any(is_time(u, dim) for dim in u.dims[1:]):
+    _, *space = describe(u).values()
+    if _is_x_before_y(*space) or any(axis.role == Role.time for axis in space):
         raise BadInput(f"particles need a job with the dimensions time, y and x in that order, and not {u.dims}: "
                        "transpose u before Job.like(u)")
     return declare(job, u, v, *others)

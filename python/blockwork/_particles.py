@@ -36,7 +36,7 @@ def advect(u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end:
             end or a negative duration goes backward in time.
         record_every: keep the positions at the start and after every so many steps, and not only the last.
         periodic: the dimensions whose first and last cells are neighbors, such as "lon".
-        sphere: whether x and y are degrees, and the velocity is in m/s or cm/s. By default they are if
+        sphere: whether x and y are degrees, and the velocity is converted to m/s. By default they are if
             x is named as a longitude or has units of degrees. On a plane, the velocity is in units of
             the coordinates for each second, or for each unit of the times if those are numbers.
         dims: the names of the dimensions (time, y, x), if they are not recognized.
@@ -60,6 +60,7 @@ def advect(u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end:
     for dim in [*_input.periodic_names(periodic), *(blocks or ())]:
         if fields.axis(dim, "periodic or blocks") == 0:
             raise BadInput(f"particles go through {time_dim} in order, so it cannot be periodic or divided")
+    periodic = fields.adjacency.periodic(_input.periodic_names(periodic), () if sphere is False else u.dims[2:])
     # The blocks divide one snapshot, and each spans all times.
     grid = _input.grid_like({**fields.sizes, time_dim: 1}, [], blocks, 0, periodic, None, _options.run_options(options))
     call = LibraryCall("advect", fields, periodic=periodic, options=options, grid={**grid, "cells": list(fields.shape)})

@@ -4,7 +4,9 @@ from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 from ._arguments import library_call
+from ._input import periodic_names
 from ._library import LibraryCall
+from ._matching import Fields
 from ._persistence_step import declare
 
 if TYPE_CHECKING:
@@ -25,7 +27,7 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
         field: an xarray.DataArray of 1 to 4 dimensions, in memory or opened lazily.
         of: "maxima", or "minima" to raise the threshold from the lowest value.
         min_persistence: only an extremum with `abs(birth - death)` above this is listed.
-        periodic: the dimensions whose first and last cells are neighbors.
+        periodic: the dimensions whose first and last cells are adjacency.
         blocks: how many blocks along each dimension. The answer does not depend on it.
         options: run options, such as `machines=3`.
 
@@ -42,6 +44,9 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
         0   1    5.0   -inf      -1      -1
         1   3    3.0    2.0       2       1
     """
-    call = LibraryCall("persistence", {"field": field}, periodic=periodic, blocks=blocks, options=options)
-    pairs = declare(call.job, call.sources["field"], of, min_persistence)
+    fields = Fields({"field": field})
+    fields.adjacency.refuse_overlap(periodic_names(periodic))
+    periodic = fields.adjacency.periodic(periodic_names(periodic))
+    call = LibraryCall("persistence", fields, periodic=periodic, blocks=blocks, options=options)
+    pairs = declare(call.job, call.sources["field"], of, min_persistence, fields.adjacency)
     return call.run().get(pairs)

@@ -8,6 +8,7 @@ import numpy as np
 
 from . import _engine, _options, _outputs, _sources
 from ._arguments import library_call
+from ._input import names_in
 from ._library import LibraryCall, load_xarray
 from ._matching import Fields, without_epoch
 from ._reduction import Reduction
@@ -47,6 +48,16 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         array([20.5, 26. , 27. ])
     """
     fields = Fields({"field": field})
+    reduced = fields.surplus if dim is ... or (dim is None and by is None) else []
+    if fields.surplus and dim is not None and dim is not ...:
+        reduced = names_in(dim)
+        dim = [one for one in reduced if one not in fields.surplus]
+    result = _reduced(fields, how, dim, by, output, periodic, blocks, options)
+    return fields.restored(result, without=reduced)
+
+
+def _reduced(fields: Fields, how: str, dim: Any, by: Any, output: str | os.PathLike | None, periodic: Any,
+             blocks: Blocks, options: dict[str, Any]) -> "xarray.DataArray":
     field, grid = fields["field"], None
     reduction = Reduction(how, dim, by, fields.sizes, field)
     if output is not None:

@@ -11,6 +11,7 @@
 #include <blockwork/io/description.hpp>
 
 #include "engine.hpp"
+#include "io/file_index.hpp"
 #include "io/variable_layout.hpp"
 
 namespace engine {
@@ -20,12 +21,13 @@ using Names = std::vector<std::string>;
 using Numbers = std::vector<std::int64_t>;
 using Header = bw::VariableInfo;
 
-// For each axis: its role, the name of its coordinate or None, and that one's unit or None.
+// For each axis: its description, and the name of its coordinate or None.
 nb::list axes_of(const Header& field, std::span<const Header> others) {
   nb::list axes;
-  for (const bw::AxisDescription& axis : bw::describe(field, others).axes) {
-    const nb::object name = axis.coordinate ? nb::cast(axis.coordinate->name) : nb::none();
-    axes.append(nb::make_tuple(axis.role, name, axis.unit));
+  for (bw::AxisDescription& axis : bw::describe(field, others).axes) {
+    const Header* coordinate = std::exchange(axis.coordinate, nullptr);
+    axes.append(
+        nb::make_tuple(std::move(axis), coordinate ? nb::cast(coordinate->name) : nb::none()));
   }
   return axes;
 }
@@ -88,7 +90,7 @@ void bind_description(nb::module_& module) {
            })
       .def("written_units", &bw::written_units)
       .def("direction", &bw::direction_of)
-      .def("is_angle", [](const Header& self) { return bw::angle_of(self).has_value(); })
+      .def("role", &bw::role_of)
       .def("surplus_axes", &bw::surplus_axes)
       .def("axes", [](const Header& self,
                       const std::vector<Header>& others) { return axes_of(self, others); })
@@ -97,19 +99,17 @@ void bind_description(nb::module_& module) {
       });
   module.def("coordinate_of", coordinate_of);
 
+  using Values = nb::ndarray<const double, nb::ndim<1>, nb::c_contig>;
+  nb::class_<bw::AxisDescription>(module, "AxisDescription")
+      .def_ro("role", &bw::AxisDescription::role)
+      .def_ro("unit", &bw::AxisDescription::unit)
+      .def("is_longitude", &bw::AxisDescription::is_longitude)
+      .def("layout", [](const bw::AxisDescription& self, const Values& values) {
+        return bw::layout_of({values.data(), values.size()}, self);
+      });
   nb::class_<bw::AxisLayout>(module, "AxisLayout")
-      .def(
-          "__init__",
-          [](bw::AxisLayout* self,
-             const nb::ndarray<const double, nb::ndim<1>, nb::c_contig>& values,
-             std::optional<double> period) {
-            new (self) bw::AxisLayout(bw::layout_of({values.data(), values.size()}, period));
-          },
-          nb::arg("values"), nb::arg("period").none())
       .def_ro("positions", &bw::AxisLayout::positions)
-      .def_ro("is_ordered", &bw::AxisLayout::is_ordered)
       .def_ro("repeated", &bw::AxisLayout::repeated)
-      .def_ro("is_closed", &bw::AxisLayout::is_closed)
       .def_ro("holes", &bw::AxisLayout::holes)
       .def_ro("first", &bw::AxisLayout::first);
 }

@@ -49,7 +49,8 @@ struct AxisDescription {
   // The 1-D variable that says where its cells are, or null. That named after the dimension gives
   // way to another on that axis if it is a bare index, as ECCO's `k` does to `Z(k)`.
   const VariableInfo* coordinate = nullptr;
-  std::optional<Unit> unit{};  // of the coordinate
+  std::optional<Unit> unit{};   // of the coordinate
+  bool is_unit_stated = false;  // rather than told by a name such as `lon`
 
   bool is_angle() const { return unit && unit->quantity == Quantity::angle; }
   bool is_longitude() const { return role == AxisRole::x && is_angle(); }
@@ -105,7 +106,8 @@ struct AxisLayout {
 
 // `period` is 360 for longitudes in degrees, and nothing for an axis that is not known to wrap.
 AxisLayout layout_of(std::span<const double> values, std::optional<double> period);
-// The same with the axis's own period, for the values of its coordinate.
+// The same with the axis's own period, for the values of its coordinate. A `lon` without units that
+// counts 0, 1, 2 and so on beyond 360 is an index, and has none.
 AxisLayout layout_of(std::span<const double> values, const AxisDescription& axis);
 
 }  // namespace bw
