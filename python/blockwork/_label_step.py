@@ -97,7 +97,7 @@ class LabelStep:
                  "mask such as (field < low) | (field > high)")
         if connectivity > len(dims):
             warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
-                 "adjacency. On a map, give 1 for 4 neighbors, and 2 for 8")
+                 "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
         breaks = adjacency.breaks(dims, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])

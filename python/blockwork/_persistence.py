@@ -27,7 +27,7 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
         field: an xarray.DataArray of 1 to 4 dimensions, in memory or opened lazily.
         of: "maxima", or "minima" to raise the threshold from the lowest value.
         min_persistence: only an extremum with `abs(birth - death)` above this is listed.
-        periodic: the dimensions whose first and last cells are adjacency.
+        periodic: the dimensions whose first and last cells are neighbors.
         blocks: how many blocks along each dimension. The answer does not depend on it.
         options: run options, such as `machines=3`.
 

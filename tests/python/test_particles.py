@@ -134,7 +134,7 @@ def test_as_a_step_of_the_analysts_own_job():
     (lambda f: f.drop_vars("x"), {}, "x has no coordinate"),
     (lambda f: f.isel(time=0), {}, "give a `duration`"),
     (lambda f: f.rename(x="lon"), {}, "unknown unit"),
-    (lambda f: f.rename(x="lon").assign_attrs(units="knots"), {}, "m/s or cm/s"),
+    (lambda f: f.rename(x="lon").assign_attrs(units="N m-2"), {}, "m/s or cm/s"),
     (lambda f: f.isel(x=[0, 2, 1]), {}, "rise or fall"),
     (lambda f: f, {"end": 99}, "lasts only"),
     (lambda f: f, {"step": "1h"}, "plain number"),
