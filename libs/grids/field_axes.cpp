@@ -25,7 +25,10 @@ class Arranger {
   // The two horizontal axes stay in their stored order.
   FileVariable arranged(const std::optional<CoordinatePair>& cells, bool is_section) {
     const std::array<int, 2> plane = find_plane(cells, is_section);
-    for (const int axis : plane) std::erase(leading_, axis);
+    for (const int axis : plane) {
+      if (role(axis) == tiles) take_by_option(axis);  // which refuses it
+      std::erase(leading_, axis);
+    }
     take_marked_axes();
     for (const int axis : leading_) {
       if (length(axis) == 0) field_.refuse(fmt::format("{} has no cells", field_.describe()));

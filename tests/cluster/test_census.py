@@ -85,7 +85,7 @@ UNEVEN = np.cumsum(1 + np.random.default_rng(1).random(44))
     dict(x=UNEVEN / 1e3, y=UNEVEN[:30] / 1e3, depth=np.array([9., 2, 30])),
     dict(x=5e6 + 900 * UNEVEN, y=UNEVEN[:30] - 20, units=("m", "km")),
     dict(x=-UNEVEN, y=700 * UNEVEN[:30], units=("Kilometers", "metre")),
-    dict(x=np.linspace(0, 360, 44)),  # the seam's longitude twice, and so not periodic
+    dict(x=np.linspace(0, 360, 44)),  # the seam's longitude twice
 ], ids=["falling", "date line", "tiny", "metres", "spelled out", "closed"])
 def test_coordinates(jobs, grid):
     assert checked_census(jobs, swirls(SHAPE, **grid), decompositions=["1,1,1,1", "2,3,3,4"])

@@ -31,6 +31,11 @@ def checked(jobs, files, options="", decomposition="", layout=LAYOUT):
     return check(census(jobs, *files, options, blocks, layout=layout), *files, options)
 
 
+def pointing(grid):
+    """Nothing in a mirrored grid's files says where its velocities point."""
+    return "--components grid" if grid == "mirrored" else ""
+
+
 def write(jobs, grid, layout, flow=grid_fields.vortices):
     grid = grid_fields.GRIDS[grid] if isinstance(grid, str) else grid
     return [Path(path) for path in grid_fields.write(jobs.folder / "case", grid, layout, flow)]
@@ -64,7 +69,7 @@ def kilometres_between(row, vortex):
 def test_every_grid_and_layout_gives_the_true_vortices(jobs, grid, layout):
     dice = random.Random(grid + layout)
     decomposition = ",".join(str(dice.randint(1, most)) for most in (2, 2, 7, 9))
-    rows = checked(jobs, write(jobs, grid, layout), decomposition=decomposition)
+    rows = checked(jobs, write(jobs, grid, layout), pointing(grid), decomposition)
     truth = grid_fields.truth(grid_fields.GRIDS[grid])
     if (grid, layout) == ("ring0", "roms"):  # it lacks the face on the seam, which cuts a vortex in two
         truth = [vortex for vortex in truth if vortex not in truth[::3]]
@@ -80,7 +85,8 @@ def test_every_grid_and_layout_gives_the_true_vortices(jobs, grid, layout):
 @pytest.mark.parametrize("flow", ["solid", "zonal"])
 @pytest.mark.parametrize("grid, layout", [("bent", "nemo"), ("mirrored", "pop"), ("ring1", "mitgcm")])
 def test_the_bending_of_a_grid_makes_no_eddy(jobs, grid, layout, flow):
-    assert checked(jobs, write(jobs, grid, layout, grid_fields.FLOWS[flow]), "--threshold=-2e-12") == []
+    files = write(jobs, grid, layout, grid_fields.FLOWS[flow])
+    assert checked(jobs, files, f"--threshold=-2e-12 {pointing(grid)}") == []
 
 
 @pytest.mark.sanitized
@@ -123,8 +129,8 @@ def test_options_on_a_curvilinear_grid(jobs, grid, options):
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("options", ["--stagger after", "--stagger before --components grid --zero-is-land",
-                                     "--mask tmask", "--ssh zos --mask wet"])
+@pytest.mark.parametrize("options", ["--stagger after --x x --y y", "--mask tmask", "--ssh zos --mask wet",
+                                     "--stagger before --components grid --zero-is-land --x x --y y"])
 @pytest.mark.parametrize("x", [np.arange(80) * 4.5, 50 - np.arange(80) ** 1.1 / 4], ids=["periodic", "falling"])
 def test_options_on_a_rectilinear_grid(jobs, x, options):
     path = swirls((2, 2, 60, 80), x=x, attributes=dict(units="cm/s")).write(jobs.folder / "ocean.nc")
@@ -171,7 +177,7 @@ def test_nominal_axes_give_way_to_the_coordinates_that_u_names(jobs):
 def test_levels_without_a_coordinate_are_counted(jobs):
     path = swirls((2, 2, 40, 60)).write(jobs.folder / "ocean.nc")
     with netCDF4.Dataset(path, "a") as file:
-        file.renameVariable("depth", "level")
+        file.renameVariable("depth", "thickness")
     assert max(row["bottom"] for row in checked(jobs, [path])) == "1"
 
 
@@ -237,13 +243,13 @@ def add_lengths(file):
     ("nemo", replace_v(["time", "depth", "a", "b"], (2, 2, 150, 198)), "", "fit no stagger; cut both"),
     ("nemo", replace_v(["time", "k", "y", "x"], (2, 3, 150, 200)), "", "2 snapshots of 3 levels"),
     ("nemo", replace_v(["t", "depth", "y", "x"], (5, 2, 150, 200)), "", "5 snapshots of 2 levels"),
-    ("nemo", replace_v(["time", "depth", "face", "y", "x"], (2, 2, 1, 150, 200)), "", "axis of tiles"),
+    ("nemo", replace_v(["time", "depth", "face", "y", "x"], (2, 2, 2, 150, 200)), "", "axis of tiles"),
     ("pop", edit(lambda file: file.renameDimension("x", "tile")), "", "axis of tiles"),
     ("nemo", reverse_rows, "", "an axis was reversed"),
     ("nemo", hide_coordinates, "", "give --stagger"),
     ("nemo", hide_coordinates, "--stagger after", "give --x and --y"),
     ("roms", None, "--stagger before", "rule out --stagger before"),
-    ("roms", None, "--u v --v u", "swap --u and --v"),
+    ("roms", None, "--u v --v u", "are not on the 149 by 199 cells"),
     ("roms", None, "--x lon_rho", "--y"),
     ("roms", None, "--stagger sideways", "--stagger"),
     ("roms", None, "--mask time", "another --mask"),

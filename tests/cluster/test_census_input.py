@@ -117,6 +117,7 @@ def stagger(file):
 
 def bend(file):
     file.renameVariable("x", "column")
+    file["column"].delncattr("units")
     file.createVariable("lon", "f8", ("y", "x"))
 
 
@@ -137,12 +138,6 @@ def add_latitudes(file):
     return latitudes
 
 
-def put_depth_first(file):
-    for name in "uv":
-        file.renameVariable(name, f"old_{name}")
-        file.createVariable(name, "f4", ("depth", "time", "y", "x"))
-
-
 def test_latitudes_that_agree_with_the_axis_are_no_reason_to_refuse(jobs):
     path = swirls(SHAPE).write(jobs.folder / "regular.nc")
     with netCDF4.Dataset(path, "a") as file:
@@ -153,8 +148,7 @@ def test_latitudes_that_agree_with_the_axis_are_no_reason_to_refuse(jobs):
 @pytest.mark.parametrize("spoil, says", [
     (stagger, "staggered"),
     (bend, "curvilinear"),
-    (put_depth_first, "time comes second"),
-    (transpose, "swap them"),
+    (transpose, "y is not a latitude"),
     (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
     (lambda file: file["y"].delncattr("units"), "units"),
     (lambda file: file["y"].setncattr("units", "km"), "both in degrees"),

@@ -74,7 +74,7 @@ def test_dates_that_contradict_each_other_are_refused_unless_ignored(write, run,
     ({}, dict(units="cm/s"), "b.nc does not match a.nc: its 'u' is in 'cm/s'"),
     (dict(south=30, units="cm/s"), dict(south=30, units=""), "b.nc: 'u' has the units ''"),
     (dict(south=30), dict(south=30, standard_name="eastward_sea_water_velocity"), "b.nc: 'u' has the standard_name"),
-    (dict(names="u"), dict(names="v", days=[0], units="knots"), "b.nc: 'v' is in 'knots'"),
+    (dict(names="u"), dict(names="v", days=[0], units="Sv"), "b.nc: the units 'Sv' of 'v' are not known"),
     (dict(names="u"), dict(names="v", days=[0], levels=(5, 20)), "b.nc: 'v' is on other levels"),
     (dict(names="u"), dict(names="v", days=[0], west=3), "b.nc: the points of v lie"),
 ])
