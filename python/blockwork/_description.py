@@ -80,7 +80,7 @@ class Axis:
 
 def _read(field: Any, axis: int, name: Any) -> np.ndarray | None:
     if not isinstance(field, Variable):
-        return field.coords[name].variable.compute(scheduler="synchronous").values
+        return field.coords[name].variable.to_base_variable().compute(scheduler="synchronous").values
     raw = _engine.coordinate_of(field._raw, axis, name)
     return None if raw is None else Variable(raw, [name], float).values
 
@@ -103,6 +103,12 @@ def describe(field: Any) -> dict[Hashable, Axis]:
 def times_of(field: Any) -> list[Hashable]:
     """Those of its dimensions that are time."""
     return [dim for dim, axis in describe(field).items() if axis.role == Role.time]
+
+
+def surplus_dims(sizes: Mapping[Hashable, int]) -> list[Hashable]:
+    """Those of length 1 to leave out, so that no more than four remain."""
+    header = _engine.Header("", list(map(str, sizes)), list(sizes.values()), True, {})
+    return [list(sizes)[axis] for axis in header.surplus_axes()]
 
 
 class Adjacency:

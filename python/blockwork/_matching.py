@@ -7,9 +7,9 @@ from typing import Any
 
 import numpy as np
 
-from . import _engine, _fields, _input, _maps, _outputs, _sources
+from . import _fields, _input, _maps, _outputs, _sources
 from ._datasets import Variable
-from ._description import Adjacency
+from ._description import Adjacency, surplus_dims
 from ._dimensions import is_reordered, is_same_coordinate, labels_of, names_of, stored_labels
 from ._errors import BadInput
 from ._packing import has_unmasked_land
@@ -115,15 +115,16 @@ class Fields(Mapping[str, Any]):
 
     Its dimensions are in the order of the first field that has them all, or else in the order in
     which they first appear. The keys are what messages call the fields. Raises BadInput.
+    `named` are the dimensions that the call names, which are the last to be left out as surplus.
     """
 
-    def __init__(self, fields: Mapping[str, Any]) -> None:
+    def __init__(self, fields: Mapping[str, Any], named: Container[Hashable] = ()) -> None:
         self._fields = _named(fields)
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
         self._all_dims = tuple(whole[0].dims if whole else sizes)
-        self.surplus = [self._all_dims[axis] for axis in _engine.Header(
-            "", list(map(str, self._all_dims)), [sizes[dim] for dim in self._all_dims], True, {}).surplus_axes()]
+        in_order = {dim: sizes[dim] for dim in self._all_dims}
+        self.surplus = surplus_dims(in_order | {dim: 2 for dim in in_order if dim in named}) or surplus_dims(in_order)
         """The dimensions of length 1 that are left out, since there are too many otherwise."""
         for name, field in self.items() if self.surplus else ():
             self._fields[name] = field.isel(**{dim: 0 for dim in self.surplus if dim in field.dims})

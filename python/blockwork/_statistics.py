@@ -47,11 +47,12 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         >>> bw.reduce(sst, "mean", "time").values
         array([20.5, 26. , 27. ])
     """
-    fields = Fields({"field": field})
+    fields = Fields({"field": field}, named=names_in(dim))
     reduced = fields.surplus if dim is ... or (dim is None and by is None) else []
     if fields.surplus and dim is not None and dim is not ...:
         reduced = names_in(dim)
-        dim = [one for one in reduced if one not in fields.surplus]
+        if reduced and not (dim := [one for one in reduced if one not in fields.surplus]):
+            raise BadInput(f"{reduced[0]} has one cell, so there is nothing to reduce: use .isel({reduced[0]}=0)")
     result = _reduced(fields, how, dim, by, output, periodic, blocks, options)
     return fields.restored(result, without=reduced)
 
