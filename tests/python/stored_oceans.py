@@ -73,7 +73,7 @@ class StoredOcean:
         named = self._choose("standard names", False, True)
         if not self.has_maps or self._choose("components", "east", "grid") == "east":
             named = named or self.has_maps
-            if is_plane and named and not self.has_maps:
+            if is_plane and named:
                 self.remedies["components"] = dict(components="east")
             names = "eastward_sea_water_velocity", "northward_sea_water_velocity"
             return ocean.components(*ocean.east_north(ocean.places)), names if named else None

@@ -12,7 +12,7 @@ import pytest
 import xarray as xr
 
 import blockwork as bw
-from stored_oceans import DATASETS, StoredOcean
+from stored_oceans import DATASETS, SPEEDS, StoredOcean
 
 SEEDS = range(*map(int, os.environ.get("BLOCKWORK_SEEDS", "0:40").split(":")))
 FEWER_SEEDS = SEEDS if "BLOCKWORK_SEEDS" in os.environ else SEEDS[:20]
@@ -73,8 +73,14 @@ def test_label_finds_the_cores(seed, tmp_path):
         stored.data = stored.data.isel({stored.dims["x"]: slice(-stored.overlap)})  # it looks at no maps
     cores = stored.decoded().core if stored.container in DATASETS else bw.open(stored.write(tmp_path), "core")
     print(stored)
-    regions = bw.label(cores, above=0.5, track=stored.dims.get("time"), processes=1, dir=tmp_path / "job",
-                       periodic=stored.dims["x"] if ocean.kind == "globe" else ())
+    options = dict(above=0.5, track=stored.dims.get("time"), periodic=stored.dims["x"] if ocean.kind == "globe" else (),
+                   processes=1, dir=tmp_path / "job")
+    if stored.overlap and not stored.has_maps:
+        count = int(ocean.is_stored.sum())
+        with pytest.raises(bw.BadInput, match=re.escape(f".isel({stored.dims['x']}=slice(0, {count}))")):
+            bw.label(cores, **options)
+        cores = cores.isel(**{stored.dims["x"]: slice(0, count)})
+    regions = bw.label(cores, **options)
     assert sorted(regions.cells) == sorted(((ocean.okubo_weiss(vortex, snapshot) < 0) & ocean.is_stored).sum()
                                            for vortex in ocean.vortices for snapshot in range(len(ocean.days)))
     if "time" in stored.dims:
@@ -88,8 +94,9 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     print(stored)
     top = -1 if stored.ways.get("levels from the bottom") else 0
     data = stored.decoded().isel({stored.dims[role]: at for role, at in [("time", 0), ("depth", top)] if role in stored.dims})
-    if ocean.kind == "plane":  # without units, a velocity on a plane is in those of the coordinates
-        data[stored.names[0]].attrs.setdefault("units", "m/s"), data[stored.names[1]].attrs.setdefault("units", "m/s")
+    for name in stored.names * (ocean.kind == "plane"):  # where it converts nothing, and refuses other units
+        in_units_of_x = data[name] * SPEEDS[stored.ways["units"]] / stored.metres
+        data[name] = in_units_of_x.assign_attrs(data[name].attrs, units=stored.ways["units of x"] + "/s")
     duration = 86400 * (10 if ocean.kind == "globe" else 4)
     x, y, ends = map(np.array, zip(*ocean.orbits(duration)))
     if (west := stored.ways.get("west")) is not None:  # as the file counts them
