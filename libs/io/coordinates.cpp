@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <blockwork/io/series.hpp>
 #include <cmath>
 #include <numeric>
 #include <set>
@@ -105,8 +104,9 @@ bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable
   const std::string name = lowered(variable.name);
   const std::string units = lowered(variable.text("units"));
   if (variable.shape.empty()) {  // a depth or a place, but not a model's count of its steps
-    return (units.starts_with("degree") || is_level(variable) || role_of(variable) == AxisRole::x ||
-            role_of(variable) == AxisRole::y) &&
+    const AxisRole role = role_of(variable);
+    return (units.starts_with("degree") || scale_of(units, Quantity::length) ||
+            role == AxisRole::vertical || role == AxisRole::x || role == AxisRole::y) &&
            is_named_as_coordinate(file.variables, variable.name);
   }
   static const std::set<std::string> of_models{
@@ -224,9 +224,3 @@ bool same_values(const Variable& a, const Variable& b) {
 }
 
 }  // namespace bw::io
-
-bool bw::is_level(const VariableInfo& variable) {
-  const AxisRole role = role_of(variable);
-  return role == AxisRole::vertical ||
-         (role == AxisRole::unknown && scale_of(written_units(variable), Quantity::length));
-}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <blockwork/io/description.hpp>
+#include <sstream>
 
 #include "io/coordinates.hpp"
 #include "io/units.hpp"
@@ -165,11 +166,18 @@ AxisDescription describe_without_hints(const std::string& dimension,
 
 const VariableInfo* scalar_level_of(const VariableInfo& field,
                                     std::span<const VariableInfo> others) {
-  const auto found = std::ranges::find_if(others, [&](const VariableInfo& one) {
-    return one.shape.empty() && is_number(one.type) && role_of(one) == vertical &&
-           io::is_named_as_coordinate({&field, 1}, one.name);
-  });
-  return found == others.end() ? nullptr : &*found;
+  std::istringstream names(field.text("coordinates"));
+  for (std::string name; names >> name;) {
+    const auto named = std::ranges::find(others, name, &VariableInfo::name);
+    if (named != others.end() && named->shape.empty()) {
+      if (is_number(named->type) && role_of(*named) == vertical) return &*named;
+    } else if (const AxisDescription axis = describe_without_hints(name, others);
+               axis.role == vertical && axis.coordinate != nullptr &&
+               axis.coordinate->shape[0] == 1) {
+      return axis.coordinate;  // of a surplus axis
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -244,10 +252,10 @@ AxisDescription describe_axis(const std::string& dimension, std::span<const Vari
   return axis;
 }
 
-std::vector<int> surplus_axes(const VariableInfo& variable) {
+std::vector<int> surplus_axes(const VariableInfo& variable, std::span<const VariableInfo> others) {
   const std::int64_t excess = std::ssize(variable.shape) - max_axes;
   if (excess <= 0) return {};
-  const std::vector<AxisDescription> axes = describe(variable, {}).axes;
+  const std::vector<AxisDescription> axes = describe(variable, others).axes;
   std::vector<int> surplus;
   for (const AxisRole role : {other, tiles, unknown, vertical}) {
     for (int axis = 0; axis < std::ssize(axes) - 2 && std::ssize(surplus) < excess; ++axis) {

@@ -246,6 +246,9 @@ FileIndex inspect_file(const std::string& path, std::size_t files) {
   for (VariableInfo& variable : index->variables) {
     const std::vector<int> surplus = surplus_axes(variable);
     if (surplus.empty()) continue;
+    std::string named = variable.text("coordinates");
+    for (const int axis : surplus) named += (named.empty() ? "" : " ") + variable.dimensions[axis];
+    variable.attributes["coordinates"] = {.type = DataType::text, .text = named};
     variable.dimensions = without_axes(variable.dimensions, surplus);
     variable.shape = without_axes(variable.shape, surplus);
   }

@@ -15,6 +15,7 @@ from ._errors import BadInput
 Role = _engine.AxisRole
 
 _TELLING_ATTRIBUTES = "axis", "long_name", "positive", "standard_name", "Unit", "units"
+_MAX_AUXILIARY_CELLS = 1 << 20  # more are the positions of observations, which may not fit in memory
 
 
 def _holds_times(variable: Any) -> bool:
@@ -25,7 +26,7 @@ def _holds_times(variable: Any) -> bool:
     return variable.dtype.kind in "Mm" or str(variable.dtype).startswith("period")
 
 
-def header_of(variable: Any, name: Hashable = "", **attributes: str) -> Any:
+def header_of(variable: Any, name: Hashable = "") -> Any:
     """What a file's header would say about a variable of xarray or `bw.open`."""
     own = getattr(variable, "attrs", {})
     texts = {key: own[key].encode(errors="replace").decode() for key in _TELLING_ATTRIBUTES
@@ -34,7 +35,7 @@ def header_of(variable: Any, name: Hashable = "", **attributes: str) -> Any:
     if has_times:
         texts["units"] = "seconds since a date"
     return _engine.Header(str(name), list(map(str, names_of(variable) or ())), list(variable.shape),
-                          has_times or variable.dtype.kind in "fiu", texts | attributes)
+                          has_times or variable.dtype.kind in "fiu", texts)
 
 
 def units_of(variable: Any) -> str:
@@ -64,7 +65,9 @@ class Axis:
     @functools.cached_property
     def layout(self) -> Any:
         """The engine's AxisLayout. Only a horizontal axis whose coordinate holds numbers has one."""
-        if self.role not in (Role.x, Role.y) or self.coordinate is None or (values := self.read()) is None:
+        if self.role not in (Role.x, Role.y) or self.coordinate is None:
+            return None
+        if (self.coordinate != self.dim and self.length > _MAX_AUXILIARY_CELLS) or (values := self.read()) is None:
             return None
         return self.described.layout(np.ascontiguousarray(values, float))
 
@@ -85,16 +88,22 @@ def _read(field: Any, axis: int, name: Any) -> np.ndarray | None:
     return None if raw is None else Variable(raw, [name], float).values
 
 
+def _headers(dims: Iterable[Hashable], shape: Iterable[int], coords: Mapping[Hashable, Any]) -> list[Any]:
+    """Of a field, and then of its 1-D coordinates."""
+    lines = {name: one for name, one in coords.items() if one.ndim == 1}
+    own = _engine.Header("", list(map(str, dims)), list(shape), True, {"coordinates": " ".join(map(str, lines))})
+    return [own, *(header_of(one, name) for name, one in lines.items())]
+
+
 def describe(field: Any) -> dict[Hashable, Axis]:
     """By the names of its dimensions. It reads no coordinate until a layout is asked for."""
-    dims, names = names_of(field) or (), {}
+    dims, coords = names_of(field) or (), getattr(field, "coords", {})
+    names = {str(name): name for name in coords}
     if isinstance(field, Variable):
         found = header_of(field).axes_in_file_of(field._raw)
     else:
-        lines = {name: one for name, one in getattr(field, "coords", {}).items() if one.ndim == 1}
-        names = {str(name): name for name in lines}
-        own = _engine.Header("", list(map(str, dims)), list(field.shape), True, {"coordinates": " ".join(names)})
-        found = own.axes([own, *(header_of(one, name) for name, one in lines.items())])
+        headers = _headers(dims, field.shape, coords)
+        found = headers[0].axes(headers)
     return {dim: Axis(dim, length, names.get(name, name), described,
                       functools.partial(_read, field, axis, names.get(name, name)))
             for axis, (dim, length, (described, name)) in enumerate(zip(dims, field.shape, found))}
@@ -105,10 +114,10 @@ def times_of(field: Any) -> list[Hashable]:
     return [dim for dim, axis in describe(field).items() if axis.role == Role.time]
 
 
-def surplus_dims(sizes: Mapping[Hashable, int]) -> list[Hashable]:
+def surplus_dims(sizes: Mapping[Hashable, int], coords: Mapping[Hashable, Any]) -> list[Hashable]:
     """Those of length 1 to leave out, so that no more than four remain."""
-    header = _engine.Header("", list(map(str, sizes)), list(sizes.values()), True, {})
-    return [list(sizes)[axis] for axis in header.surplus_axes()]
+    own, *others = _headers(sizes, sizes.values(), coords)
+    return [list(sizes)[axis] for axis in own.surplus_axes([own, *others])]
 
 
 class Adjacency:

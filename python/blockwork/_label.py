@@ -64,7 +64,8 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         1   2      3  31.0
     """
     keys = {name: f"measure[{name!r}]" for name in checked_measure(measure)}
-    fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()})
+    fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()},
+                    named=[track, *periodic_names(periodic)])
     if all(len(one.dims) < len(fields.dims) for one in fields.values()):
         raise BadInput(f"the field and its measures have different dimensions, {', '.join(map(str, fields.dims))} "
                        "in all: rename those that are the same, or interpolate the measures to the field's cells")

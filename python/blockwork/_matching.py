@@ -123,9 +123,12 @@ class Fields(Mapping[str, Any]):
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
         self._all_dims = tuple(whole[0].dims if whole else sizes)
-        in_order = {dim: sizes[dim] for dim in self._all_dims}
-        self.surplus = surplus_dims(in_order | {dim: 2 for dim in in_order if dim in named}) or surplus_dims(in_order)
+        self.surplus: list[Hashable] = []
         """The dimensions of length 1 that are left out, since there are too many otherwise."""
+        if len(sizes) > MAX_DIMS:
+            in_order = {dim: sizes[dim] for dim in self._all_dims}
+            self.surplus = (surplus_dims(in_order | {dim: 2 for dim in in_order if dim in named}, self.coords)
+                            or surplus_dims(in_order, self.coords))
         for name, field in self.items() if self.surplus else ():
             self._fields[name] = field.isel(**{dim: 0 for dim in self.surplus if dim in field.dims})
         self.dims: tuple[Hashable, ...] = tuple(dim for dim in self._all_dims if dim not in self.surplus)

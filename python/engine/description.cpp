@@ -91,7 +91,10 @@ void bind_description(nb::module_& module) {
       .def("written_units", &bw::written_units)
       .def("direction", &bw::direction_of)
       .def("role", &bw::role_of)
-      .def("surplus_axes", &bw::surplus_axes)
+      .def("surplus_axes",
+           [](const Header& self, const std::vector<Header>& others) {
+             return bw::surplus_axes(self, others);
+           })
       .def("axes", [](const Header& self,
                       const std::vector<Header>& others) { return axes_of(self, others); })
       .def("axes_in_file_of", [](const Header& self, const bw::Variable& variable) {

@@ -144,6 +144,17 @@ TEST(Description, FindsScalarCoordinatesUnitsAndDirections) {
   EXPECT_EQ(direction("sea_water_speed"), Direction::unknown);
 }
 
+TEST(Description, LeavesOutAsFewAxesOfLengthOneAsWillDo) {
+  VariableInfo field = variable("u", {"isobath", "time", "run", "y", "x"});
+  EXPECT_THAT(surplus_axes(field), IsEmpty());
+  field.shape = {1, 1, 1, 1, 1};
+  std::vector others{axis("isobath", {{"positive", "down"}})};
+  others[0].shape = {1};
+  EXPECT_THAT(surplus_axes(field, others), ElementsAre(2));
+  const VariableInfo rest = variable("u", {"time", "run", "y", "x"}, {{"coordinates", "isobath"}});
+  EXPECT_EQ(describe(rest, others).scalar_level, others.data());
+}
+
 TEST(AxisLayout, CountsTheColumnsBeyondOneTurn) {
   for (const auto& [run, repeated] :
        std::map<std::array<double, 3>, int>{{{0, 1, 360}, 0},

@@ -93,7 +93,4 @@ std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, in
 // those that hold other variables for the same dates.
 void check_no_file_lacks(std::span<const DataFile> files, const std::string& name);
 
-// Whether a coordinate seems to give a depth, a height or a pressure.
-bool is_level(const VariableInfo& variable);
-
 }  // namespace bw
