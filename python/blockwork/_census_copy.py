@@ -19,7 +19,8 @@ from typing import Any
 
 import numpy as np
 
-from . import _engine, _fields, _graphs, _urls
+from . import _fields, _graphs, _urls
+from ._description import Role, header_of
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
 from ._retries import repeated
@@ -55,14 +56,14 @@ def is_longitude_or_latitude(name: Any, variable: Any) -> bool:
         "(^|_|geo|^[tux])(lon|lat)(g|gitude|itude)?($|_)|^(glamt|gphit|[xy]c|[xy]_rho)$", str(name).lower())))
 
 
-def header_of(name: Any, variable: Any) -> Any:
-    """What the engine's description of a field needs to know of a variable."""
-    texts = {str(key): value for key, value in (variable.encoding | variable.attrs).items() if isinstance(value, str)}
-    return _engine.Header(str(name), list(map(str, variable.dims)), variable.shape, variable.dtype.kind in "fiub", texts)
+def is_eastward(variable: Any) -> bool:
+    return header_of(variable).direction().name == "east"
 
 
-def is_eastward(name: Any, variable: Any) -> bool:
-    return header_of(name, variable).direction().name == "east"
+def axes_of(dataset: Any, names: Collection[str]) -> list[tuple[Any, str | None]]:
+    """For each axis of these variables in turn, the engine's description and the name of its coordinate."""
+    lines = [header_of(variable, name) for name, variable in dataset.variables.items() if variable.ndim == 1]
+    return [axis for name in names for axis in header_of(dataset.variables[name], name).axes(lines)]
 
 
 def used_names(dataset: Any, named: Collection[str]) -> list[str]:
@@ -71,9 +72,7 @@ def used_names(dataset: Any, named: Collection[str]) -> list[str]:
     wanted = {name for name, variable in variables.items() if variable.dtype.kind in "fiub" and (
         name in named or VELOCITIES.fullmatch(str(name)) or _is_coordinate(name, variable))}
     axes = {axis for name in wanted for axis in variables[name].dims}
-    lines = [header_of(name, variable) for name, variable in variables.items() if variable.ndim == 1]
-    wanted |= {coordinate for name in wanted for role, coordinate, _ in header_of(name, variables[name]).axes(lines)
-               if role.name != "time"}
+    wanted |= {coordinate for axis, coordinate in axes_of(dataset, wanted) if axis.role != Role.time}
     wanted |= {name for name in dataset.coords if variables[name].ndim == 0 and _holds_dates(variables[name])}
     return [name for name in variables if name in wanted or (name in axes and variables[name].dims == (name,))]
 
