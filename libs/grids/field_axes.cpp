@@ -83,14 +83,14 @@ class Arranger {
   }
 
   void take_marked_axes() {
-    const bool has_four_axes = leading_.size() == 2;
+    // Models write their records before their levels, and many give the records no coordinate.
+    const bool may_have_records = leading_.size() == 2 && role(leading_[0]) == unknown &&
+                                  length(leading_[0]) != 1 &&
+                                  (role(leading_[1]) == vertical || length(leading_[1]) > 1);
     const int first = leading_.empty() ? -1 : leading_[0];
     time_ = take([&](int axis) { return role(axis) == time; });
     depth_ = take([&](int axis) { return role(axis) == vertical; });
-    // Models write their records first, and many give those no coordinate.
-    if (!time_ && has_four_axes) {
-      time_ = take([&](int axis) { return axis == first && role(axis) == unknown; });
-    }
+    if (!time_ && may_have_records) time_ = take([&](int axis) { return axis == first; });
   }
 
   void take_by_option(int axis) {

@@ -31,9 +31,9 @@ def checked(jobs, files, options="", decomposition="", layout=LAYOUT):
     return check(census(jobs, *files, options, blocks, layout=layout), *files, options)
 
 
-def pointing(grid):
+def pointing(grid, layout):
     """Nothing in a mirrored grid's files says where its velocities point."""
-    return "--components grid" if grid == "mirrored" else ""
+    return "--components grid" if grid == "mirrored" and layout != "eastward" else ""
 
 
 def write(jobs, grid, layout, flow=grid_fields.vortices):
@@ -69,7 +69,7 @@ def kilometres_between(row, vortex):
 def test_every_grid_and_layout_gives_the_true_vortices(jobs, grid, layout):
     dice = random.Random(grid + layout)
     decomposition = ",".join(str(dice.randint(1, most)) for most in (2, 2, 7, 9))
-    rows = checked(jobs, write(jobs, grid, layout), pointing(grid), decomposition)
+    rows = checked(jobs, write(jobs, grid, layout), pointing(grid, layout), decomposition)
     truth = grid_fields.truth(grid_fields.GRIDS[grid])
     if (grid, layout) == ("ring0", "roms"):  # it lacks the face on the seam, which cuts a vortex in two
         truth = [vortex for vortex in truth if vortex not in truth[::3]]
@@ -86,7 +86,7 @@ def test_every_grid_and_layout_gives_the_true_vortices(jobs, grid, layout):
 @pytest.mark.parametrize("grid, layout", [("bent", "nemo"), ("mirrored", "pop"), ("ring1", "mitgcm")])
 def test_the_bending_of_a_grid_makes_no_eddy(jobs, grid, layout, flow):
     files = write(jobs, grid, layout, grid_fields.FLOWS[flow])
-    assert checked(jobs, files, f"--threshold=-2e-12 {pointing(grid)}") == []
+    assert checked(jobs, files, f"--threshold=-2e-12 {pointing(grid, layout)}") == []
 
 
 @pytest.mark.sanitized

@@ -17,7 +17,7 @@ PHYSICAL = ["snapshot", "rotation", "cells", "x", "y", "area", "min_w", "mean_vo
 
 def cyclone(lon, lat, centre=38):
     """The eastward and northward flow of one at 35 N."""
-    x, y = ((lon - centre + 180) % 360 - 180) * np.cos(np.radians(35)), lat - 35
+    x, y = ((lon - centre + 180) % 360 - 180) * np.cos(np.radians(35)), lat - 35.01
     swirl = np.exp(-x * x - y * y)
     return 0.01 - y * swirl, 0.01 + x * swirl
 
@@ -110,8 +110,9 @@ def test_members_are_no_levels(census):
 
 def test_an_axis_that_nothing_marks_needs_an_option(census):
     records = sea().expand_dims(record=3)
-    with pytest.raises(bw.BadInput, match="--leading time.*--leading depth"):
-        census(records)
+    for stored in records, records.expand_dims(run=1, axis=1):
+        with pytest.raises(bw.BadInput, match="--leading time.*--leading depth"):
+            census(stored)
     assert census(records, leading="time").snapshot.tolist() == [0, 1, 2]
     assert census(records, leading="depth").bottom.tolist() == [2]
 
@@ -212,3 +213,12 @@ def test_a_curvilinear_grid_whose_axes_say_that_x_is_first_needs_no_option(censu
                         {"lon": (("y", "x"), lon, EAST), "lat": (("y", "x"), lat, NORTH)}).transpose("x", "y")
     assert_is_the_cyclone(census(stored))
     assert_is_the_cyclone(census(stored, u="v", v="u"))
+
+
+@pytest.mark.parametrize("name, options", [("eastward_sea_water_velocity", {}), ("", dict(components="grid"))])
+def test_a_globe_whose_seam_lies_between_its_rows_is_closed_there(census, name, options):
+    lon, lat = np.meshgrid(np.arange(0, 360, 0.5), LAT, indexing="ij")
+    u, v = cyclone(lon, lat, centre=0.1)[::-1 if options else 1]
+    found = census(xr.Dataset({"u": (("i", "j"), u, {"standard_name": name}), "v": (("i", "j"), v)},
+                              {"lon": (("i", "j"), lon, EAST), "lat": (("i", "j"), lat, NORTH)}), **options)
+    assert_is_the_cyclone(found, 0.1)

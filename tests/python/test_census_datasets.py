@@ -193,10 +193,12 @@ def assert_right_or_refused(source, reference):
         assert bw.census(source, processes=1)[["snapshot", "cells"]].equals(expected)
 
 
-@pytest.mark.known_issue("records-that-nothing-marks-as-time-are-levels")
 def test_also_if_the_dataset_has_forgotten_its_file():
     sea = open_sea().drop_vars("T").rename(T="record")
-    assert_right_or_refused(sea.isel(Z=0), sea.isel(Z=[0]))
+    with pytest.raises(bw.BadInput, match="--leading time"):
+        bw.census(sea.isel(Z=0), processes=1)
+    picked, kept = bw.census(sea.isel(Z=0), leading="time", processes=1), bw.census(sea.isel(Z=[0]), processes=1)
+    assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
 
 
 def test_velocities_on_axes_that_a_merge_has_interleaved_are_refused():
@@ -376,12 +378,14 @@ def test_a_projection_that_is_unknown_or_missing_is_not_guessed():
             bw.census(source, processes=1)
 
 
-@pytest.mark.known_issue("eastward-velocities-on-a-projection-without-maps-are-not-turned")
 def test_nor_along_those_of_a_projection_that_the_file_does_not_name():
     sea = open_sea()
     flow = (sea.u + 1j * sea.v) * np.exp(-1j * np.radians(60))
     turned = sea.assign(u=flow.real.assign_attrs(standard_name="eastward_sea_water_velocity"), v=flow.imag)
-    assert_right_or_refused(turned, sea)
+    with pytest.raises(bw.BadInput, match="nothing says where the east lies.*--components east"):
+        bw.census(turned, processes=1)
+    along_x = sea.assign(u=sea.u.assign_attrs(turned.u.attrs))
+    assert bw.census(along_x, components="east", processes=1).equals(bw.census(sea, processes=1))
 
 
 def test_a_mask_does_not_excuse_land_that_has_become_a_value_on_the_faces_of_a_c_grid():
@@ -389,7 +393,7 @@ def test_a_mask_does_not_excuse_land_that_has_become_a_value_on_the_faces_of_a_c
     is_sea = xr.DataArray(np.arange(30) > 8, dims="x")
     sea = sea.assign(u=sea.u.where(is_sea, 9), v=sea.v.where(is_sea, 9))
     masked = sea.assign(wet=sea.wet * is_sea)
-    with pytest.raises(bw.BadInput, match=r"sharp edge.*\.where\(\)$"):
+    with pytest.raises(bw.BadInput, match=r"sharp edge.*\.where\(\)\. If"):
         bw.census(masked, mask="wet", stagger="after", processes=1)
     assert len(bw.census(masked, mask="wet", stagger="none", processes=1)) > 0
     bw.census(sea, mask="wet", stagger="after", processes=1)  # this mask says that the patch is water
@@ -505,12 +509,13 @@ def test_the_land_of_roms_is_seen_in_the_outer_rows_of_a_large_plane(tmp_path):
         bw.ModelGrid(tmp_path / "again.nc", stagger="after")
 
 
-@pytest.mark.known_issue("lost-land-outside-the-first-plane-is-water")
-def test_nor_is_packed_land_water_where_it_fills_no_patch(tmp_path):
+def test_a_lone_cell_that_nothing_marks_means_what_it_says(tmp_path):
     sea = open_sea().isel(Z=[0])
     write_packed_without_fill_value(sea.where((sea.x != 9) | (sea.y != 9)), tmp_path / "model.nc")
     xr.load_dataset(tmp_path / "model.nc").drop_encoding().to_netcdf(tmp_path / "again.nc")
-    assert_right_or_refused(tmp_path / "again.nc", tmp_path / "model.nc")
+    marked, stated = (bw.ModelGrid(tmp_path / name).velocities()[0] for name in ("model.nc", "again.nc"))
+    is_lone = np.isnan(marked) & (stated == np.float32(-32.767))
+    assert is_lone.sum() == len(marked) and len(bw.census(tmp_path / "again.nc", processes=1)) > 0
 
 
 def currents_in_centimetres():
@@ -735,17 +740,15 @@ def write_tripolar(path):
     (lambda one: one.rename(geolon="lon", geolat="lat").load().drop_encoding(), {})], ids=["dropped", "ssh", "renamed"])
 def test_but_they_are_taken_where_they_are_true(tmp_path, change, options):
     whole = write_tripolar(tmp_path / "a.nc")
-    with pytest.raises(bw.BadInput, match="the maps of (its|the) cells"):
+    with pytest.raises(bw.BadInput, match="the maps of (its|the|their) cells"):
         census(change(whole), **options)
-    assert len(census(change(whole.isel(yh=slice(20), yq=slice(20))), **options)) > 0
+    assert len(census(change(whole.isel(yh=slice(20), yq=slice(20))), **options or dict(x="xh", y="yh"))) > 0
 
 
-@pytest.mark.known_issue("a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates")
 def test_nor_are_nominal_axes_taken_for_the_cells_once_no_file_has_the_maps(tmp_path):
     write_tripolar(tmp_path / "a.nc")[["uo", "vo"]].to_netcdf(tmp_path / "again.nc")
-    expected = census(tmp_path / "a.nc")
-    with contextlib.suppress(bw.BadInput):
-        assert np.allclose(census(tmp_path / "again.nc")["x"].mean(), expected["x"].mean(), rtol=0, atol=1e-3)
+    with pytest.raises(bw.BadInput, match="may be only nominal.*--x xh --y yh"):
+        census(tmp_path / "again.nc")
 
 
 @pytest.mark.parametrize("x, y", [("lon_rho", "lat_rho"), ("geolon", "geolat")])

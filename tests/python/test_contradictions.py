@@ -57,7 +57,7 @@ def test_u_and_v_of_different_regions_are_refused_whatever_their_shapes():
     mom6(150, 25, extra=1)[["uo"]].to_netcdf("u.nc")
     mom6(150, 25, extra=1)[["vo"]].to_netcdf("v.nc")
     mom6(-30, -50, extra=1)[["vo"]].to_netcdf("atlantic.nc")
-    assert len(census(["u.nc", "v.nc"])) > 0
+    assert len(census(["u.nc", "v.nc"], x="xh", y="yh")) > 0
     with pytest.raises(bw.BadInput, match="atlantic.nc.*different regions"):
         census(["u.nc", "atlantic.nc"])
 
@@ -172,8 +172,9 @@ PLANE = xr.Dataset({"u": (("z", "y", "x"), U), "v": (("z", "y", "x"), V)},
 
 @pytest.mark.parametrize("order", ["yxz", "yzx"])
 def test_a_vertical_axis_is_not_taken_for_a_horizontal_one(order):
+    assert census(PLANE.transpose(*order)).id.tolist() == census(PLANE).id.tolist() != []
     with pytest.raises(bw.BadInput, match="'z' is vertical"):
-        census(PLANE.transpose(*order))
+        census(PLANE.transpose(*order).isel(y=0))
 
 
 def test_unless_the_vertical_velocity_is_named():
@@ -182,17 +183,16 @@ def test_unless_the_vertical_velocity_is_named():
 
 
 @pytest.mark.parametrize("x, y", [("xC", "yC"), ("easting", "northing"), ("i", "j")])
-def test_x_before_y_is_refused_under_other_names_too(x, y):
+def test_x_before_y_is_known_under_other_names_too(x, y):
     renamed = PLANE.rename(x=x, y=y).copy(deep=True)
     for name, axis in ((x, "x"), (y, "y")) if x == "i" else ():
         renamed[name].attrs["standard_name"] = f"projection_{axis}_coordinate"
     assert census(renamed).id.tolist() == census(PLANE).id.tolist() != []
-    with pytest.raises(bw.BadInput, match="has x before y"):
-        census(renamed.transpose("z", x, y))
+    assert census(renamed.transpose("z", x, y)).equals(census(PLANE))
 
 
 def test_levels_are_not_taken_for_snapshots():
-    with pytest.raises(bw.BadInput, match="depth comes first"):
+    with pytest.raises(bw.BadInput, match="'step'.*--leading time"):
         census(PLANE.expand_dims(step=2, axis=1))
 
 
@@ -200,9 +200,9 @@ def test_nor_are_the_months_of_a_climatology_taken_for_levels():
     monthly = OCEAN.assign_coords(time=xr.date_range("2000", periods=4, freq="MS")).groupby("time.month").mean()
     monthly.to_netcdf("monthly.nc")
     for source in monthly, "monthly.nc":
-        with pytest.raises(bw.BadInput, match="'month' would be taken for depth"):
+        with pytest.raises(bw.BadInput, match="'month'.*--leading time"):
             census(source)
-    assert census(monthly.rename(month="time")).id.tolist() == census(OCEAN).id.tolist() != []
+    assert census(monthly, leading="time").id.tolist() == census(OCEAN).id.tolist() != []
 
 
 @pytest.mark.parametrize("parts", [([0], [1], [2], [3]), ([0], [1, 2, 3]), (0, 1, 2, 3)])
@@ -244,18 +244,15 @@ def test_also_if_its_file_has_another_variable_than_the_first():
         census("[ab]?.nc", mask="ice_free")
 
 
-@pytest.mark.known_issue("a-daily-mask-without-a-time-axis-is-that-of-the-first-day")
 def test_or_if_it_has_no_time_axis():
     ocean = OCEAN.assign(ice_free=xr.ones_like(OCEAN.u).drop_attrs(deep=False))
     ocean.ice_free[3, :20] = 0
     for day in range(4):
         mask = ocean.ice_free.isel(time=day, drop=True)
         ocean.isel(time=[day]).assign(ice_free=mask).to_netcdf(f"day{day}.nc")
-    try:
-        found = census("day?.nc", mask="ice_free")
-    except bw.BadInput:
-        return
-    assert found.id.tolist() == census(ocean[["u", "v"]].where(ocean.ice_free > 0)).id.tolist()
+    with pytest.raises(bw.BadInput, match="day3.nc: the mask 'ice_free' has other land"):
+        census("day?.nc", mask="ice_free")
+    assert len(census("day[012].nc", mask="ice_free")) > 0
 
 
 def test_the_levels_of_a_mask_are_not_taken_for_its_days():
@@ -295,15 +292,14 @@ def jets():
     return OCEAN.assign(u=OCEAN.u / 4 + 2 * np.exp(-((row - 10) / 3) ** 2) - 2 * np.exp(-((row - 30) / 3) ** 2))
 
 
-@pytest.mark.known_issue("clipped-jets-are-refused-as-land")
-def test_jets_that_were_clipped_are_not_taken_for_land():
+def test_jets_that_were_clipped_are_water_if_land_is_marked():
     clipped = jets().clip(-1, 1)
     clipped.to_netcdf("clipped.nc")
-    try:
-        found = [census(one).id.tolist() for one in (clipped, "clipped.nc")]
-    except bw.BadInput as refusal:
-        raise AssertionError(refusal) from None
-    assert found[0] == found[1] != []
+    with pytest.raises(bw.BadInput, match="--land-is-marked"):
+        census(clipped)
+    expected = census(clipped.assign(sea=xr.ones_like(clipped.u.isel(time=0, drop=True))), mask="sea").id.tolist()
+    for source in clipped, "clipped.nc":
+        assert census(source, land_is_marked=True).id.tolist() == expected != []
 
 
 def test_but_land_is_if_it_was_clipped_or_blurred():

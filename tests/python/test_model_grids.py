@@ -65,7 +65,8 @@ def assert_has_the_references_velocities(paths, **options):
 @pytest.mark.parametrize("layout", grid_fields.LAYOUTS)
 def test_a_models_files_give_the_references_velocities(tmp_path, layout, shape):
     assert_has_the_references_velocities(
-        grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], layout, grid_fields.vortices))
+        grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], layout, grid_fields.vortices),
+        **{"components": "grid"} if shape == "mirrored" and layout != "eastward" else {})
 
 
 @pytest.mark.parametrize("options", [{}, {"zero_is_land": True}, {"mask": "sea"},

@@ -76,7 +76,7 @@ def two_files(folder, coordinates, levels=("depth", "depth"), units="m/s", grid_
 
 def layout(name, grid="bent"):
     return lambda folder: Model(grid_fields.write(folder / name, grid_fields.GRIDS[grid], name, grid_fields.vortices),
-                                grid_fields.LAYOUTS[name][2])
+                                grid_fields.LAYOUTS[name][2], {"components": "grid"} if grid == "mirrored" else {})
 
 
 def real(pattern, u, /, **options):
@@ -297,9 +297,11 @@ def test_a_dataset_whose_velocities_no_longer_follow_its_axes_is_refused(tmp_pat
     data = MODELS[name](tmp_path).open()
     backward = {axis: slice(None, None, -1) for axis in data.dims if axis[0] in "xy"}
     changed = [data.isel(backward), data.isel({axis: backward[axis] for axis in backward if axis[0] == "y"}).load()]
-    for form in changed + [data.transpose(..., "x", "y")] * (name == "pop"):
-        with pytest.raises(bw.BadInput, match="reversed or transposed"):
+    for form, says in zip(changed, ("reversed or transposed", "is mirrored")):
+        with pytest.raises(bw.BadInput, match=says):
             census(form)
+    if name == "pop":
+        assert_same(census(data.transpose(..., "x", "y")), census(data), "transposed")
     assert len(census(changed[0], components="grid")) > 0
 
 
@@ -480,4 +482,4 @@ def test_a_reversed_grid_is_refused_also_if_its_longitudes_were_changed(tmp_path
     data["ULONG"] = data.ULONG.copy(data=change(data.ULONG.values))
     assert len(census(data)) > 0
     with pytest.raises(bw.BadInput, match="reversed or transposed"):
-        census(data.isel(y=slice(None, None, -1)))
+        census(data.isel(y=slice(None, None, -1), x=slice(None, None, -1)))
