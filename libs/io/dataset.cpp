@@ -87,10 +87,13 @@ bool DataFile::is_time(const std::string& dimension) const {
 }
 
 std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
+  const std::vector<std::string>& dimensions = variable.dimensions;
+  // The usual case needs no look at the other axes, and a join asks this of every file.
+  const VariableInfo* first = dimensions.empty() ? nullptr : find(dimensions[0]);
+  if (first != nullptr && first->shape.size() == 1 && role_of(*first) == AxisRole::time) return 0;
   const std::vector<AxisDescription> axes = describe(variable, variables()).axes;
   const auto time = std::ranges::find(axes, AxisRole::time, &AxisDescription::role);
   if (time != axes.end()) return static_cast<int>(time - axes.begin());
-  const std::vector<std::string>& dimensions = variable.dimensions;
   const std::vector<std::string>& unlimited = index_->unlimited_dimensions;
   if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
   return std::nullopt;

@@ -111,7 +111,9 @@ std::optional<Unit> unit_of_product(const Powers& powers) {
   std::optional<Unit> below;
   for (const auto& [symbol, power] : powers) {
     std::optional<Unit>& place = power > 0 ? above : below;
-    if (std::abs(power) != 1 || place || !(place = unit_of_symbol(symbol))) return std::nullopt;
+    if (std::abs(power) != 1 || place) return std::nullopt;
+    place = unit_of_symbol(symbol);
+    if (!place) return std::nullopt;
   }
   if (!below) return above;
   if (!above || above->quantity != Quantity::length || below->quantity != Quantity::duration) {
