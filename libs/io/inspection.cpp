@@ -241,17 +241,30 @@ Bytes decompress(const Bytes& packed) {
   return bytes;
 }
 
+// The formats have chosen the axes by their names, before they knew the coordinates. Where those
+// choose others, the names are swapped, which moves no cell, since all those axes have length 1.
+void leave_out_surplus_axes(VariableInfo& variable, std::span<const VariableInfo> others) {
+  const std::vector<int> surplus = surplus_axes(variable);
+  if (surplus.empty()) return;
+  const std::vector<int> better = surplus_axes(variable, others);
+  std::vector<int> to_keep;
+  std::vector<int> to_drop;
+  std::ranges::set_difference(surplus, better, std::back_inserter(to_keep));
+  std::ranges::set_difference(better, surplus, std::back_inserter(to_drop));
+  for (std::size_t i = 0; i < to_drop.size(); ++i) {
+    std::swap(variable.dimensions[to_keep[i]], variable.dimensions[to_drop[i]]);
+  }
+  std::string named = variable.text("coordinates");
+  for (const int axis : surplus) named += (named.empty() ? "" : " ") + variable.dimensions[axis];
+  variable.attributes["coordinates"] = {.type = DataType::text, .text = named};
+  variable.dimensions = without_axes(variable.dimensions, surplus);
+  variable.shape = without_axes(variable.shape, surplus);
+}
+
 FileIndex inspect_file(const std::string& path, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
-  for (VariableInfo& variable : index->variables) {
-    const std::vector<int> surplus = surplus_axes(variable);
-    if (surplus.empty()) continue;
-    std::string named = variable.text("coordinates");
-    for (const int axis : surplus) named += (named.empty() ? "" : " ") + variable.dimensions[axis];
-    variable.attributes["coordinates"] = {.type = DataType::text, .text = named};
-    variable.dimensions = without_axes(variable.dimensions, surplus);
-    variable.shape = without_axes(variable.shape, surplus);
-  }
+  for (VariableInfo& variable : index->variables)
+    leave_out_surplus_axes(variable, index->variables);
   const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];

@@ -175,6 +175,21 @@ def test_axes_of_length_one_do_not_count_toward_the_four(dim):
     xr.testing.assert_allclose(bw.reduce(field, "mean", dim, **SMALL), field.mean(dim))
 
 
+def test_a_reduction_along_only_an_axis_that_is_left_out_is_refused():
+    field = one_member().squeeze("lev", drop=True).expand_dims(lev=2)
+    with pytest.raises(bw.BadInput, match=r"\.isel\(member_id=0\)"):
+        bw.reduce(field, "mean", "member_id")
+
+
+def test_a_level_is_kept_before_an_axis_of_which_nothing_is_known():
+    field = one_member().rename(lev="isobath", member_id="run").transpose("isobath", "time", "run", ...)
+    field["isobath"].attrs["positive"] = "down"
+    field.to_netcdf("a.nc")
+    opened = bw.open("a.nc", "a")
+    assert opened.dims == ("time", "isobath", "lat", "lon")
+    np.testing.assert_array_equal(opened.values.ravel(), field.values.ravel())
+
+
 def test_nor_in_the_other_calls():
     field = one_member()
     assert bw.label(field, above=1, **SMALL).equals(bw.label(field[0], above=1, **SMALL))

@@ -77,7 +77,7 @@ AxisDescription describe_axis(const std::string& dimension, std::span<const Vari
 
 // The axes of length 1 that a variable of more than four is read without, in rising order. They are
 // as few as will do, and are never time or one of the last two. None if it has too few such axes.
-// The reader of files goes by their names alone, and adds those to the attribute `coordinates`.
+// The reader of files adds their names to the attribute `coordinates`.
 std::vector<int> surplus_axes(const VariableInfo& variable,
                               std::span<const VariableInfo> others = {});
 
