@@ -5,6 +5,8 @@ To try more ways than CI does: BLOCKWORK_SEEDS=0:1000 pytest -n 8 tests/python/t
 
 import os
 import re
+import sys
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -13,6 +15,9 @@ import xarray as xr
 
 import blockwork as bw
 from stored_oceans import DATASETS, SPEEDS, StoredOcean
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "reference"))
+import census_grids  # noqa: E402
 
 SEEDS = range(*map(int, os.environ.get("BLOCKWORK_SEEDS", "0:40").split(":")))
 FEWER_SEEDS = SEEDS if "BLOCKWORK_SEEDS" in os.environ else SEEDS[:20]
@@ -23,7 +28,8 @@ def census_with_remedies(stored, source, folder):
     options, remedies = {}, dict(stored.remedies)
     while True:
         try:
-            return bw.census(source, processes=1, dir=folder / f"job{len(options)}", **options)
+            return bw.census(source, processes=1, dir=folder / f"job{len(options)}", output=folder / "catalog.csv",
+                             **options), options
         except bw.BadInput as refusal:
             named = [name for name in remedies if re.search(rf"--{name}\b|\b{name}=", str(refusal))]
             assert named, f"refused with {options}: {refusal}"
@@ -48,12 +54,13 @@ def check_eddy(row, eddy, stored):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_the_census_finds_the_vortices(seed, tmp_path):
+def test_the_census_finds_the_vortices(seed, tmp_path, monkeypatch):
     stored = StoredOcean(seed)
     ocean = stored.ocean
     source = stored.decoded() if stored.container == "Dataset" else stored.write(tmp_path)
     print(stored)
-    catalog = census_with_remedies(stored, xr.open_dataset(*source) if "opened" in stored.container else source, tmp_path)
+    source = xr.open_dataset(*source) if "opened" in stored.container else source
+    catalog, options = census_with_remedies(stored, source, tmp_path)
     expected = list(ocean.eddies())
     assert len(catalog) == len(expected)
     tracks = {}
@@ -63,6 +70,10 @@ def test_the_census_finds_the_vortices(seed, tmp_path):
         row = rows.iloc[np.linalg.norm(places - eddy.place, axis=1).argmin()]
         check_eddy(row, eddy, stored)
         assert row.track == tracks.setdefault((eddy.vortex, ocean.days[eddy.snapshot] > 30), row.id)
+    if stored.container.startswith("NETCDF"):  # the reference is held to the census here, and is not the oracle
+        monkeypatch.setattr(sys, "argv", ["census_grids.py", *map(str, source), f"--check={tmp_path}/catalog.csv",
+                                          *(f"--{name}={value}" for name, value in options.items())])
+        census_grids.main()
 
 
 @pytest.mark.parametrize("seed", FEWER_SEEDS)
