@@ -35,6 +35,7 @@ with another compression or precision are still joined. The price is that a larg
 
 A sample at the start would miss the rare values that the warning is for. A test inside the smoothing's loop would cost every census. So a block scans its stored cells
 in a pass of its own, and only if the file gives a range. The count rides on the merge that already counts the eddies.
+*[Later](what-is-missing.md), such values became missing, and that pass was deleted.*
 
 ## What it costs
 

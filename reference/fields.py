@@ -113,7 +113,8 @@ def unpacked(variable: Any, index: Any = ...) -> Any:
     """In float64, with NaN for what is missing."""
     variable.set_auto_maskandscale(False)
     raw = np.asarray(variable[index])
-    default = np.array([netCDF4.default_fillvals[raw.dtype.str[1:]]] * (raw.itemsize > 1), raw.dtype)
+    has_default = raw.itemsize > 1 or (hasattr(variable, "scale_factor") and "filling on" in repr(variable))
+    default = np.array([netCDF4.default_fillvals[raw.dtype.str[1:]]] * has_default, raw.dtype)
     is_missing = np.zeros(raw.shape, bool)
     for fills in getattr(variable, "_FillValue", default), getattr(variable, "missing_value", []):
         fills = np.atleast_1d(fills)
@@ -192,6 +193,9 @@ class View:
         kept = self._axes[index is not ...:]
         key = [slice(None) if axis in kept else index if axis in self._axes else 0 for axis in range(self._variable.ndim)]
         return np.transpose(self._variable[tuple(key)], np.argsort(np.argsort(kept)))
+
+    def __repr__(self) -> str:
+        return repr(self._variable)
 
     def transposed(self) -> "View":
         return View(self._variable, [*self._axes[:-2], self._axes[-1], self._axes[-2]], self.has_time)

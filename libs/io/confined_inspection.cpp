@@ -91,7 +91,7 @@ void check_chunks(const Storage& storage) {
 Storage checked(Storage told, const VariableInfo& variable) {
   require(variable.type <= DataType::other && variable.dimensions.size() == variable.shape.size());
   check_types(variable.attributes);
-  Storage storage = storage_for(variable, told.encoding.swapped);
+  Storage storage = storage_for(variable, told.encoding.swapped, told.default_fill);
   storage.digest = told.digest;
   if (!told.unreadable.empty()) storage.unreadable = told.unreadable;
   if (!storage.unreadable.empty()) return storage;

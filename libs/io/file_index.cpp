@@ -97,7 +97,8 @@ Storage storage_for(const VariableInfo& variable, bool swapped, DefaultFill defa
   storage.encoding.offset = variable.number_or("add_offset", 0);
   storage.encoding.swapped = swapped;
   storage.encoding.is_unsigned = variable.is_marked_unsigned();
-  set_missing_values(storage, variable, default_fill);
+  storage.default_fill = default_fill;
+  set_missing_values(storage, variable);
   return storage;
 }
 

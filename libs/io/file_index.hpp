@@ -72,7 +72,7 @@ struct ZarrChunks {
 };
 
 // What the value with which NetCDF fills cells by default is, if there is no `_FillValue`. Zarr has
-// no such rule. In bytes it is always a number, as NetCDF's guide and the netCDF4 package have it.
+// no such rule, and nor have bytes that were written without filling.
 enum class DefaultFill : std::uint8_t { is_missing, is_number };
 
 // How the cells of one variable lie in one file. A scalar has one axis here.
@@ -82,6 +82,7 @@ struct Storage {
   std::string document;    // the name of its metadata in there
   Encoding encoding;
   std::string fill;  // a cell that was never written, as it would be stored
+  DefaultFill default_fill = DefaultFill::is_missing;
   Coords shape;
   Coords extent;  // what the file holds of the shape; less if other variables have more records
   Coords chunk_shape;

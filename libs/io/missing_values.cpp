@@ -17,7 +17,7 @@ constexpr std::tuple<float, double, std::int8_t, std::uint8_t, std::int16_t, std
     default_fills{0x1.ep122F, 0x1.ep122,  -127,           255,           -32767, 65535,
                   -INT32_MAX, UINT32_MAX, -INT64_MAX + 1, UINT64_MAX - 1};
 
-// An attribute's values, cast to the variable's type T by the rule of docs/spec/census.md.
+// An attribute's values, cast to the variable's type T by the rule of docs/spec/fields.md.
 template <class T>
 std::vector<T> values_as(const VariableInfo& variable, const std::string& name) {
   const auto found = variable.attributes.find(name);
@@ -42,12 +42,15 @@ std::vector<T> values_as(const VariableInfo& variable, const std::string& name) 
 }
 
 template <class T>
-void set_marks(Storage& storage, const VariableInfo& variable, DefaultFill default_fill) {
+void set_marks(Storage& storage, const VariableInfo& variable) {
   std::vector<T> values = values_as<T>(variable, "_FillValue");
   const T fill = values.empty() ? std::get<T>(default_fills) : values[0];
   storage.fill = stored_form(fill, storage.encoding.swapped);
-  if (values.empty() && default_fill == DefaultFill::is_missing && sizeof(T) > 1)
+  // Flags and masks use all the values of a byte. Packed bytes are measurements, like any others.
+  const bool may_mark = sizeof(T) > 1 || variable.attributes.contains("scale_factor");
+  if (values.empty() && may_mark && storage.default_fill == DefaultFill::is_missing) {
     values.push_back(fill);
+  }
   for (const T value : values_as<T>(variable, "missing_value")) {
     if (std::ranges::find(values, value) == values.end()) values.push_back(value);
   }
@@ -125,8 +128,8 @@ void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
 
 }  // namespace
 
-void set_missing_values(Storage& storage, const VariableInfo& variable, DefaultFill default_fill) {
-  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable, default_fill); });
+void set_missing_values(Storage& storage, const VariableInfo& variable) {
+  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable); });
   set_valid_range(storage.encoding, variable);
 }
 

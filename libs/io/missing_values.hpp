@@ -1,13 +1,13 @@
 #pragma once
 
-// Which stored values a variable's attributes mark as missing. docs/spec/census.md has the rules.
+// Which stored values a variable's attributes mark as missing. docs/spec/fields.md has the rules.
 
 #include "io/file_index.hpp"
 
 namespace bw::io {
 
-// Sets the fill, the missing values and the valid range. The rest of the encoding must be set.
-void set_missing_values(Storage& storage, const VariableInfo& variable, DefaultFill default_fill);
+// Sets the fill, the missing values and the valid range. The rest of `storage` must be set.
+void set_missing_values(Storage& storage, const VariableInfo& variable);
 
 void forget_valid_ranges(FileIndex& file);
 

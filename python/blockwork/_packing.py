@@ -55,7 +55,7 @@ class NotAsStored(Exception):
 
 
 def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
-    """As docs/spec/census.md casts a fill value to the type of its variable."""
+    """As docs/spec/fields.md casts a fill value to the type of its variable."""
     numbers = np.ravel(numbers)
     if dtype.kind == "f":
         return numbers.astype(dtype)

@@ -43,6 +43,12 @@ def test_the_default_fill_is_missing_just_where_netcdf4_and_zarr_say_so(dtype, t
                                       cells)
 
 
+@pytest.mark.parametrize("fill, value", [(None, NAN), (False, 127.5)])
+def test_packed_bytes_have_a_default_fill_if_they_were_filled(fill, value, tmp_path):
+    path = netcdf(tmp_path / "f.nc", [255], "u1", dict(scale_factor=0.5), fill_value=fill)
+    np.testing.assert_array_equal(bw.open(path, "f").values, [value])
+
+
 @pytest.mark.parametrize("cells, dtype, attrs, values", [
     ([-9999, 0, 40, 41], "f4", dict(valid_range=np.float32([0, 40])), [NAN, 0, 40, NAN]),
     ([-1, 0.1, np.inf], "f4", dict(valid_min=0.1), [NAN, 0.1, np.inf]),

@@ -88,7 +88,8 @@ class Hdf5Dataset {
   Storage storage(const VariableInfo& variable) const {
     const bool is_big_endian = H5Tget_order(type_) == H5T_ORDER_BE;
     Storage storage =
-        storage_for(variable, is_big_endian != (std::endian::native == std::endian::big));
+        storage_for(variable, is_big_endian != (std::endian::native == std::endian::big),
+                    default_fill(variable));
     storage.unreadable = why_unreadable(variable);
     if (storage.unreadable.empty()) read_extent(storage, variable);
     if (!storage.unreadable.empty()) return storage;
@@ -149,6 +150,14 @@ class Hdf5Dataset {
         storage.unreadable = "is shorter than its dimensions";
       }
     }
+  }
+
+  // NetCDF gives HDF5 no fill value for a variable that is written without filling.
+  DefaultFill default_fill(const VariableInfo& variable) const {
+    H5D_fill_value_t kind{};
+    check(H5Pfill_value_defined(properties_, &kind));
+    const bool is_number = bytes_of(variable.type) == 1 && kind != H5D_FILL_VALUE_USER_DEFINED;
+    return is_number ? DefaultFill::is_number : DefaultFill::is_missing;
   }
 
   // Where HDF5 would leave cells unset, NetCDF's fill value stands, and they are missing.
