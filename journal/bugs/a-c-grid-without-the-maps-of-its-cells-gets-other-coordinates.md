@@ -1,6 +1,6 @@
 # A C-grid gets other coordinates once no file that the census sees has the maps of its cells
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The author of [the fix for renamed maps](renamed-maps-of-a-c-grid-are-passed-over.md). It is what remains of [a wider bug](dropped-maps-of-a-c-grid-are-passed-over.md).
 
@@ -13,6 +13,6 @@ A Dataset that remembers no file with the maps is the same input.
 No fix is left to try. Once they are gone, a bent grid and a regular one have the same numbers, and the regular one's catalog is right.
 Where u and v have maps of their own faces, the places stay true, and only the outermost cells are lost. Such a file is the same as a model's without its grid file, as is one of NEMO whose `glamt` was renamed.
 
-**To avoid it.** Keep the maps in the Dataset, and give `x=` and `y=` if you rename them. The census's first line names the coordinates that it used.
+**Fix.** Staggered velocities on 1-D axes in degrees are refused unless a known pair or `--x` and `--y` give the cells, and the message has the names to give. The case of maps at the faces is no bug: those places are true, and the outermost cells lack a neighbor in any case.
 
 **Test.** `test_census_datasets.py::test_nor_are_nominal_axes_taken_for_the_cells_once_no_file_has_the_maps`

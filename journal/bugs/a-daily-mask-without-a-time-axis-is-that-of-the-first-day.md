@@ -1,6 +1,6 @@
 # A changing mask without a time axis passes for that of the first day
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the refusal of a changing mask](a-mask-in-daily-files-is-that-of-the-first-day.md), as its limit.
 
@@ -8,10 +8,10 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** A mask that lacks the time axis of its field is taken to be constant, and is read from the first file alone.
 
-**Attempts.** Masks with a time axis are compared. Nothing was built for the others. Left to try: compare them too, which reads the mask of every file on every machine before the job.
+**Attempts.** Masks with a time axis are compared. At first the others were not, to save reading them.
 
-**To avoid it.** Mask the velocities themselves, if the land changes.
+**Fix.** The mask of every file is compared, with or without a time axis.
 
-**Test.** `test_contradictions.py::test_or_if_it_has_no_time_axis`, which is expected to fail.
+**Test.** `test_contradictions.py::test_or_if_it_has_no_time_axis`.
 
-**Cost.** None.
+**Cost.** Each machine reads the mask of every file before the job. To avoid that, put the mask in a file of its own, and name that first.

@@ -1,6 +1,6 @@
 # The census refuses clipped velocities as packed land
 
-Group: input. Kind: broken promise. Rank: 3. State: open.
+Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer, who compared two builds on real altimetry.
 
@@ -11,9 +11,9 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 **Attempts.** We took a patch for water if its value was a round extreme of the plane, and the steps from it were like those beyond. All 16 regions then got a catalog.
 But a reviewer showed that lost land which was clipped and then smoothed looks the same: the census gave 15 eddies for 67, with status 0. That is worse than a refusal, so the fix was undone.
 
-**To avoid it.** Give a `--mask` that says that the patch is water.
+**Fix.** The two cannot be told apart, so the refusal stays, and names a remedy of one step: `--land-is-marked` turns off the checks for patches.
 
-**Test.** `test_contradictions.py::test_jets_that_were_clipped_are_not_taken_for_land`, which is expected to fail. `test_but_land_is_if_it_was_clipped_or_blurred` has what must be refused.
+**Test.** `test_contradictions.py::test_jets_that_were_clipped_are_water_if_land_is_marked`. `test_but_land_is_if_it_was_clipped_or_blurred` has what must be refused.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # Packed land that xarray has written as a number is water, if it has the shape or the value of water
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** The author of [the fix for land outside the first plane](lost-land-of-later-planes-is-not-looked-for.md), of which it is what remains.
 
@@ -12,6 +12,6 @@ A job of one's own over `bw.ModelGrid` is given packed land of later planes as t
 
 **Attempts.** The workers [now look at every cell](lost-land-of-later-planes-is-not-looked-for.md). No fix is left to try: the same numbers are a valid input, with a spike or an even flow, and a looser guess would end its job.
 
-**To avoid it.** Give the model's own files, or mask the land with `.where` before you write it.
+**Fix.** None is needed for what remains, which is no bug. A file that holds -32.767 m/s in one cell and marks nothing as missing means that speed, and the same bytes cannot need two answers. The checks for patches stay as they were, and the guide says to mask such land with `.where`.
 
-**Test.** `test_census_datasets.py::test_nor_is_packed_land_water_where_it_fills_no_patch`
+**Test.** `test_census_datasets.py::test_a_lone_cell_that_nothing_marks_means_what_it_says`

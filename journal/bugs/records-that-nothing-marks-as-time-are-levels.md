@@ -1,6 +1,6 @@
 # One level of a Dataset that has forgotten its file has its records taken for levels
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for Datasets that remember it](one-level-of-a-dataset-takes-records-for-depth.md).
 
@@ -12,6 +12,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 With no file, no fix is possible. Take a second file, with times 5, 15 and 25 under the name `Z`, and levels under the name `record`: after `drop_encoding`, its first snapshot can be identical to this level, and is rightly read as depth.
 Only refusing every unmarked axis would do more, and such Datasets give right answers today.
 
-**To avoid it.** Keep the axis, as in `isel(Z=[0])`, or rename the records to `time`.
+**Fix.** An axis is depth only on evidence. A lone leading axis of several cells that nothing marks is refused, and the message names `--leading time` and `--leading depth`.
 
 **Test.** `test_census_datasets.py::test_also_if_the_dataset_has_forgotten_its_file`

@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** These are refused, with the remedy: levels that are named as a part of a date; a vertical axis in the place of time; one among the last two, unless a velocity's name begins with w or `--x` is given; and x before y under the names that models use, or by `standard_name`.
 
-**Test.** `test_contradictions.py::test_nor_are_the_months_of_a_climatology_taken_for_levels`, `test_a_vertical_axis_is_not_taken_for_a_horizontal_one`, `test_levels_are_not_taken_for_snapshots`, `test_x_before_y_is_refused_under_other_names_too`
+**Test.** `test_contradictions.py::test_nor_are_the_months_of_a_climatology_taken_for_levels`, `test_a_vertical_axis_is_not_taken_for_a_horizontal_one`, `test_levels_are_not_taken_for_snapshots`, `test_x_before_y_is_known_under_other_names_too`
 
 **Review.** Real files of NEMO, MITgcm, POP and altimetry kept their catalogs, and 120 random grids agreed with the reference. [Two harmless layouts were refused](harmless-axes-are-refused-as-misplaced.md).
 
