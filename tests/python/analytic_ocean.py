@@ -125,9 +125,14 @@ class Ocean:
         return np.array([sum(self.okubo_weiss(one, snapshot) < 0 for one in self.vortices) > 0
                          for snapshot in range(len(self.days))])
 
-    def eddies(self):
-        """One for each vortex and snapshot, of the cells in which the exact W is below 0.2 of its deviation."""
+    def eddies(self, is_turned):
+        """One for each vortex and snapshot, of the cells in which the exact W is below 0.2 of its deviation.
+
+        Components along the grid have no direction at its edge, so if they must be turned, those cells are land.
+        """
         is_sea = np.pad(~self.is_land & self.is_stored, 1)
+        if is_turned:
+            is_sea[[1, -2]] = is_sea[:, [] if self.kind == "globe" else [1, -2]] = False
         if self.kind == "globe":
             is_sea[:, 0], is_sea[:, -1] = is_sea[:, -2], is_sea[:, 1]
         has_w = is_sea[1:-1, 1:-1] & is_sea[:-2, 1:-1] & is_sea[2:, 1:-1] & is_sea[1:-1, :-2] & is_sea[1:-1, 2:]

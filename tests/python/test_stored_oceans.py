@@ -40,9 +40,9 @@ def check_eddy(row, eddy, stored):
     """Smoothing and finite differences make an eddy of five cells in radius wider and weaker."""
     ocean = stored.ocean
     assert row.rotation == eddy.rotation
-    assert np.linalg.norm(ocean.place_of(row.x * stored.metres, row.y * stored.metres) - eddy.place) < 0.15 * ocean.radius
-    assert row.area == pytest.approx(eddy.area, rel=0.25)
-    assert 0.5 < row.min_w / eddy.min_w < 1.1
+    assert np.linalg.norm(ocean.place_of(row.x * stored.metres, row.y * stored.metres) - eddy.place) < 0.1 * ocean.radius
+    assert row.area == pytest.approx(eddy.area, rel=0.2)
+    assert 0.7 < row.min_w / eddy.min_w < 1
     if ocean.kind != "plane":
         assert row.polarity == ("cyclonic" if eddy.rotation * ocean.lat > 0 else "anticyclonic")
     if stored.depth != "none":
@@ -61,7 +61,7 @@ def test_the_census_finds_the_vortices(seed, tmp_path, monkeypatch):
     print(stored)
     source = xr.open_dataset(*source) if "opened" in stored.container else source
     catalog, options = census_with_remedies(stored, source, tmp_path)
-    expected = list(ocean.eddies())
+    expected = list(ocean.eddies(is_turned=stored.ways.get("components") == "grid"))
     assert len(catalog) == len(expected)
     tracks = {}
     for eddy in expected:
