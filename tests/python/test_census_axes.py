@@ -17,7 +17,7 @@ PHYSICAL = ["snapshot", "rotation", "cells", "x", "y", "area", "min_w", "mean_vo
 
 def cyclone(lon, lat, centre=38):
     """The eastward and northward flow of one at 35 N."""
-    x, y = ((lon - centre + 180) % 360 - 180) * np.cos(np.radians(35)), lat - 35.01
+    x, y = ((lon - centre + 179.99) % 360 - 180) * np.cos(np.radians(35)), lat - 35.01
     swirl = np.exp(-x * x - y * y)
     return 0.01 - y * swirl, 0.01 + x * swirl
 

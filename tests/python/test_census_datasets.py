@@ -515,7 +515,8 @@ def test_a_lone_cell_that_nothing_marks_means_what_it_says(tmp_path):
     xr.load_dataset(tmp_path / "model.nc").drop_encoding().to_netcdf(tmp_path / "again.nc")
     marked, stated = (bw.ModelGrid(tmp_path / name).velocities()[0] for name in ("model.nc", "again.nc"))
     is_lone = np.isnan(marked) & (stated == np.float32(-32.767))
-    assert is_lone.sum() == len(marked) and len(bw.census(tmp_path / "again.nc", processes=1)) > 0
+    assert is_lone.sum() == len(marked)
+    assert len(bw.census(tmp_path / "again.nc", threshold=-1e-12, processes=1)) > 0
 
 
 def currents_in_centimetres():
@@ -560,16 +561,15 @@ def test_the_dates_do_not_depend_on_the_format_of_the_output(tmp_path, times, ab
 
 
 @pytest.mark.parametrize("shift", [0.5, 1e-4], ids=["staggered", "rounded"])
-def test_so_are_loaded_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shift):
+def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shift):
     sea = open_sea()
     sea[["u"]].to_zarr(tmp_path / "u.zarr")
     sea[["v"]].assign_coords(x=sea.x.copy(data=sea.x + shift)).to_zarr(tmp_path / "v.zarr")
-    merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override").load()
-    if shift == 0.5:
-        for same in merged, merged.copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
-            with pytest.raises(bw.BadInput, match="may have been merged"):
-                bw.census(same, processes=1)
-    found = bw.census(merged, processes=1, **{"stagger": "none"} if shift == 0.5 else {})
+    merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
+    for same in merged, merged.copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
+        with pytest.raises(bw.BadInput, match="may have been merged"):
+            bw.census(same, processes=1)
+    assert bw.census(merged, stagger="none", processes=1).equals(found := bw.census(merged.load(), processes=1))
     assert found.equals(bw.census(sea, processes=1))
 
 

@@ -148,7 +148,11 @@ def test_every_form_of_a_dataset_has_the_catalog_of_its_files(tmp_path, name):
     model = (MODELS | MERGED)[name](tmp_path)
     expected = census(model.paths, **model.options)
     for form, data in forms(model, tmp_path, written=name in MODELS):
-        assert_same(census(data, **model.options), expected, form)
+        if name == "default-fill" and "Zarr" in form:  # which has no default fill, so nothing marks this land
+            with pytest.raises(bw.BadInput, match="mask the land"):
+                census(data)
+        else:
+            assert_same(census(data, **model.options), expected, form)
 
 
 def cut_file(path, target, box):
@@ -481,5 +485,5 @@ def test_a_reversed_grid_is_refused_also_if_its_longitudes_were_changed(tmp_path
     data = MODELS["pop"](tmp_path).open()
     data["ULONG"] = data.ULONG.copy(data=change(data.ULONG.values))
     assert len(census(data)) > 0
-    with pytest.raises(bw.BadInput, match="reversed or transposed"):
-        census(data.isel(y=slice(None, None, -1), x=slice(None, None, -1)))
+    with pytest.raises(bw.BadInput, match="is mirrored"):
+        census(data.isel(y=slice(None, None, -1)))
