@@ -53,6 +53,18 @@ SeamShares seam_shares(const Coordinates2D& points) {
   return shares;
 }
 
+// The column at which the middle row first comes back to its start, or 0.
+std::int64_t column_of_return(const Coordinates2D& points) {
+  const std::int64_t middle = points.rows / 2;
+  const std::vector<Position> row = points.positions({{middle, 0}, {middle + 1, points.columns}});
+  const Position step = difference(row[1], row[0]);
+  for (std::int64_t column = 3; column < points.columns; ++column) {
+    const Position gap = difference(row[column], row[0]);
+    if (4 * dot(gap, gap) < dot(step, step)) return column;
+  }
+  return 0;
+}
+
 }  // namespace
 
 CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns)
@@ -73,6 +85,12 @@ void CellPositions::find_seam() {
     first_column_ = at_start;
     columns_ = points_.columns - at_start - at_end;
   }
+  if (periodic_) return;
+  // A wider overlap, as of longitudes from 20 to 420.
+  Coordinates2D one_turn = points_;
+  one_turn.columns = column_of_return(points_);
+  periodic_ = one_turn.columns > 0 && seam_shares(one_turn)[0] >= min_closed_share;
+  if (periodic_) columns_ = one_turn.columns;
 }
 
 std::vector<Position> CellPositions::wrapped_points(const Box& box) const {

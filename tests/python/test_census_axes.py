@@ -222,3 +222,17 @@ def test_a_globe_whose_seam_lies_between_its_rows_is_closed_there(census, name, 
     found = census(xr.Dataset({"u": (("i", "j"), u, {"standard_name": name}), "v": (("i", "j"), v)},
                               {"lon": (("i", "j"), lon, EAST), "lat": (("i", "j"), lat, NORTH)}), **options)
     assert_is_the_cyclone(found, 0.1)
+
+
+def test_maps_may_overlap_widely_but_a_hole_in_them_is_refused(census):
+    def on_maps(longitudes):
+        lon, lat = np.meshgrid(longitudes, LAT)
+        u, v = cyclone(lon, lat, centre=0.1)
+        return xr.Dataset({"u": (("j", "i"), u), "v": (("j", "i"), v)},
+                          {"lon": (("j", "i"), lon, EAST), "lat": (("j", "i"), lat, NORTH)})
+
+    assert_same(census(on_maps(np.arange(0, 400, 0.5))), census(on_maps(np.arange(0, 360, 0.5))))
+    box = on_maps(np.r_[0:5:0.25, 355:360:0.25])
+    with pytest.raises(bw.BadInput, match=r"a hole before column 20.*\.roll\(i=-20"):
+        census(box)
+    assert_is_the_cyclone(census(box.roll(i=-20, roll_coords=True)), 0.1)

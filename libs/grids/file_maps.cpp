@@ -1,0 +1,118 @@
+#include "grids/file_maps.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/errors.hpp>
+#include <cmath>
+#include <numeric>
+
+#include "grids/cell_positions.hpp"
+#include "grids/planes.hpp"
+#include "grids/stagger.hpp"
+
+namespace bw::grids {
+namespace {
+
+// The rest of a large grid is checked as its geometry is computed.
+void check_latitudes(const CoordinatePair& pair, const Coordinates2D& points) {
+  try {
+    for (const Box& rows : sample_rows(points)) points.positions(rows);
+  } catch (const BadInput& error) {
+    pair.y.refuse(fmt::format("in '{}', {}", pair.y.name(), error.what()));
+  }
+}
+
+// A cell without a position is land, so the catalog would be empty whatever the velocities are.
+void check_has_positions(const CoordinatePair& pair, const Coordinates2D& points) {
+  const auto has_position = [&](const Box& box) {
+    return std::ranges::any_of(points.positions(box),
+                               [](const Position& one) { return std::isfinite(one[0]); });
+  };
+  if (std::ranges::any_of(sample_rows(points), has_position) ||
+      any_strip(points.rows, [&](std::int64_t first, std::int64_t end) {
+        return has_position({{first, 0}, {end, points.columns}});
+      })) {
+    return;
+  }
+  pair.x.refuse(fmt::format(
+      "'{}' and '{}' give no cell a position, as they are missing or constant; give the model's "
+      "own grid file. In xarray, keep them out of arithmetic, and drop a mesh's axis of time "
+      "before merging it",
+      pair.x.name(), pair.y.name()));
+}
+
+// Those of an axis whose coordinate is the distance along the row. None if it lacks a position.
+std::vector<std::int64_t> holes_in_row(const Coordinates2D& points, std::int64_t row) {
+  const std::vector<Position> p = points.positions({{row, 0}, {row + 1, points.columns}});
+  std::vector<double> distances{0};
+  for (std::size_t i = 1; i < p.size(); ++i) {
+    const Position step = difference(p[i], p[i - 1]);
+    distances.push_back(distances.back() + std::sqrt(dot(step, step)));
+  }
+  return layout_of(distances, std::nullopt).holes;
+}
+
+// A box that was cut from both ends of a global grid has its two halves the wrong way round.
+void check_no_hole(const CoordinatePair& pair, const Coordinates2D& points) {
+  std::vector<std::int64_t> holes = holes_in_row(points, points.rows / 2);
+  for (const std::int64_t row : {points.rows / 4, 3 * points.rows / 4}) {
+    if (holes.empty()) return;
+    const std::vector<std::int64_t> others = holes_in_row(points, row);
+    std::erase_if(holes, [&](auto hole) { return !std::ranges::binary_search(others, hole); });
+  }
+  if (holes.empty()) return;
+  pair.x.refuse(fmt::format(
+      "'{0}' and '{1}' have a hole before column {2}; if this is a box across the seam, put that "
+      "column first (in xarray, .roll({3}=-{2}, roll_coords=True)), or else give each side alone",
+      pair.x.name(), pair.y.name(), holes[0], pair.x.dimension(-1)));
+}
+
+}  // namespace
+
+void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coordinates2D& points,
+                          std::int64_t columns, ModelAxes& axes) {
+  if (!points.metres) check_latitudes(pair, points);
+  check_has_positions(pair, points);
+  check_no_hole(pair, points);
+  const CurvilinearGrid& grid = axes.curvilinear.emplace(points, stagger, columns);
+  if (grid.first_column() + grid.columns() > columns) {
+    pair.x.refuse("u has more columns around the globe than v; give --x and --y");
+  }
+  axes.spherical = grid.spherical();
+  const auto [x_metres, y_metres] =
+      points.metres.value_or(std::array{metres_per_degree, metres_per_degree});
+  axes.x = {std::vector<double>(grid.columns()), pair.x.written_units(), x_metres};
+  axes.y = {std::vector<double>(grid.rows()), pair.y.written_units(), y_metres};
+  std::iota(axes.x.values.begin(), axes.x.values.end(), 0);
+  std::iota(axes.y.values.begin(), axes.y.values.end(), 0);
+}
+
+bool closes_along_columns(const Coordinates2D& points) {
+  if (points.metres) return false;
+  // Reading a whole column is slow, and three of its longitudes rule out most grids.
+  const auto longitude = [&](std::int64_t third) {
+    const std::int64_t row = third * points.rows / 3;
+    double x = 0;
+    double y = 0;
+    points.read({{row, points.columns / 2}, {row + 1, points.columns / 2 + 1}}, &x, &y);
+    return x;
+  };
+  const auto is_near = [](double a, double b) { return std::abs(std::remainder(a - b, 360)) < 20; };
+  if (is_near(longitude(0), longitude(1)) && is_near(longitude(1), longitude(2))) return false;
+  const auto read = [&](const Box& box, double* x, double* y) {
+    std::vector<double> xs(box.cells());
+    std::vector<double> ys(box.cells());
+    points.read({{box.lower[1], box.lower[0]}, {box.upper[1], box.upper[0]}}, xs.data(), ys.data());
+    const std::int64_t rows = box.shape()[0];
+    const std::int64_t columns = box.shape()[1];
+    for (std::int64_t at = 0; at < rows * columns; ++at) {
+      x[at] = xs[at % columns * rows + at / columns];
+      y[at] = ys[at % columns * rows + at / columns];
+    }
+  };
+  const Coordinates2D transposed{.rows = points.columns, .columns = points.rows, .read = read};
+  return CellPositions(transposed, Stagger::none, transposed.columns).periodic();
+}
+
+}  // namespace bw::grids
