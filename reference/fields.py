@@ -226,8 +226,8 @@ def arranged(field: Any, leading: str | None, plane: Sequence[str] = ()) -> View
         raise ValueError("name variables on the axes ([time,] [depth,] y, x)")
     rest = [axis for axis in axes if axis not in horizontal]
     found = {name: next((axis for axis in rest if roles[axis] == role), None) for name, role in (("time", "time"), ("depth", "z"))}
-    if found["time"] is None and len(rest) == 2 and not roles[min(rest)]:
-        found["time"] = min(rest)
+    if found["time"] is None and len(rest) == 2 and not roles[min(rest)] and field.shape[min(rest)] > 1:
+        found["time"] = min(rest) if roles[max(rest)] == "z" or field.shape[max(rest)] > 1 else None
     for axis in [axis for axis in rest if axis not in found.values() and field.shape[axis] > 1]:
         if not leading or roles[axis] == "tiles" or (found[leading] is not None and field.shape[found[leading]] > 1):
             raise ValueError(f"nothing marks '{field.dimensions[axis]}' as time or depth; give --leading, or cut out one")
