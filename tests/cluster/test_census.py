@@ -108,7 +108,7 @@ def packed(dtype, scale, offset=0.25, **how):
 FILES = {
     "classic": dict(format="NETCDF3_CLASSIC"),
     "records": dict(format="NETCDF3_64BIT_OFFSET", records=True, dtype="f8"),
-    "padded records": packed("i1", 0.011, format="NETCDF3_CLASSIC", records=True),
+    "padded records": packed("i1", 0.011, fill=-127, format="NETCDF3_CLASSIC", records=True),
     "cdf5": packed("u2", 1e-4, -2, format="NETCDF3_64BIT_DATA", records=True),
     "big-endian": dict(dtype=">f4", storage=dict(endian="big")),
     "big-endian chunks": dict(dtype=">f4", storage=dict(endian="big", zlib=True)),
@@ -117,7 +117,7 @@ FILES = {
     "shuffled": packed("i2", np.float32(1e-4), fill=-32768, storage=dict(zlib=True)),
     "shuffled doubles": dict(dtype="f8", storage=dict(zlib=True, chunksizes=(1, 3, 8, 8))),
     "checksummed": dict(storage=dict(zlib=True, fletcher32=True, chunksizes=(2, 2, 16, 16))),
-    "bytes": packed("u1", 0.01, -1.1, storage=dict(zlib=True)),
+    "bytes": packed("u1", 0.01, -1.1, fill=255, storage=dict(zlib=True)),
     "int32": packed("i4", 1e-8),
     "uint32": packed("u4", 1e-9, -2),
     "int64": packed("i8", 1e-17, fill=-2**62),
