@@ -82,7 +82,7 @@ def direction_of(field: Any) -> str | None:
     return next((way for way in ("east", "north") if way + "ward" in words), None)
 
 
-def valid_range(variable: Any, dtype: np.dtype) -> tuple[float, float]:
+def valid_range(variable: Any, dtype: np.dtype) -> tuple[Any, ...]:
     """In the units in which the cells are stored. `dtype` is the type that they are meant to have."""
     scale, offset = float(getattr(variable, "scale_factor", 1)), float(getattr(variable, "add_offset", 0))
 
@@ -100,8 +100,8 @@ def valid_range(variable: Any, dtype: np.dtype) -> tuple[float, float]:
 
     both = stored("valid_range", [0, 1])
     given = [both] if both is not None else [stored("valid_min", [0]), stored("valid_max", [1])]
-    given = np.array([(-np.inf, np.inf), *(one for one in given if one is not None)])
-    least, greatest = np.nanmax(given[:, 0]), np.nanmin(given[:, 1])
+    ranges = np.array([(-np.inf, np.inf), *(one for one in given if one is not None)])
+    least, greatest = np.nanmax(ranges[:, 0]), np.nanmin(ranges[:, 1])
     if least > greatest or variable.dimensions == (variable.name,) or (" since " in units(variable) and variable.ndim < 2):
         return -np.inf, np.inf
     turn = 360 / abs(scale) if angle_of(variable) == "x" else 0
@@ -167,8 +167,9 @@ def describe_axis(file: Any, dimension: str) -> tuple[str | None, Any]:
 
 
 def roles_of(field: Any) -> list[str | None]:
-    roles, coordinates = map(list, zip(*(describe_axis(field.group(), name) for name in field.dimensions)))
-    for at, (name, coordinate) in enumerate(zip(field.dimensions, coordinates)):
+    axes = [describe_axis(field.group(), name) for name in field.dimensions]
+    roles = [role for role, _ in axes]
+    for at, (name, (_, coordinate)) in enumerate(zip(field.dimensions, axes)):
         unit = units(coordinate) if {"x", "y"} <= set(roles) or at < field.ndim - 2 else ""
         if not roles[at] and "time" not in roles and (re.fullmatch("t|.*time.*", name.lower()) or size_in(DURATIONS, unit)):
             roles[at] = "time"

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <optional>
 #include <span>
 
 namespace bw {
@@ -26,9 +27,9 @@ template <class T, bool Swapped>
 }
 
 template <class T, bool Swapped, class Real>
-BW_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset,
-                         const std::byte* __restrict stored, std::int64_t count,
-                         Real* __restrict values) {
+BW_KERNEL void unpack_as(std::span<const T> missing, std::optional<std::pair<T, T>> valid,
+                         double scale, double offset, const std::byte* __restrict stored,
+                         std::int64_t count, Real* __restrict values) {
   if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
     for (std::int64_t i = 0; i < count; ++i) {
       values[i] = static_cast<Real>(load<T, Swapped>(stored, i));
@@ -40,21 +41,20 @@ BW_KERNEL void unpack_as(std::span<const T> missing, double scale, double offset
     }
   }
   constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
+  if (valid) {
+    const auto [least, greatest] = *valid;
+    for (std::int64_t i = 0; i < count; ++i) {
+      const T value = load<T, Swapped>(stored, i);
+      values[i] = ((value < least) | (value > greatest)) ? nan : values[i];
+    }
+  }
   for (const T absent : missing) {
     if (std::isnan(absent)) continue;  // it equals no cell, and stays what it is
+    // A fill value mostly lies outside the range, so a range costs no further pass.
+    if (valid && (absent < valid->first || absent > valid->second)) continue;
     for (std::int64_t i = 0; i < count; ++i) {
       values[i] = load<T, Swapped>(stored, i) == absent ? nan : values[i];
     }
-  }
-}
-
-template <class T, bool Swapped, class Real>
-BW_KERNEL void mask_outside(T least, T greatest, const std::byte* __restrict stored,
-                            std::int64_t count, Real* __restrict values) {
-  constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
-  for (std::int64_t i = 0; i < count; ++i) {
-    const T value = load<T, Swapped>(stored, i);
-    values[i] = ((value < least) | (value > greatest)) ? nan : values[i];
   }
 }
 
@@ -90,11 +90,12 @@ template <class Real>
 void unpack_cells(const Encoding& encoding, const std::byte* stored, std::int64_t count,
                   Real* values) {
   with_cell_type(encoding, [&]<class T, class Swapped>(std::span<const T> missing, Swapped) {
-    unpack_as<T, Swapped::value>(missing, encoding.scale, encoding.offset, stored, count, values);
+    std::optional<std::pair<T, T>> valid;
     if (std::isfinite(encoding.valid_min) || std::isfinite(encoding.valid_max)) {
-      mask_outside<T, Swapped::value>(nearest<T>(encoding.valid_min),
-                                      nearest<T>(encoding.valid_max), stored, count, values);
+      valid = {nearest<T>(encoding.valid_min), nearest<T>(encoding.valid_max)};
     }
+    unpack_as<T, Swapped::value>(missing, valid, encoding.scale, encoding.offset, stored, count,
+                                 values);
   });
 }
 

@@ -150,6 +150,21 @@ def test_a_value_outside_the_valid_range_is_land(jobs, how, attributes, outlier,
     check(jobs.folder / "c.csv", path, options.partition(" ")[2].partition(" ")[2])
 
 
+@pytest.mark.parametrize("options", ["--blocks 1,1,1,1", "--blocks 4,1,2,2 --window 2", "--ignore-dates"])
+def test_tracks_end_at_a_gap_of_over_five_steps(jobs, options):
+    ocean = swirls((1, 1, 30, 40))
+    paths = [ocean.write(jobs.folder / f"{day}.nc") for day in (0, 1, 2, 7, 8, 9, 15, 16)]
+    for path in paths:
+        with netCDF4.Dataset(path, "a") as file:
+            file["time"].units, file["time"][0] = f"days since 2000-01-{1 + int(path.stem):02}", 0
+    said = blockwork("census", *paths, f"-o c.csv --processes 2 {options}", cwd=jobs.folder).stderr
+    is_dated = options != "--ignore-dates"
+    rows = check(jobs.folder / "c.csv", *paths, "" if is_dated else options)
+    assert {(int(row["snapshot"]), int(row["track"]) // (30 * 40)) for row in rows} == {
+        (snapshot, 6 * (is_dated and snapshot >= 6)) for snapshot in range(8)}
+    assert ("to 2000-01-16T00:00:00, and every track ends there" in said) == is_dated
+
+
 def test_unsigned_numbers_in_a_signed_type(jobs):
     packing = dict(scale_factor=2.0 ** -15, add_offset=-1.0001)
     ocean = swirls((2, 1, 60, 80), dtype="u2", fill=65535, attributes=packing)

@@ -144,7 +144,8 @@ class StoredOcean:
 
     def _with_leading_axes(self, data):
         units = self._choose("units of time", *TIMES)
-        attrs = dict(units=units, calendar=self._choose("calendar", "standard", "noleap" if "days" in units else "standard"))
+        calendar = self._choose("calendar", "standard", "noleap" if "days" in units else "standard")
+        attrs = dict(units=units, calendar=calendar)
         times = self.ocean.days * TIMES[units][0] + TIMES[units][1]
         data = self._with_axis(data, "time", self.time, self._choose("name of time", "time", "MT"), times, attrs)
         self.metres_of_depth = self._choose("metres in a unit of depth", 1, -1, 0.01)

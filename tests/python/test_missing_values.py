@@ -39,8 +39,8 @@ def test_the_default_fill_is_missing_just_where_netcdf4_and_zarr_say_so(dtype, t
             assert np.ma.is_masked(file["f"][:]) != is_number
         np.testing.assert_array_equal(bw.open(path, "f").values, [1, cells[1] if is_number else NAN])
     for version in 2, 3:
-        np.testing.assert_array_equal(bw.open(zarr(tmp_path / f"{version}.zarr", cells, dtype, (), version), "f").values,
-                                      cells)
+        path = zarr(tmp_path / f"{version}.zarr", cells, dtype, version=version)
+        np.testing.assert_array_equal(bw.open(path, "f").values, cells)
 
 
 @pytest.mark.parametrize("fill, value", [(None, NAN), (False, 127.5)])
@@ -51,6 +51,7 @@ def test_packed_bytes_have_a_default_fill_if_they_were_filled(fill, value, tmp_p
 
 @pytest.mark.parametrize("cells, dtype, attrs, values", [
     ([-9999, 0, 40, 41], "f4", dict(valid_range=np.float32([0, 40])), [NAN, 0, 40, NAN]),
+    ([-9, 1, 2], "f4", dict(valid_min=0.0, missing_value=np.float32([1, -9])), [NAN, NAN, 2]),
     ([-1, 0.1, np.inf], "f4", dict(valid_min=0.1), [NAN, 0.1, np.inf]),
     ([-1, 2, 3], ">f8", dict(valid_max=2), [-1, 2, NAN]),
     ([-1, 2, 9], "f4", dict(valid_range=[0.0, 5.0], valid_max=1.0), [NAN, 2, NAN]),

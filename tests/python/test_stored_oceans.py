@@ -40,7 +40,8 @@ def check_eddy(row, eddy, stored):
     """Smoothing and finite differences make an eddy of five cells in radius wider and weaker."""
     ocean = stored.ocean
     assert row.rotation == eddy.rotation
-    assert np.linalg.norm(ocean.place_of(row.x * stored.metres, row.y * stored.metres) - eddy.place) < 0.1 * ocean.radius
+    place = ocean.place_of(row.x * stored.metres, row.y * stored.metres)
+    assert np.linalg.norm(place - eddy.place) < 0.1 * ocean.radius
     assert row.area == pytest.approx(eddy.area, rel=0.2)
     assert 0.7 < row.min_w / eddy.min_w < 1
     if ocean.kind != "plane":
@@ -104,7 +105,8 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     ocean = stored.ocean
     print(stored)
     top = -1 if stored.ways.get("levels from the bottom") else 0
-    data = stored.decoded().isel({stored.dims[role]: at for role, at in [("time", 0), ("depth", top)] if role in stored.dims})
+    data = stored.decoded().isel({stored.dims.get("time", "none"): 0, stored.dims.get("depth", "none"): top},
+                                 missing_dims="ignore")
     for name in stored.names * (ocean.kind == "plane"):  # where it converts nothing, and refuses other units
         in_units_of_x = data[name] * SPEEDS[stored.ways["units"]] / stored.metres
         data[name] = in_units_of_x.assign_attrs(data[name].attrs, units=stored.ways["units of x"] + "/s")
@@ -115,5 +117,6 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     found = bw.advect(*(data[name] for name in stored.names), x=x / stored.metres, y=y / stored.metres,
                       step=duration / 20, duration=duration, processes=1, dir=tmp_path / "job",
                       periodic=stored.dims["x"] if ocean.kind == "globe" else ())
-    errors = np.linalg.norm(ocean.place_of(found.x.values * stored.metres, found.y.values * stored.metres) - ends, axis=1)
+    places = ocean.place_of(found.x.values * stored.metres, found.y.values * stored.metres)
+    errors = np.linalg.norm(places - ends, axis=1)
     assert (errors < 0.15 * ocean.radius).all(), errors / ocean.radius
