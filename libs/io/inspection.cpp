@@ -243,12 +243,18 @@ Bytes decompress(const Bytes& packed) {
 
 FileIndex inspect_file(const std::string& path, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(inspect_header(path));
+  for (VariableInfo& variable : index->variables) {
+    const std::vector<int> surplus = surplus_axes(variable);
+    if (surplus.empty()) continue;
+    variable.dimensions = without_axes(variable.dimensions, surplus);
+    variable.shape = without_axes(variable.shape, surplus);
+  }
   const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
     const bool is_axis = variable.dimensions == std::vector{variable.name};
-    if (is_axis || may_be_time(*index, variable)) read_coordinate(index, i);
+    if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
     if (holds_labels(*index, variable)) {
       storage.digest = digest_of_stored_labels(*index, i);

@@ -15,6 +15,7 @@ import pytest
 import xarray as xr
 from blockwork import _census_copy, _dask, _opaque
 from changing_input import create, currents, in_a_folder_of_its_own  # noqa: F401
+from harness import BLOCKWORK
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -195,7 +196,7 @@ def test_its_cells_are_in_the_fingerprint(script, days):
         """)
 
     def resumed():
-        return subprocess.run([sys.executable, job, "--resume"], capture_output=True, text=True)
+        return subprocess.run([BLOCKWORK, "resume", "job"], capture_output=True, text=True)
 
     assert subprocess.check_output([sys.executable, job], text=True) == resumed().stdout == "2.0\n"
     write_day(2, 7)

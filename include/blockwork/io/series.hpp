@@ -12,6 +12,7 @@
 //
 // What a file leaves unsaid contradicts nothing.
 
+#include <blockwork/io/units.hpp>
 #include <blockwork/io/variable.hpp>
 #include <span>
 #include <string>
@@ -48,6 +49,9 @@ class Series {
   // unless every snapshot has one.
   std::vector<std::string> dates() const;
 
+  // As gaps_in_time gives them. There are none with `ignore_dates`.
+  const std::vector<std::int64_t>& gaps() const { return gaps_; }
+
   // Throws BadInput unless each snapshot has the date of the other series' snapshot in its place.
   void check_same_dates(const Series& other);
 
@@ -74,10 +78,15 @@ class Series {
   std::vector<FileDates> of_files_;
   std::vector<double> times_;
   std::vector<double> errors_;  // by how much rounding may have changed each time
+  std::vector<std::int64_t> gaps_;
   std::string time_units_;
   std::string calendar_;
   std::vector<std::string> warnings_;
 };
+
+// As gaps_in_time, for the coordinate of one axis of any view of one or more files. Nothing if they
+// have none there.
+std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, int axis);
 
 // Throws BadInput if one of the files lacks the variable although it belongs among those that have
 // it, so that later snapshots would move up. Files of another kind may lack it: a grid file, or
@@ -86,8 +95,5 @@ void check_no_file_lacks(std::span<const DataFile> files, const std::string& nam
 
 // Whether a coordinate seems to give a depth, a height or a pressure.
 bool is_level(const VariableInfo& variable);
-
-// Whether two spellings name the same units, as "m/s" and "meter second-1" do.
-bool same_units(const std::string& a, const std::string& b);
 
 }  // namespace bw
