@@ -12,7 +12,7 @@
 //   last-record   a copy of the record: for status when the ledger is silent, and for a resume
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
-//   epoch-record  likewise, the first of the last epoch or save; only it outlasts a power cut
+//   last-ticket   the Handover::serial of the last program that has used its ticket here
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
@@ -116,6 +116,7 @@ struct Handover {
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
   std::optional<Ticket> ticket;  // see gate.hpp
+  std::uint64_t serial = 0;      // a random number for each command that hands over
 
   std::optional<Program> program;  // these two are for a command
   std::optional<JobPlace> place;
@@ -154,12 +155,12 @@ class JobDir {
   fs::path etcd() const { return path_ / "etcd"; }
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path last_delivery() const { return path_ / "last-delivery"; }
+  fs::path last_ticket() const { return path_ / "last-ticket"; }
   fs::path input_note() const { return path_ / "noted-input"; }
   fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }
   fs::path program_goes_on() const { return path_ / "program-goes-on"; }
   fs::path is_starting() const { return path_ / "job-is-starting"; }
-  fs::path epoch_record() const { return path_ / "epoch-record"; }
   fs::path shown_record() const { return path_ / "shown-record"; }
 
   fs::path later_job(int number) const;  // from 2
