@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _age, _reader_process, _stamps
+from . import _age, _engine, _reader_process, _stamps
 from ._errors import BadInput
 from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Picked, View
@@ -149,6 +149,7 @@ class _Comparison:
         self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
         self._is_old = functools.cache(_age.is_old)
+        self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
 
     def check(self, array: Any) -> None:
         axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
@@ -197,7 +198,8 @@ class _Comparison:
                     continue
                 key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
                 if key not in self._stored:
-                    self._stored[key] = self._files.coordinate(leaf, dim) or self._read_by_library(leaf, path, dim)
+                    self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
+                                         or self._read_by_library(leaf, path, dim))
                 if stored := self._stored[key]:
                     axes.append(_Axis(leaf, path, dims, dim, stored))
         return self._axes[id(leaf)]
