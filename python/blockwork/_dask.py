@@ -317,9 +317,10 @@ class Translator:
         return None
 
     def slices(self) -> Iterator[tuple[list[View | Picked], Any]]:
-        """For each layer that takes a slice of files or of a formula: the views in it, and the graph beneath it."""
+        """For each layer that joins files, or takes a slice of them or of a formula: the views in it, and the graph
+        beneath it."""
         for name in self._graph.layers:
-            if _kind(str(name)) == "getitem" and (part := self.selection(name)):
+            if _kind(str(name)) in ("concatenate", "getitem") and (part := self.selection(name)):
                 nodes = part.nodes() if isinstance(part, Expression) else [part]
                 yield ([node for node in nodes if isinstance(node, (View, Picked))],
                        types.SimpleNamespace(dask=self._graph.cull_layers([name])))

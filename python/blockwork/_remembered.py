@@ -124,18 +124,18 @@ def _leaves(lazy: Any) -> list[Any]:
     return [stack[-1] for stack in stacks_under(lazy)]
 
 
-def _unsliced(axes: list[_Axis], slices: list[tuple[list[View | Picked], Any]], ours: Any,
+def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[View | Picked], Any]], ours: Any,
               theirs: Mapping[str, np.ndarray]) -> list[_Axis]:
-    """Those from whose files no slice takes just our values. Nor may another of that length take others, as in `diff`,
-    since it is then unknown whose coordinate this is."""
-    dim, proved, refuted = axes[0].dim, set(), set()
+    """Those whose values are not all `held`, and from whose files no slice takes just ours. Nor may another slice of
+    that length take others, as in `diff`, since it is then unknown whose coordinate this is."""
+    dim, proved, refuted = axes[0].dim, set(held), set[str]()
     for views, beneath in slices:
         agreeing = [view for view in views if _paths_in(view) & theirs.keys()
                     and not any(_paths_at_odds(view, ours, dim, theirs))]
         others = [view for view in views if view not in agreeing]
         refuted.update(*(_paths_at_odds(view, ours, dim, theirs) for view in others
                          if _length_along(view, dim) == ours.size))
-        if agreeing:  # the files that this slice leaves out do not matter
+        if agreeing and not proved.issuperset(axes):  # the files that this slice leaves out do not matter
             paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
             leaves = set(map(id, _leaves(beneath)))
             proved |= {axis for axis in axes if id(axis.leaf) in leaves and axis.path not in paths}
@@ -270,8 +270,8 @@ class _Comparison:
         # Dask computes it. So either it has all of a file's values, in order, or it has those of one of its slices.
         places = {key: place for place, key in enumerate(_keys(ours.values))}
         found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
-        axes = [axis for axis in axes if -1 in found.get(axis, [-1]) or found[axis] != sorted(found[axis])]
-        axes = _unsliced(axes, list(parts), ours, theirs) if axes else axes
+        held = {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
+        axes = _unsliced(axes, held, parts, ours, theirs)
         if axes and not (are_dates or is_strict) and places.keys() <= {
                 key for values in theirs.values() for key in _keys(values)}:
             return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next

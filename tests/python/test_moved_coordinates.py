@@ -300,7 +300,8 @@ def test_one_store_does_not_vouch_for_another_in_a_formula(derive):
         means_of(difference)
 
 
-@pytest.mark.parametrize("derive", [lambda sst: sst, lambda sst: sst[4:], lambda sst: sst[4:].coarsen(x=2).mean()])
+@pytest.mark.parametrize("derive", [lambda sst: sst, lambda sst: sst[4:], lambda sst: sst[4:].coarsen(x=2).mean(),
+                                    lambda sst: sst.coarsen(x=2).mean(), lambda sst: sst * 1])
 def test_nor_does_one_file_of_a_series(derive):
     for day in 1, 4, 7:
         forecast(day).to_netcdf(f"{day}.nc")
