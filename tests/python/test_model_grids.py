@@ -19,7 +19,7 @@ import grid_fields  # noqa: E402
 @np.errstate(all="ignore")
 def test_the_parts_have_the_references_bits(tmp_path, shape):
     (path,) = grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], "mom6", grid_fields.vortices)
-    ocean = census_grids.Ocean(census_grids.parse([path, "-o", "unused"]))
+    ocean = census_grids.Ocean(census_grids.parse([path, "--components=grid", "-o", "unused"]))
     east, north = next(ocean.snapshots())
     with netCDF4.Dataset(path) as file:
         grid = bw.CurvilinearGrid(file["geolon"][:], file["geolat"][:])
