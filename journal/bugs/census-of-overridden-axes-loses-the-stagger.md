@@ -8,7 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** The merge gives `v` the axes of `u`, and a loaded variable of Zarr does not say where it came from.
 
-**Fix.** At first, the axes of each store were noted as xarray opened it. Openings are no longer watched, so the merge is now refused only while its variables are lazy, and so still name their stores.
-Once it is loaded, the Dataset says that `u` and `v` share their points, as `join="override"` asked. It has the same numbers as a valid B-grid, so that is no bug.
+**Fix.** At first, the axes of each store were noted as xarray opened it. Openings are no longer watched. While the variables are lazy, their stores are compared.
+Once they are loaded, their encoding still shows that they came from Zarr. So the census asks for `stagger=` unless the Dataset remembers one store that has both.
 
 **Test.** `test_census_datasets.py::test_so_are_stores_whose_staggered_axes_a_merge_has_overridden`

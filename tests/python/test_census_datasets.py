@@ -566,11 +566,10 @@ def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shi
     sea[["u"]].to_zarr(tmp_path / "u.zarr")
     sea[["v"]].assign_coords(x=sea.x.copy(data=sea.x + shift)).to_zarr(tmp_path / "v.zarr")
     merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
-    for same in merged, merged.copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
+    for same in merged, merged.compute(), merged.compute().copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
         with pytest.raises(bw.BadInput, match="may have been merged"):
             bw.census(same, processes=1)
-    assert bw.census(merged, stagger="none", processes=1).equals(found := bw.census(merged.load(), processes=1))
-    assert found.equals(bw.census(sea, processes=1))
+    assert bw.census(merged, stagger="none", processes=1).equals(bw.census(sea, processes=1))
 
 
 def test_a_snapshot_of_a_file_that_has_depth_first_keeps_its_levels(tmp_path):
