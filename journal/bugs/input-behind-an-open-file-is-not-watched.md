@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The path is taken from the file's descriptor.
 
-**Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_refused_by_any_route`
+**Test.** `test_changed_input.py::test_a_file_that_is_rewritten_during_a_job_is_never_read_by_any_route`
 
 **Review.** A reviewer ran the change during a job that first showed it, which is refused.
 
