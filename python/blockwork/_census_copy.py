@@ -36,9 +36,14 @@ def _units(variable: Any) -> str:
     return str(variable.attrs.get("units") or variable.attrs.get("Unit", "")).lower()
 
 
+def _stated_role(variable: Any) -> Any:
+    """By its attributes alone."""
+    return header_of(variable).role()
+
+
 def _is_coordinate(name: Any, variable: Any) -> bool:
-    return bool(re.match("degree[s_ ]*[en]", _units(variable)) or (
-        _COORDINATES.fullmatch(str(name)) and re.fullmatch("|degrees?|k?m|(kilo)?met.*", _units(variable))))
+    return _stated_role(variable) in (Role.x, Role.y) or bool(
+        _COORDINATES.fullmatch(str(name)) and re.fullmatch("|degrees?|rad.*|[ck]?m|(kilo)?met.*", _units(variable)))
 
 
 def _holds_dates(variable: Any) -> bool:
@@ -46,8 +51,8 @@ def _holds_dates(variable: Any) -> bool:
 
 
 def is_longitude(name: Any, variable: Any) -> bool:
-    return _is_coordinate(name, variable) and bool(re.match("degree[s_ ]*e", _units(variable))
-                                                   or "lon" in str(name).lower())
+    return _is_coordinate(name, variable) and bool(
+        re.match("degree[s_ ]*e", _units(variable)) or "lon" in f"{name} {variable.attrs.get('standard_name')}".lower())
 
 
 def is_longitude_or_latitude(name: Any, variable: Any) -> bool:

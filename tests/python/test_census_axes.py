@@ -134,6 +134,9 @@ def test_coordinates_are_matched_by_their_dimensions(census):
     lon, lat = np.meshgrid(LON, LAT, indexing="ij")
     mapped = square.drop_vars(["lon", "lat"]).assign_coords(lon=(("a", "b"), lon, EAST), lat=(("a", "b"), lat, NORTH))
     assert_is_the_cyclone(census(mapped, x="lon", y="lat"))
+    for name, meaning in ("lon", "longitude"), ("lat", "latitude"):
+        mapped[name].attrs = {"units": "degrees", "standard_name": meaning}
+    assert_is_the_cyclone(census(mapped.rename(lon="first", lat="second")))
 
 
 def test_longitudes_and_latitudes_need_no_units_and_may_be_in_radians(census):

@@ -270,18 +270,25 @@ def in_units(u, v):
 @pytest.mark.parametrize("files, says", [
     ([FLOW, sea(FLOW).sortby("y", ascending=False)], "the mask 'sea' is of another region"),
     ([BENT, sea(BENT).assign_coords(geolat=-BENT.geolat.variable)], "the mask 'sea' is of another region"),
-    ([FLOW.assign(sea=sea(FLOW).sea.T)], "order their axes differently"),
     ([LEVELS, sea(LEVELS).sortby("depth", ascending=False)], "'sea' is on other levels"),
     ([LEVELS.merge(sea(LEVELS, depth=0))], r"'sea'\(time: 3.* is not on the"),
     ([FLOW[["u"]], FLOW[["v"]].assign_coords(depth=FLOW.depth.copy(data=500.0))], "'v' is on other levels"),
-    ([BENT.assign(v=BENT.v.transpose("time", "x", "y"))], "order their axes differently"),
-    ([FLOW.assign_coords({axis: FLOW[axis].assign_attrs(units="km") for axis in "xy"}).transpose("time", "x", "y")],
-     "has x before y"),
-    (in_units("cm/s", "mm/s"), "'v' is in 'mm/s'"), (in_units("cm/s", ""), "'v' is in ''"),
+    (in_units("cm/s", ""), "'v' has the units ''"),
 ])
 def test_a_models_variables_that_contradict_each_other_are_refused(files, says):
     with pytest.raises(bw.BadInput, match=says):
         bw.ModelGrid(write_each(*files), mask="sea" if "sea" in files[-1] else None)
+
+
+@pytest.mark.parametrize("flow", [FLOW, BENT])
+@pytest.mark.parametrize("name", ["v", "sea"])
+def test_but_they_may_order_their_axes_differently(flow, name):
+    flow = flow.assign(v=flow.v + np.arange(4), sea=sea(flow).sea * (np.arange(4) > 0))
+    options = dict(mask="sea", components="east")
+    expected = bw.ModelGrid(write_each(flow), **options).velocities()
+    flow.assign({name: flow[name].transpose(..., "x", "y")}).to_netcdf("transposed.nc")
+    np.testing.assert_array_equal(bw.ModelGrid("transposed.nc", **options).velocities(), expected)
+    assert np.isfinite(expected).any()
 
 
 @pytest.mark.parametrize("flow", [FLOW, LEVELS, BENT])

@@ -148,7 +148,7 @@ def test_every_form_of_a_dataset_has_the_catalog_of_its_files(tmp_path, name):
     model = (MODELS | MERGED)[name](tmp_path)
     expected = census(model.paths, **model.options)
     for form, data in forms(model, tmp_path, written=name in MODELS):
-        if name == "default-fill" and "Zarr" in form:  # which has no default fill, so nothing marks this land
+        if name == "default-fill" and "as Zarr" in form:  # which has no default fill, so nothing marks this land
             with pytest.raises(bw.BadInput, match="mask the land"):
                 census(data)
         else:
