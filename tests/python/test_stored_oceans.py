@@ -5,6 +5,8 @@ To try more ways than CI does: BLOCKWORK_SEEDS=0:1000 pytest -n 8 tests/python/t
 
 import os
 import re
+import sys
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -13,6 +15,9 @@ import xarray as xr
 
 import blockwork as bw
 from stored_oceans import DATASETS, SPEEDS, StoredOcean
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "reference"))
+import census_grids  # noqa: E402
 
 SEEDS = range(*map(int, os.environ.get("BLOCKWORK_SEEDS", "0:40").split(":")))
 FEWER_SEEDS = SEEDS if "BLOCKWORK_SEEDS" in os.environ else SEEDS[:20]
@@ -23,7 +28,8 @@ def census_with_remedies(stored, source, folder):
     options, remedies = {}, dict(stored.remedies)
     while True:
         try:
-            return bw.census(source, processes=1, dir=folder / f"job{len(options)}", **options)
+            return bw.census(source, processes=1, dir=folder / f"job{len(options)}", output=folder / "catalog.csv",
+                             **options), options
         except bw.BadInput as refusal:
             named = [name for name in remedies if re.search(rf"--{name}\b|\b{name}=", str(refusal))]
             assert named, f"refused with {options}: {refusal}"
@@ -34,9 +40,10 @@ def check_eddy(row, eddy, stored):
     """Smoothing and finite differences make an eddy of five cells in radius wider and weaker."""
     ocean = stored.ocean
     assert row.rotation == eddy.rotation
-    assert np.linalg.norm(ocean.place_of(row.x * stored.metres, row.y * stored.metres) - eddy.place) < 0.15 * ocean.radius
-    assert row.area == pytest.approx(eddy.area, rel=0.25)
-    assert 0.5 < row.min_w / eddy.min_w < 1.1
+    place = ocean.place_of(row.x * stored.metres, row.y * stored.metres)
+    assert np.linalg.norm(place - eddy.place) < 0.1 * ocean.radius
+    assert row.area == pytest.approx(eddy.area, rel=0.2)
+    assert 0.7 < row.min_w / eddy.min_w < 1
     if ocean.kind != "plane":
         assert row.polarity == ("cyclonic" if eddy.rotation * ocean.lat > 0 else "anticyclonic")
     if stored.depth != "none":
@@ -48,13 +55,14 @@ def check_eddy(row, eddy, stored):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_the_census_finds_the_vortices(seed, tmp_path):
+def test_the_census_finds_the_vortices(seed, tmp_path, monkeypatch):
     stored = StoredOcean(seed)
     ocean = stored.ocean
     source = stored.decoded() if stored.container == "Dataset" else stored.write(tmp_path)
     print(stored)
-    catalog = census_with_remedies(stored, xr.open_dataset(*source) if "opened" in stored.container else source, tmp_path)
-    expected = list(ocean.eddies())
+    source = xr.open_dataset(*source) if "opened" in stored.container else source
+    catalog, options = census_with_remedies(stored, source, tmp_path)
+    expected = list(ocean.eddies(is_turned=stored.ways.get("components") == "grid"))
     assert len(catalog) == len(expected)
     tracks = {}
     for eddy in expected:
@@ -63,6 +71,10 @@ def test_the_census_finds_the_vortices(seed, tmp_path):
         row = rows.iloc[np.linalg.norm(places - eddy.place, axis=1).argmin()]
         check_eddy(row, eddy, stored)
         assert row.track == tracks.setdefault((eddy.vortex, ocean.days[eddy.snapshot] > 30), row.id)
+    if stored.container.startswith("NETCDF"):  # the reference is held to the census here, and is not the oracle
+        monkeypatch.setattr(sys, "argv", ["census_grids.py", *map(str, source), f"--check={tmp_path}/catalog.csv",
+                                          *(f"--{name}={value}" for name, value in options.items())])
+        census_grids.main()
 
 
 @pytest.mark.parametrize("seed", FEWER_SEEDS)
@@ -93,7 +105,8 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     ocean = stored.ocean
     print(stored)
     top = -1 if stored.ways.get("levels from the bottom") else 0
-    data = stored.decoded().isel({stored.dims[role]: at for role, at in [("time", 0), ("depth", top)] if role in stored.dims})
+    data = stored.decoded().isel({stored.dims.get("time", "none"): 0, stored.dims.get("depth", "none"): top},
+                                 missing_dims="ignore")
     for name in stored.names * (ocean.kind == "plane"):  # where it converts nothing, and refuses other units
         in_units_of_x = data[name] * SPEEDS[stored.ways["units"]] / stored.metres
         data[name] = in_units_of_x.assign_attrs(data[name].attrs, units=stored.ways["units of x"] + "/s")
@@ -104,5 +117,6 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     found = bw.advect(*(data[name] for name in stored.names), x=x / stored.metres, y=y / stored.metres,
                       step=duration / 20, duration=duration, processes=1, dir=tmp_path / "job",
                       periodic=stored.dims["x"] if ocean.kind == "globe" else ())
-    errors = np.linalg.norm(ocean.place_of(found.x.values * stored.metres, found.y.values * stored.metres) - ends, axis=1)
+    places = ocean.place_of(found.x.values * stored.metres, found.y.values * stored.metres)
+    errors = np.linalg.norm(places - ends, axis=1)
     assert (errors < 0.15 * ocean.radius).all(), errors / ocean.radius
