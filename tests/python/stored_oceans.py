@@ -54,7 +54,7 @@ class StoredOcean:
         if ocean.kind == "globe":
             west = self._choose("west", 0, -180, 20, -280)
             order = np.argsort((lon - west) % 360)
-            self.overlap = self._choose("overlap", 0, 0, 1, 2, *[] if self.has_maps else [32])
+            self.overlap = self._choose("overlap", 0, 0, 1, 2, 32)
             columns = np.r_[columns[order], columns[order[:self.overlap]]]
             wanted = (lon[order] - west) % 360 + west
             wanted = np.r_[wanted, wanted[:self.overlap] + 360]
