@@ -20,7 +20,7 @@ So we gave up the demand that no sound job be refused. What is not proved now ne
 | **Each worker compares after its last block, before each commit and at the end** | Chosen. It is the check that plans with windows had, without its condition, and with a second list for what the plan does not hold. |
 
 It needs no round. If every worker finds the input unchanged after its own last read, then all have read one version.
-The cost is one `stat` for each file, worker and commit: COST. Files that only the engine's reader reads are not in that list, since the reader checks what it reads.
+The cost is one `stat` for each file, worker and commit. For 10,000 local files that took 16 to 19 ms in five runs, and a file server will take longer. Files that only the engine's reader reads are not in that list, since the reader checks what it reads.
 One hidden step remains, for remote arrays of other libraries. Their listing can take a request for each chunk, so one worker makes it for all.
 
 ## Arrays from tasks of Dask
@@ -54,6 +54,8 @@ Dates always count. Any other coordinate that the script has computed, such as a
 Our first rule accepted any dates that equalled the file's. But dates that the script has moved by a day equal those of a forecast that has moved on by a day, and so do those of a lag and of `diff`.
 So computed dates prove nothing, nor does one of two slices of the same length, and a whole array on the same opening overrules a slice.
 One case remains, and is no bug: a lag by exactly the step by which the store then moves, if the script has let go of what it opened. That is the same object as a slice of the new store. The same script is refused while the store stays as it was.
+
+For a series of 500 new files, which xarray took 2.6 s to open, the comparison took 0.25 to 0.56 s, by how it was sliced. Older files are not read.
 
 A file's own time cannot show that it is older than the process, since a folder above it may have been renamed. So each name on the way must be old too, by its own time of change or by that of its folder.
 

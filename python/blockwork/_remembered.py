@@ -155,11 +155,10 @@ class _Comparison:
         axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
-            doubted = min((self._unproved(array, array[name], along) for name in self._names_for(array, along)),
-                          key=len, default=[])
-            if doubted:
-                raise BadInput(f"{doubted[0].path} was replaced after xarray had opened it, as its coordinate {dim!r} "
-                               "shows: open it again. (If it is the script that has changed or regrouped that "
+            outcomes = [self._unproved(array, array[name], along) for name in self._names_for(array, along)]
+            if outcomes and all(outcomes):
+                raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
+                               f"{dim!r} shows: open it again. (If it is the script that has changed or regrouped that "
                                "coordinate, keep the Dataset as it was opened in a variable of its own.)")
 
     def _unproved(self, array: Any, ours: Any, axes: list[_Axis]) -> list[_Axis]:
