@@ -111,6 +111,15 @@ def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str
             yield path
 
 
+def _overrides(other: _Axis, axis: _Axis, ours: Any) -> bool:
+    """Whether our values are those that another file has for the same cells, as after a merge with join="override"."""
+    if other.dim != axis.dim or other.length != axis.length or ours.dtype.kind not in "fiu" or axis.length < 2:
+        return False
+    kept, lost = (_decoded_like(ours, one.stored, "")[:axis.length].astype(float) for one in (other, axis))
+    return bool(np.isin(ours, kept).all() and not np.isin(ours, lost).all()
+                and kept.shape == lost.shape and abs(kept - lost).max() < abs(np.diff(kept)).min())
+
+
 def _arrays_in(source: Any) -> Iterator[Any]:
     import xarray
 
@@ -151,22 +160,27 @@ class _Comparison:
         self._is_old = functools.cache(_age.is_old)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
 
-    def check(self, array: Any) -> None:
-        axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
+    def axes_under(self, array: Any) -> list[_Axis]:
+        return [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
+
+    def check(self, array: Any, all_axes: list[_Axis]) -> None:
+        axes = self.axes_under(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
-            outcomes = [self._unproved(array, array[name], along) for name in self._names_for(array, along)]
+            outcomes = [self._unproved(array, array[name], along, all_axes) for name in self._names_for(array, along)]
             if outcomes and all(outcomes):
                 raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
                                f"{dim!r} shows: open it again. (If it is the script that has changed or regrouped that "
                                "coordinate, keep the Dataset as it was opened in a variable of its own.)")
 
-    def _unproved(self, array: Any, ours: Any, axes: list[_Axis]) -> list[_Axis]:
+    def _unproved(self, array: Any, ours: Any, axes: list[_Axis], all_axes: list[_Axis]) -> list[_Axis]:
         """Those that neither this array nor another on the same opening shows to be as they were opened."""
         are_dates, dim = _holds_dates(ours), axes[0].dim
         # Dates that the script has moved by a day look just like those of a forecast that has moved on.
         is_computed = are_dates and "dtype" not in ours.encoding and "dtype" in array.encoding
         doubted = axes if is_computed else self._doubted(array, ours, axes, is_strict=False)
+        if not are_dates:
+            doubted = [axis for axis in doubted if not any(_overrides(other, axis, ours) for other in all_axes)]
         if not doubted and (not are_dates or ours.size >= _length_of(axes)):
             return doubted
         proved, refuted = set(axes).difference(doubted), set[_Axis]()
@@ -283,6 +297,7 @@ def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
     with contextlib.ExitStack() as cleanup:
         cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
         comparison = _Comparison(files, reader)
-        for source in {id(one): one for one in sources}.values():
-            for array in _arrays_in(source):
-                comparison.check(array)
+        arrays = [array for source in {id(one): one for one in sources}.values() for array in _arrays_in(source)]
+        all_axes = [axis for array in arrays for axis in comparison.axes_under(array)]
+        for array in arrays:
+            comparison.check(array, all_axes)

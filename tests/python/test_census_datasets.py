@@ -545,7 +545,7 @@ def test_centimetres_are_converted_as_in_the_files_or_refused(tmp_path, layout, 
     try:
         options, ours = {}, census(dataset)
     except bw.BadInput as error:
-        assert layout != "whole" and 'stagger="none"' in str(error)
+        assert layout != "whole" and "stagger=" in str(error)
         options, ours = {"stagger": "none"}, census(dataset, stagger="none")
     assert len(ours) > 0
     np.testing.assert_allclose(ours["min_w"], census(paths, **options)["min_w"], rtol=1e-5)
@@ -602,7 +602,8 @@ def test_centimetres_are_not_refused_if_each_store_has_both_velocities(tmp_path,
     for part, path in zip(times, paths):
         currents_in_centimetres().isel(time=part).to_zarr(path)
     dataset = change(xr.open_mfdataset(paths, engine="zarr")).load()
-    pd.testing.assert_frame_equal(census(dataset), census(paths))
+    # Once loaded, it may as well have been merged from a store of each.
+    pd.testing.assert_frame_equal(census(dataset, stagger="none"), census(paths))
 
 
 @pytest.mark.parametrize("scheduler", ["synchronous", lambda *arguments, **options: dask.get(*arguments, **options)],

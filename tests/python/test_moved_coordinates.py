@@ -1,5 +1,6 @@
 """An array of xarray must agree with its files, unless those are older than the process."""
 
+import contextlib
 import gc
 import os
 import subprocess
@@ -287,6 +288,20 @@ def test_longitudes_may_be_wrapped_and_sorted_but_may_not_move(name, chunks):
     write(90)
     with pytest.raises(bw.BadInput, match="was replaced.*'x'"):
         means_of(part)
+
+
+@pytest.mark.parametrize("shift, is_refused", [(1e-4, False), (1, True)])
+def test_the_files_of_a_series_may_differ_in_an_axis_by_less_than_a_cell(shift, is_refused):
+    def write(day, shift):
+        forecast(day).assign_coords(x=np.arange(4.) + shift).to_netcdf("new.nc")
+        os.replace("new.nc", f"{day}.nc")
+
+    write(1, 0)
+    write(4, 1e-4)
+    with xr.open_mfdataset("?.nc", join="override", combine="nested", concat_dim="time") as sea:
+        write(4, shift)
+    with pytest.raises(bw.BadInput, match="4.nc was replaced") if is_refused else contextlib.nullcontext():
+        assert means_of(sea.sst).values.tolist() == [1, 2, 3, 4, 5, 6]
 
 
 @pytest.mark.parametrize("derive", [lambda a, b: a[1:] - b[1:], lambda a, b: (a - b)[1:], lambda a, b: a - b])

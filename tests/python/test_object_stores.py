@@ -200,6 +200,7 @@ def test_a_store_that_only_callbacks_open_may_change_only_if_they_fill_it(analys
         zarr.create_array("s3://bucket/rows.zarr", shape=(3, 4), chunks=(1, 4), dtype="f8", compressors=None,
                           storage_options=options)[:2, :2] = 1
         job = bw.Job(blocks=2)
+        job.leave_out_of_fingerprint(*["s3://bucket/rows.zarr"] * is_filled)
         job.load(lambda: 0)
         before = job.merge(lambda state: opened()[:].sum(), max)
         job.merge(lambda state: 0, max)
@@ -212,4 +213,4 @@ def test_a_store_that_only_callbacks_open_may_change_only_if_they_fill_it(analys
     if writer == "the job":
         assert done.stdout == "4.0 14.0\n", done.stderr
     else:
-        assert done.returncode == 2 and "rows.zarr/c/0/0, which" in done.stderr, done.stdout
+        assert done.returncode == 2 and "rows.zarr, which is not the job's input" in done.stderr, done.stdout
