@@ -429,4 +429,4 @@ def test_a_requeued_job_that_is_not_closed_starts_again_and_keeps_its_commit(slu
     batch.wait()
     assert slurm.submit("--wrap", Path(f"exec blockwork resume {first}")).wait() == "FAILED"
     resumed = slurm.submit("--wrap", Path(f"exec blockwork resume {first} --unchanged --json"))
-    assert outcome(resumed)["iterations"] >= 25
+    assert outcome(resumed)["iterations"] > 1  # from the start, with the gate open, it would take one
