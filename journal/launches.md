@@ -13,7 +13,7 @@ The open wrong answers rose from 8 to 19 while 259 bugs were fixed, many of them
 A job is closed if its fingerprint covers all that decides its answer. In any other job, work is used only by the launch that made it, or on the analyst's word. [The guide](../docs/resuming.md) has the rules. There are three parts.
 
 - **A ticket** for each process, which names its launch. `blockwork node` and `resume` draw it with one read of the ledger, before the program can read anything. Local machines and the steps of one `blockwork slurm` share a random one.
-- **The launch in the record.** The epoch that first places blocks gives the work to the launch with the most members. Blocks are placed only on that launch and on trusted processes, and the launch changes only in an epoch that has no commit and loads everything again. These are invariants 23 and 24.
+- **The launch in the record.** The epoch that first places blocks gives the work to the launch with the most members. Blocks are placed only on that launch and on trusted processes, and the launch changes only in an epoch that has no commit and loads everything again. These are invariants 24 and 25.
 - **The gate** in the launcher refuses a commit or a result of another launch when nothing is running, and a saved result of an earlier job under `--jobs-dir`.
 
 ## What a launch is

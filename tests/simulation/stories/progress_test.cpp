@@ -58,6 +58,21 @@ TEST(Progress, OneBadDiskStopsNoCommit) {
   }
 }
 
+// Such a disk passes each probe, and is the only one that could take a second replica.
+TEST(Progress, ANearlyFullDiskDoesNotHoldUpTheOnlyOtherMachine) {
+  for (const bool writes_output : {false, true}) {
+    for (const std::size_t machine : {0, 1}) {
+      Scenario scenario = plain_job(2);
+      scenario.job_time = 30s;  // long enough for three quarantines
+      scenario.job.writes_output = writes_output;
+      if (writes_output) scenario.declare = exchange_and_merge;
+      scenario.faults = {
+          {.kind = "nearly-full-disk", .wait = 2s, .machine = machine, .lasts = for_good}};
+      expect_end_within(2min, scenario);
+    }
+  }
+}
+
 // Each fetch takes longer than the nearly full disk needs to pass its probe.
 TEST(Progress, ANearlyFullDiskDoesNotTakeAFetchFromASlowOne) {
   Scenario scenario = plain_job(3);
