@@ -135,8 +135,8 @@ class RandomTrial:
 
     def is_every_holder_ruined(self, run):
         """Only then may a machine fail for the lack of the result."""
-        holders = re.search(r"(?:it was on|give the same command on) (.*?), (?:and any|or see)", run.stderr)
-        return holders and "no longer in a store" in run.stderr and set(re.split(" and | or ", holders[1])) <= self.ruined
+        named = re.search(r"(?:it was on|give the same command on) (.*?), (?:and any|or see)", run.stderr)
+        return named and "no longer in a store" in run.stderr and set(re.split(" and | or ", named[1])) <= self.ruined
 
     def check(self, machine, run):
         if run.process.returncode == 2:
