@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
+#include <blockwork/io/description.hpp>
 #include <blockwork/serialize.hpp>
 
 #include "base/fd.hpp"
@@ -90,7 +91,7 @@ void check_chunks(const Storage& storage) {
 Storage checked(Storage told, const VariableInfo& variable) {
   require(variable.type <= DataType::other && variable.dimensions.size() == variable.shape.size());
   check_types(variable.attributes);
-  Storage storage = storage_for(variable, told.encoding.swapped);
+  Storage storage = storage_for(variable, told.encoding.swapped, told.default_fill);
   storage.digest = told.digest;
   if (!told.unreadable.empty()) storage.unreadable = told.unreadable;
   if (!storage.unreadable.empty()) return storage;
@@ -105,6 +106,8 @@ Storage checked(Storage told, const VariableInfo& variable) {
   storage.chunk_shape = told.chunk_shape;
   storage.codecs = std::move(told.codecs);
   storage.chunks = std::move(told.chunks);
+  if (auto* tree = std::get_if<Hdf5BTree>(&storage.chunks))
+    tree->surplus_axes = surplus_axes(variable);
   check_chunk_shape(storage);
   if (storage.unreadable.empty()) check_chunks(storage);
   return storage;

@@ -27,10 +27,6 @@ def names_of(source: Any) -> tuple[Hashable, ...] | None:
     return tuple(names) if isinstance(names, (tuple, list)) and None not in names else None
 
 
-def is_time(field: Any, dim: Hashable) -> bool:
-    return field[dim].dtype.kind in "MmO" or str(dim).lower() == "t" or "time" in str(dim).lower()
-
-
 def labels_of(field: Any, dim: Hashable) -> Any:
     """None if it has no coordinate there. A variable of `bw.open` has none along a dimension that was cut."""
     if not isinstance(field, Variable):
@@ -151,6 +147,10 @@ class Dimensions:
         """For each axis, the first name that is known for it, or one that is made up."""
         known = {axis: name for name, axis in reversed(self.axis_of.items())}
         return [known.get(axis, f"axis_{axis}") for axis in range(len(self._cells))]
+
+    def with_coordinates(self) -> list[Any]:
+        """The variables from which the grid has its coordinates."""
+        return [self.template, *self._labelled.values()]
 
     def declare(self, source: Any) -> None:
         """Learns from an input of the job, if it is a variable that spans the grid.

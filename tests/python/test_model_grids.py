@@ -19,7 +19,7 @@ import grid_fields  # noqa: E402
 @np.errstate(all="ignore")
 def test_the_parts_have_the_references_bits(tmp_path, shape):
     (path,) = grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], "mom6", grid_fields.vortices)
-    ocean = census_grids.Ocean(census_grids.parse([path, "-o", "unused"]))
+    ocean = census_grids.Ocean(census_grids.parse([path, "--components=grid", "-o", "unused"]))
     east, north = next(ocean.snapshots())
     with netCDF4.Dataset(path) as file:
         grid = bw.CurvilinearGrid(file["geolon"][:], file["geolat"][:])
@@ -65,7 +65,8 @@ def assert_has_the_references_velocities(paths, **options):
 @pytest.mark.parametrize("layout", grid_fields.LAYOUTS)
 def test_a_models_files_give_the_references_velocities(tmp_path, layout, shape):
     assert_has_the_references_velocities(
-        grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], layout, grid_fields.vortices))
+        grid_fields.write(tmp_path / "case", grid_fields.GRIDS[shape], layout, grid_fields.vortices),
+        **{"components": "grid"} if shape == "mirrored" and layout != "eastward" else {})
 
 
 @pytest.mark.parametrize("options", [{}, {"zero_is_land": True}, {"mask": "sea"},
