@@ -27,6 +27,7 @@ FIELD = f"""
 import numpy as np, blockwork as bw
 blocks, value = map(int, bw.arguments())
 job = bw.Job({{"x": 10 * blocks}}, blocks=blocks)
+job.self_contained()
 job.load(lambda block: np.full(block.shape, value))
 job.write_field("{URL}", cells=lambda own: own)
 job.run(processes=1)
@@ -256,7 +257,8 @@ def test_a_resume_completes_a_small_store_whose_writer_has_died(s3, jobs, script
     assert blockwork("resume", jobs.folder / "job").returncode == 0
     [left] = [url for url in s3.list() if ".blockwork" in url]
     assert cells() == 1 and "-unsettled/" in left  # the dead writer's copy has had no answer
-    assert subprocess.run(command[:-2], cwd=jobs.folder).returncode == 2
+    again = subprocess.run(command[:-2], cwd=jobs.folder, capture_output=True, text=True)
+    assert again.returncode != 0 and "got no answer to some writes" in again.stderr
 
 
 @pytest.mark.parametrize("allowed", [0, 3, 9, 10, 11, 12])
@@ -545,6 +547,7 @@ AMENDING = """
 import os, sys, time, netCDF4, numpy as np, zarr, blockwork as bw
 path = "{path}"
 job = bw.Job({{"x": 20}}, blocks=2)
+job.self_contained()
 job.load(lambda block: np.ones(block.shape))
 job.write_field(path, cells=lambda own: own)
 
