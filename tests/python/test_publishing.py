@@ -886,7 +886,7 @@ def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, 
     assert (folder / "told").read_text() == "2"
     assert status == 1 and "blockwork resume" in stalled.stderr.splitlines()[-1], stalled.stderr
     assert not list(folder.glob(".blockwork-*"))
-    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", stalled.dir], stalled.dir)
     assert joined.wait() == 0 and (folder / "told").read_text() == "2", joined.stderr
 
 
@@ -924,5 +924,5 @@ def test_nor_does_one_whose_ledger_was_lost_meanwhile(jobs, poor_disk, loss, seq
     status = stalled.wait()
     assert (xr.load_dataset(folder / "out.nc").cells == 2).all()
     assert status == 1 and "blockwork resume --from-start" in stalled.stderr.splitlines()[-1], stalled.stderr
-    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", stalled.dir], stalled.dir)
     assert joined.wait() == 0 and (xr.load_dataset(folder / "out.nc").cells == 2).all(), joined.stderr

@@ -853,7 +853,7 @@ print(job.run().get(total))
                  "echo bb >remark; blockwork resume --unchanged job;",
                  "echo 333 >gain; SLURM_RESTART_COUNT=1 blockwork resume --unchanged job; echo status $?")
     assert batch.wait() == "COMPLETED"
-    assert batch.output("out") in ("1\n1\nstatus 2\n", "1\n1\n333\nstatus 0\n"), batch.output("err")
+    assert batch.output("out") == "1\n1\n333\nstatus 0\n", batch.output("err")
 
 
 def run_two_jobs_around(jobs, code):
