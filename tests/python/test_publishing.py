@@ -814,9 +814,9 @@ def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(
     assert first.wait() == -9
     add_a_variable(jobs.folder / name)
     (jobs.folder / "die").touch()
-    assert jobs.resume(first).wait() == -9
+    assert jobs.resume(first, "--unchanged").wait() == -9
     assert "mine" not in xr.load_dataset(jobs.folder / name), "it died too early"
-    assert jobs.resume(first).wait() == 0
+    assert jobs.resume(first, "--unchanged").wait() == 0
     assert any("mine" in loaded(path) for path in jobs.folder.glob("displaced-*"))
 
 
