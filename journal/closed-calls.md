@@ -45,7 +45,7 @@ Some values were compared only in a resume, because machines may differ in them:
 
 A generator that the script has seeded must count, and one that the system has seeded must not. Without the patch of NumPy, only the state can tell. It does if the entropy has fewer than 64 bits, or if a Mersenne Twister
 is still as a short seed left it. Any other generator is one of the objects above. NumPy's global one is known to be unseeded while it has its first `SeedSequence`; we added that when every distribution of SciPy turned out to hold it.
-`_seeds.py` went from 142 lines to 50.
+`_seeds.py` went from 142 lines to 55.
 
 ## The tests
 

@@ -10,7 +10,13 @@ from typing import Any
 import numpy as np
 
 _WORDS = 624  # in the state of a Mersenne Twister, and in the seed that Python asks the system for
-_FIXED_STATE = np.random.RandomState(19650218).get_state()[1]  # from which Python's seeding starts
+
+
+def _words_after(seed: int) -> Any:
+    return np.random.RandomState(seed).get_state(legacy=False)["state"]["key"]
+
+
+_FIXED_STATE = _words_after(19650218)  # from which Python's seeding starts
 
 
 def _has_short_key(words: Any) -> bool:
@@ -28,7 +34,7 @@ def _has_short_key(words: Any) -> bool:
 def _has_short_seed(bits: Any, sequence: Any) -> bool:
     if sequence is None and isinstance(bits, np.random.MT19937):  # as after `np.random.seed`, with or without a seed
         words = bits.state["state"]["key"]
-        return np.array_equal(words, np.random.RandomState(words[0]).get_state()[1]) or _has_short_key(words)
+        return np.array_equal(words, _words_after(words[0])) or _has_short_key(words)
     entropy = getattr(sequence, "entropy", None)
     return not isinstance(entropy, int) or entropy < 2**64  # the system gives 128 bits
 
