@@ -27,6 +27,7 @@ FIELD = f"""
 import numpy as np, blockwork as bw
 blocks, value = map(int, bw.arguments())
 job = bw.Job({{"x": 10 * blocks}}, blocks=blocks)
+job.self_contained()
 job.load(lambda block: np.full(block.shape, value))
 job.write_field("{URL}", cells=lambda own: own)
 job.run(processes=1)
@@ -256,7 +257,8 @@ def test_a_resume_completes_a_small_store_whose_writer_has_died(s3, jobs, script
     assert blockwork("resume", jobs.folder / "job").returncode == 0
     [left] = [url for url in s3.list() if ".blockwork" in url]
     assert cells() == 1 and "-unsettled/" in left  # the dead writer's copy has had no answer
-    assert subprocess.run(command[:-2], cwd=jobs.folder).returncode == 2
+    again = subprocess.run(command[:-2], cwd=jobs.folder, capture_output=True, text=True)
+    assert again.returncode != 0 and "got no answer to some writes" in again.stderr
 
 
 @pytest.mark.parametrize("allowed", [0, 3, 9, 10, 11, 12])
@@ -545,6 +547,7 @@ AMENDING = """
 import os, sys, time, netCDF4, numpy as np, zarr, blockwork as bw
 path = "{path}"
 job = bw.Job({{"x": 20}}, blocks=2)
+job.self_contained()
 job.load(lambda block: np.ones(block.shape))
 job.write_field(path, cells=lambda own: own)
 
@@ -811,9 +814,9 @@ def test_nor_is_it_lost_if_the_next_writer_dies_before_it_has_kept_that_version(
     assert first.wait() == -9
     add_a_variable(jobs.folder / name)
     (jobs.folder / "die").touch()
-    assert jobs.resume(first).wait() == -9
+    assert jobs.resume(first, "--unchanged").wait() == -9
     assert "mine" not in xr.load_dataset(jobs.folder / name), "it died too early"
-    assert jobs.resume(first).wait() == 0
+    assert jobs.resume(first, "--unchanged").wait() == 0
     assert any("mine" in loaded(path) for path in jobs.folder.glob("displaced-*"))
 
 
@@ -883,7 +886,7 @@ def test_a_stalled_machine_of_a_dropped_start_replaces_nothing(jobs, poor_disk, 
     assert (folder / "told").read_text() == "2"
     assert status == 1 and "blockwork resume" in stalled.stderr.splitlines()[-1], stalled.stderr
     assert not list(folder.glob(".blockwork-*"))
-    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", stalled.dir], stalled.dir)
     assert joined.wait() == 0 and (folder / "told").read_text() == "2", joined.stderr
 
 
@@ -921,5 +924,5 @@ def test_nor_does_one_whose_ledger_was_lost_meanwhile(jobs, poor_disk, loss, seq
     status = stalled.wait()
     assert (xr.load_dataset(folder / "out.nc").cells == 2).all()
     assert status == 1 and "blockwork resume --from-start" in stalled.stderr.splitlines()[-1], stalled.stderr
-    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", stalled.dir], stalled.dir)
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", stalled.dir], stalled.dir)
     assert joined.wait() == 0 and (xr.load_dataset(folder / "out.nc").cells == 2).all(), joined.stderr
