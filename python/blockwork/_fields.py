@@ -61,6 +61,17 @@ def exactly(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
     return values.astype(dtype, copy=False)
 
 
+def rounded(values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    """To the floats that their array has declared, since Dask lets a chunk be wider. Raises BadInput on overflow."""
+    if values.dtype.kind != "f" or np.can_cast(values.dtype, dtype):
+        return values
+    with np.errstate(all="ignore"):
+        converted = values.astype(dtype)
+    if (np.isinf(converted) != np.isinf(values)).any():
+        raise misdeclared(values)
+    return converted
+
+
 def misdeclared(values: np.ndarray) -> BadInput:
     """Dask never holds a chunk to its array's type."""
     return BadInput(f"a lazy field gives {values.dtype}, which the type that it declares would change: correct its "

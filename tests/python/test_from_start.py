@@ -295,7 +295,7 @@ def test_a_backup_that_is_unpacked_over_a_later_start_is_refused(jobs, dirs):
     subprocess.run(["tar", "xf", "backup.tar"], cwd=jobs.folder, check=True)
     (jobs.folder / "hold").unlink()
     for dir in dirs:
-        check_resume_is_refused(jobs, dir, "has a backup's files among newer ones")
+        check_resume_is_refused(jobs, dir, "a new launch cannot tell")
     assert printed(jobs, ["resume", "--from-start", dirs[0]]) == "1\n"
 
 
