@@ -8,9 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** The merge gives `v` the axes of `u`, and a loaded variable of Zarr does not say where it came from.
 
-**Fix.** As xarray opens a store, the last two axes of each variable are noted. The note is found again by the tuple in `encoding["chunks"]`, which survives loading, slicing and copying.
-The Dataset is refused if the points of one velocity lay between those of the other. Axes that differ by rounding pass.
+**Fix.** At first, the axes of each store were noted as xarray opened it. Openings are no longer watched. While the variables are lazy, their stores are compared.
+Once they are loaded, their encoding still shows that they came from Zarr. So the census asks for `stagger=` unless the Dataset remembers one store that has both.
 
-**Test.** `test_census_datasets.py::test_so_are_loaded_stores_whose_staggered_axes_a_merge_has_overridden`
-
-**Cost.** Each distinct axis stays in memory. Arithmetic on loaded values drops the encoding, and so does not show; nor does a store that was opened before the import. Those numbers [are a valid B-grid](../../docs/model-grids.md#from-python).
+**Test.** `test_census_datasets.py::test_so_are_stores_whose_staggered_axes_a_merge_has_overridden`

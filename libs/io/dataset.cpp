@@ -8,8 +8,8 @@
 #include "io/coordinates.hpp"
 #include "io/input_packings.hpp"
 #include "io/inspection.hpp"
+#include "io/missing_values.hpp"
 #include "io/rereadable.hpp"
-#include "io/units.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
 #include "objects/signed_urls.hpp"
@@ -83,25 +83,20 @@ Variable DataFile::variable(const std::string& name) const {
 }
 
 bool DataFile::is_time(const std::string& dimension) const {
-  using io::lowered;
-  if (lowered(dimension).starts_with("time")) return true;
-  const VariableInfo* coordinate = find(dimension);
-  return coordinate != nullptr &&
-         (coordinate->text("axis") == "T" ||
-          lowered(coordinate->text("units")).find("since") != std::string::npos);
+  return describe_axis(dimension, variables()).role == AxisRole::time;
 }
 
 std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
+  const std::vector<AxisDescription> axes = describe(variable, variables()).axes;
+  const auto time = std::ranges::find(axes, AxisRole::time, &AxisDescription::role);
+  if (time != axes.end()) return static_cast<int>(time - axes.begin());
   const std::vector<std::string>& dimensions = variable.dimensions;
-  for (int axis = 0; axis < std::ssize(dimensions); ++axis) {
-    if (is_time(dimensions[axis])) return axis;
-  }
   const std::vector<std::string>& unlimited = index_->unlimited_dimensions;
   if (!dimensions.empty() && std::ranges::count(unlimited, dimensions[0]) > 0) return 0;
   return std::nullopt;
 }
 
-Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
+Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside) {
   const std::vector<std::string> paths = expand_urls(paths_or_patterns);
   if (paths.empty()) throw BadInput("a dataset needs at least one file");
   std::map<std::string, std::shared_ptr<const io::FileIndex>> indexes;
@@ -114,6 +109,7 @@ Dataset::Dataset(const std::vector<std::string>& paths_or_patterns) {
   for (io::FileIndex& index : io::inspect_files(distinct, opening)) {
     index.opening = opening;
     io::note_packings_of(index);
+    if (outside == OutsideValidRange::kept) io::forget_valid_ranges(index);
     std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
     shared = std::make_shared<const io::FileIndex>(std::move(index));
   }

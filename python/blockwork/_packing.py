@@ -9,7 +9,7 @@ from ._errors import BadInput
 
 # The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
 PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
-DESCRIBING = "units", "Unit", "standard_name", "coordinates", "grid_mapping"
+DESCRIBING = "units", "Unit", "standard_name", "long_name", "axis", "positive", "coordinates", "grid_mapping"
 IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 _DEFAULT_FILL = 9.969209968386869e36  # NetCDF's, for real numbers
@@ -55,7 +55,7 @@ class NotAsStored(Exception):
 
 
 def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
-    """As docs/spec/census.md casts a fill value to the type of its variable."""
+    """As docs/spec/fields.md casts a fill value to the type of its variable."""
     numbers = np.ravel(numbers)
     if dtype.kind == "f":
         return numbers.astype(dtype)
@@ -79,7 +79,7 @@ class StoredForm:
             undone, self._packs = {}, False
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in (*DESCRIBING, *([] if is_changed else IN_STORED_UNITS)) and value is not None}
+                       if key in DESCRIBING and value is not None}
         if "grid_mapping" in self._attrs:  # a script may have put an object there
             self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}

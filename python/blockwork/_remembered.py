@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _age, _reader_process, _stamps
+from . import _age, _engine, _reader_process, _stamps
 from ._errors import BadInput
 from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Picked, View
@@ -92,8 +92,8 @@ def _length_along(view: View | Picked, dim: str) -> int | None:
     return view.shape[axes.index(dims.index(dim))] if dim in dims and dims.index(dim) in axes else None
 
 
-def _is_selected_by(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> bool:
-    """Whether the files have our values at the very positions that the view takes from them."""
+def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> Iterator[str]:
+    """The files that do not have our values at the very positions that the view takes from them."""
     values, is_exact = ours.values.ravel(), _holds_dates(ours)
     for path, dims, lower, upper, origin, axes in _segments_of(view):
         if path not in theirs or dim not in dims:
@@ -103,12 +103,12 @@ def _is_selected_by(view: View | Picked, ours: Any, dim: str, theirs: Mapping[st
             axis = axes.index(stored_axis)
             along = view.positions[axis] if isinstance(view, Picked) else np.arange(view.shape[axis])
             if len(along) != len(values):
-                return False
+                yield path
+                continue
             is_here = (lower[axis] <= along) & (along < upper[axis])
             here, indexes = values[is_here], indexes + along[is_here] - lower[axis]
         if (indexes >= len(theirs[path])).any() or not _is_equal(here, theirs[path][indexes], is_exact):
-            return False
-    return True
+            yield path
 
 
 def _arrays_in(source: Any) -> Iterator[Any]:
@@ -124,21 +124,23 @@ def _leaves(lazy: Any) -> list[Any]:
     return [stack[-1] for stack in stacks_under(lazy)]
 
 
-def _unsliced(axes: list[_Axis], slices: list[tuple[list[View | Picked], Any]], ours: Any,
+def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[View | Picked], Any]], ours: Any,
               theirs: Mapping[str, np.ndarray]) -> list[_Axis]:
-    """Those from whose files no slice takes just our values. Nor may another of that length take others, as in `diff`,
-    since it is then unknown whose coordinate this is."""
-    dim, proved, refuted = axes[0].dim, set(), set()
+    """Those whose values are not all `held`, and from whose files no slice takes just ours. Nor may another slice of
+    that length take others, as in `diff`, since it is then unknown whose coordinate this is."""
+    dim, proved, refuted = axes[0].dim, set(held), set[str]()
     for views, beneath in slices:
         agreeing = [view for view in views if _paths_in(view) & theirs.keys()
-                    and _is_selected_by(view, ours, dim, theirs)]
+                    and not any(_paths_at_odds(view, ours, dim, theirs))]
         others = [view for view in views if view not in agreeing]
-        refuted.update(*(_paths_in(view) for view in others if _length_along(view, dim) == ours.size))
-        if agreeing:  # the files that this slice leaves out do not matter
+        refuted.update(*(_paths_at_odds(view, ours, dim, theirs) for view in others
+                         if _length_along(view, dim) == ours.size))
+        if agreeing and not proved.issuperset(axes):  # the files that this slice leaves out do not matter
             paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
             leaves = set(map(id, _leaves(beneath)))
             proved |= {axis for axis in axes if id(axis.leaf) in leaves and axis.path not in paths}
-    return [axis for axis in axes if axis not in proved or axis.path in refuted]
+    return sorted((axis for axis in axes if axis not in proved or axis.path in refuted),
+                  key=lambda axis: axis.path not in refuted)  # the message names the first
 
 
 class _Comparison:
@@ -147,6 +149,7 @@ class _Comparison:
         self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
         self._is_old = functools.cache(_age.is_old)
+        self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
 
     def check(self, array: Any) -> None:
         axes = [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
@@ -179,7 +182,7 @@ class _Comparison:
                         return []
                     proved |= set(shared).difference(failed)
                     refuted |= set(failed if is_whole else ())
-        return [axis for axis in axes if axis not in proved or axis in refuted]
+        return [axis for axis in dict.fromkeys([*doubted, *axes]) if axis not in proved or axis in refuted]
 
     def _axes_of(self, leaf: Any) -> list[_Axis]:
         """Those whose coordinates may have changed since the opening."""
@@ -195,7 +198,8 @@ class _Comparison:
                     continue
                 key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
                 if key not in self._stored:
-                    self._stored[key] = self._files.coordinate(leaf, dim) or self._read_by_library(leaf, path, dim)
+                    self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
+                                         or self._read_by_library(leaf, path, dim))
                 if stored := self._stored[key]:
                     axes.append(_Axis(leaf, path, dims, dim, stored))
         return self._axes[id(leaf)]
@@ -214,13 +218,15 @@ class _Comparison:
     def _names_for(array: Any, axes: list[_Axis]) -> list[Any]:
         """The coordinates of which one should be that of these axes. Dates always count, but any other that the script
         has computed or has taken from another file is its own statement, and no memory of this one."""
+        def is_foreign(source: Any) -> bool:
+            return isinstance(source, str) and os.path.exists(source) and all(source != axis.path for axis in axes)
+
         dim, dims, are_dates = axes[0].dim, axes[0].dims, _holds_dates(axes[0].stored)
-        paths = {axis.path for axis in axes}
         may_be_renamed = are_dates or len(dims) == array.ndim
         names = [dim] if dim in array.coords else [
             name for name in array.dims if may_be_renamed and name in array.coords and name not in dims]
         return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
-            are_dates or ("dtype" in ours.encoding and ours.encoding.get("source", axes[0].path) in paths))]
+            are_dates or ("dtype" in ours.encoding and not is_foreign(ours.encoding.get("source"))))]
 
     @staticmethod
     def _others_on(dim: str) -> Iterator[Any]:
@@ -259,12 +265,13 @@ class _Comparison:
         dim = axes[0].dim
         whole, parts = self._files.selections_in(array)
         if whole:
-            return [] if _is_selected_by(whole, ours, dim, theirs) and theirs else axes
+            at_odds = {*_paths_at_odds(whole, ours, dim, theirs), *_paths_in(whole).difference(theirs)}
+            return [axis for axis in axes if axis.path in at_odds]
         # Dask computes it. So either it has all of a file's values, in order, or it has those of one of its slices.
         places = {key: place for place, key in enumerate(_keys(ours.values))}
         found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
-        axes = [axis for axis in axes if -1 in found.get(axis, [-1]) or found[axis] != sorted(found[axis])]
-        axes = _unsliced(axes, list(parts), ours, theirs) if axes else axes
+        held = {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
+        axes = _unsliced(axes, held, parts, ours, theirs)
         if axes and not (are_dates or is_strict) and places.keys() <= {
                 key for values in theirs.values() for key in _keys(values)}:
             return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next

@@ -8,6 +8,8 @@ import numpy as np
 
 from . import _engine, _options, _outputs, _sources
 from ._arguments import library_call
+from ._input import names_in
+from ._errors import BadInput
 from ._library import LibraryCall, load_xarray
 from ._matching import Fields, without_epoch
 from ._reduction import Reduction
@@ -46,7 +48,18 @@ def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
         >>> bw.reduce(sst, "mean", "time").values
         array([20.5, 26. , 27. ])
     """
-    fields = Fields({"field": field})
+    fields = Fields({"field": field}, named=names_in(dim))
+    reduced = fields.surplus if dim is ... or (dim is None and by is None) else []
+    if fields.surplus and dim is not None and dim is not ...:
+        reduced = names_in(dim)
+        if reduced and not (dim := [one for one in reduced if one not in fields.surplus]):
+            raise BadInput(f"{reduced[0]} has one cell, so there is nothing to reduce: use .isel({reduced[0]}=0)")
+    result = _reduced(fields, how, dim, by, output, periodic, blocks, options)
+    return fields.restored(result, without=reduced)
+
+
+def _reduced(fields: Fields, how: str, dim: Any, by: Any, output: str | os.PathLike | None, periodic: Any,
+             blocks: Blocks, options: dict[str, Any]) -> "xarray.DataArray":
     field, grid = fields["field"], None
     reduction = Reduction(how, dim, by, fields.sizes, field)
     if output is not None:

@@ -30,12 +30,12 @@ class DataFile {
   const VariableInfo* find(const std::string& name) const;  // null if there is none
 
   // The variable as this file alone has it. Throws BadInput if there is none, if it does not hold
-  // numbers, or if it has more than four axes. The values of 1-D coordinates were read with the
+  // numbers, or if it has more than four axes. Its surplus_axes (description.hpp) do not count,
+  // since it is listed and read without them. The values of 1-D coordinates were read with the
   // header, so reading those of every file costs no I/O.
   Variable variable(const std::string& name) const;
 
-  // Whether a dimension is time: its name starts with "time" in any case, or its coordinate has
-  // units with "since" or `axis = "T"`.
+  // Whether a dimension is time: see description.hpp.
   bool is_time(const std::string& dimension) const;
   // The axis along which files of this variable are joined: time, or else the first if it is
   // unlimited.
@@ -47,12 +47,19 @@ class DataFile {
   std::shared_ptr<const io::FileIndex> index_;
 };
 
+// What a value outside `valid_range`, `valid_min` or `valid_max` is.
+enum class OutsideValidRange : std::uint8_t {
+  missing,  // as CF says
+  kept,     // as in xarray
+};
+
 // Files that belong together. It is immutable, is cheap to copy, and keeps no file open.
 class Dataset {
  public:
   // Inspects the header of every file, in parallel. A directory is taken for a Zarr store. A path
   // may be an s3://, http:// or https:// URL, or a pattern of those.
-  explicit Dataset(const std::vector<std::string>& paths_or_patterns);
+  explicit Dataset(const std::vector<std::string>& paths_or_patterns,
+                   OutsideValidRange outside = OutsideValidRange::missing);
 
   const std::vector<DataFile>& files() const { return files_; }  // in the order given
   std::vector<DataFile> files_with(const std::string& name) const;
