@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import threading
+from pathlib import Path
 from urllib.parse import unquote
 
 import blockwork as bw
@@ -857,6 +858,9 @@ def stall_one_of_two(jobs, poor_disk, options):
                                   sys.executable, "analysis.py"], folder / node)
     stalled = nodes.pop(wait_until(lambda: next((n for n in nodes if (folder / f"{n}-stalled").is_symlink()), None),
                                    "a machine to stall"))
+    # If it were stopped before it has stopped itself, it would do that once it is woken, and then for good.
+    status = Path("/proc", os.readlink(f"{stalled.dir}-stalled"), "status")
+    wait_until(lambda: "(stopped)" in status.read_text(), "it to stop")
     os.killpg(stalled.process.pid, signal.SIGSTOP)
     [other] = nodes.values()
     wait_until((other.dir / "job.json").exists, lambda: other.stderr)
