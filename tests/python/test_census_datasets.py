@@ -565,8 +565,11 @@ def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shi
     sea = open_sea()
     sea[["u"]].to_zarr(tmp_path / "u.zarr")
     sea[["v"]].assign_coords(x=sea.x.copy(data=sea.x + shift)).to_zarr(tmp_path / "v.zarr")
-    merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
-    for same in merged, merged.compute(), merged.compute().copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
+    opened = [xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"]
+    merged = xr.merge(opened, join="override")
+    with pytest.raises(bw.BadInput, match="give --stagger") if shift == 0.5 else contextlib.nullcontext():
+        assert bw.census(merged, processes=1).equals(bw.census(sea, processes=1))  # it is read from its stores
+    for same in merged.isel(T=[0]), merged.compute(), merged.compute().copy(deep=True).isel(x=slice(2, None)):
         with pytest.raises(bw.BadInput, match="may have been merged"):
             bw.census(same, processes=1)
     assert bw.census(merged, stagger="none", processes=1).equals(bw.census(sea, processes=1))
