@@ -10,7 +10,6 @@ from . import _engine, _options, _outputs, _sources
 from ._arguments import library_call
 from ._errors import BadInput
 from ._input import names_in
-from ._errors import BadInput
 from ._library import LibraryCall, load_xarray
 from ._matching import Fields, without_epoch
 from ._reduction import Reduction

@@ -566,10 +566,14 @@ def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shi
     sea[["u"]].to_zarr(tmp_path / "u.zarr")
     sea[["v"]].assign_coords(x=sea.x.copy(data=sea.x + shift)).to_zarr(tmp_path / "v.zarr")
     merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
-    for same in merged, merged.compute(), merged.compute().copy(deep=True).isel(T=slice(1, None), x=slice(2, None)):
+    parts = [one.copy(deep=True).isel(T=slice(1, None), x=slice(2, None)) for one in (merged, merged.compute())]
+    for same in merged.compute(), *parts:
         with pytest.raises(bw.BadInput, match="may have been merged"):
             bw.census(same, processes=1)
-    assert bw.census(merged, stagger="none", processes=1).equals(bw.census(sea, processes=1))
+    expected = bw.census(sea, processes=1)
+    assert bw.census(merged.compute(), stagger="none", processes=1).equals(expected)
+    with pytest.raises(bw.BadInput, match="stagger") if shift == 0.5 else contextlib.nullcontext():
+        assert bw.census(merged, processes=1).cells.equals(expected.cells)  # from its stores, where they lie
 
 
 def test_a_snapshot_of_a_file_that_has_depth_first_keeps_its_levels(tmp_path):
