@@ -83,9 +83,7 @@ if(BLOCKWORK_WITH_NETCDF)
                STATIC_NEEDS external::hdf5_hl external::blosc external::bzip2)
 endif()
 
-if(BLOCKWORK_WITH_CENSUS)
-  need_library(highway libhwy-dev HEADER hwy/highway.h)  # simd.hpp says why we do not link it.
-endif()
+need_library(highway libhwy-dev HEADER hwy/highway.h)  # detail/simd.hpp says why we do not link it.
 
 if(missing_packages)
   list(JOIN missing_packages "\n  " missing_packages)

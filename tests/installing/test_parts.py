@@ -11,7 +11,7 @@ from harness import ROOT, TIMEOUT_SECONDS, drill_answer, words
 from oceans import check, swirls
 
 BUILD = ROOT / "build-parts"  # one tree serves all, so that what they share is compiled once
-LIBRARIES = {"ETCD": ["curl"], "S3": ["curl"], "NETCDF": ["netcdf", "hdf5", "hdf5_hl"], "CENSUS": ["highway"]}
+LIBRARIES = {"ETCD": ["curl"], "S3": ["curl"], "NETCDF": ["netcdf", "hdf5", "hdf5_hl"], "CENSUS": []}
 DRILL = "--blocks 2,3,4 --rounds 5"
 
 
