@@ -8,6 +8,9 @@
 #include <blockwork/detail/worker_context.hpp>
 #include <cerrno>
 
+#include "base/arithmetic.hpp"
+#include "base/shared_memory.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -28,14 +31,19 @@ std::shared_ptr<FileMapping> FileMapping::map(const std::shared_ptr<const InputF
                                               std::int64_t offset, std::int64_t bytes) {
   auto file = std::dynamic_pointer_cast<const LocalFile>(input);
   if (!file || file->may_be_a_copy() || file->is_on_shared_file_system()) return nullptr;
-  const std::int64_t skipped = offset - page_start(offset);
-  void* pages =
-      mmap(nullptr, skipped + bytes, PROT_READ, MAP_SHARED, file->descriptor(), offset - skipped);
+  // The system often keeps a file in huge pages, and maps each of them in one step if the mapping
+  // covers all of it. But all of it then counts as this process's memory, which is too much for a
+  // small range.
+  constexpr auto huge = static_cast<std::int64_t>(huge_page_bytes);
+  const bool is_large = bytes >= huge / 2;
+  const std::int64_t begin = is_large ? offset / huge * huge : page_start(offset);
+  const std::int64_t end = is_large ? divide_up(offset + bytes, huge) * huge : offset + bytes;
+  void* pages = mmap(nullptr, end - begin, PROT_READ, MAP_SHARED, file->descriptor(), begin);
   if (pages == MAP_FAILED) return nullptr;
   const std::shared_ptr<FileMapping> mapping(new FileMapping());
   mapping->file_ = std::move(file);
-  mapping->pages_ = {static_cast<std::byte*>(pages), static_cast<std::size_t>(skipped + bytes)};
-  mapping->data_ = &mapping->pages_[skipped];
+  mapping->pages_ = {static_cast<std::byte*>(pages), static_cast<std::size_t>(end - begin)};
+  mapping->data_ = &mapping->pages_[offset - begin];
   return mapping->install_guard() ? mapping : nullptr;
 }
 
