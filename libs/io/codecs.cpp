@@ -19,8 +19,10 @@ extern "C" {
 #include <climits>
 #include <cstring>
 
+#include "io/blosc_lz4.hpp"
 #include "io/data_type.hpp"
 #include "io/reorder.hpp"
+#include "io/unshuffle.hpp"
 
 namespace bw::io {
 namespace {
@@ -94,6 +96,7 @@ std::size_t decompress_blosc(In in, Out out) {
   require(stored <= in.size() && blosc_cbuffer_validate(in.data(), stored, &size) == 0 &&
               size <= out.size(),
           "its Blosc header is wrong");
+  if (try_decode_blosc_lz4(in, out.first(size))) return size;
   require(blosc_decompress_ctx(in.data(), out.data(), size, 1) == static_cast<int>(size),
           "it does not decompress with Blosc");
   return size;

@@ -27,11 +27,6 @@ void for_each_row(const Box& box, auto visit) {
 void gather_cells(const std::byte* first, std::int64_t stride, std::int64_t count,
                   std::int64_t cell_bytes, std::byte* out);
 
-// Shuffled bytes are the first bytes of all elements, then the second bytes, and so on.
-void unshuffle(std::span<const std::byte> in, std::size_t element_bytes, std::span<std::byte> out);
-// The same with no second buffer of that size. It needs a few pages for each byte of an element.
-void unshuffle_in_place(std::span<std::byte> bytes, std::size_t element_bytes);
-
 // Puts in C order the cells of an array of this shape whose axes were stored in `order`, which is a
 // permutation of them.
 void untranspose(std::span<const std::byte> in, const Coords& shape,
