@@ -21,6 +21,7 @@ extern "C" {
 
 #include "io/blosc_lz4.hpp"
 #include "io/data_type.hpp"
+#include "io/inflate/inflate.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
 
@@ -68,6 +69,10 @@ In verify_fletcher32(In bytes) {
 // Each of these returns the number of bytes that it wrote.
 
 std::size_t inflate(In in, Out out, bool is_gzip) {
+  if (deflate::pays_off(in.size())) {
+    const auto frame = is_gzip ? deflate::Frame::gzip : deflate::Frame::zlib;
+    if (const std::optional size = deflate::try_inflate(in, frame, out)) return *size;
+  }
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       inflater(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
   if (!inflater) throw std::bad_alloc();

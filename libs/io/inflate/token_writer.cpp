@@ -1,0 +1,159 @@
+#include "io/inflate/token_writer.hpp"
+
+#include <blockwork/detail/simd.hpp>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "io/inflate/token_writer.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace bw::io::deflate::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr std::size_t max_step_bytes = 32;  // A quick copy may go this far past its end.
+
+// Tokens in the form that copying needs. The literals between two matches are adjacent values.
+struct Unpacked {
+  static constexpr int words = (Lane::max_tokens + 63) / 64;
+  alignas(64) std::uint8_t values[words * 64 + max_step_bytes];
+  std::uint64_t is_distance[words];  // a bit for each token; also set for a stop
+};
+
+HWY_INLINE void unpack(const Token* tokens, std::size_t count, Unpacked& out) {
+  constexpr hn::CappedTag<std::int16_t, 32> shorts;
+  constexpr hn::Rebind<std::uint8_t, decltype(shorts)> bytes;
+  for (std::size_t first = 0; first < count; first += 64) {
+    std::uint64_t is_distance = 0;
+    for (std::size_t i = 0; i < 64; i += hn::MaxLanes(shorts)) {
+      const auto token =
+          hn::LoadU(shorts, reinterpret_cast<const std::int16_t*>(tokens + first + i));
+      const auto value = hn::And(hn::ShiftRight<value_shift>(token), hn::Set(shorts, 0xFF));
+      hn::StoreU(hn::DemoteTo(bytes, value), bytes, out.values + first + i);
+      std::uint64_t mask = 0;
+      hn::StoreMaskBits(shorts, hn::TestBit(token, hn::Set(shorts, distance_flag)),
+                        reinterpret_cast<std::uint8_t*>(&mask));
+      is_distance |= mask << i;
+    }
+    out.is_distance[first / 64] = is_distance;
+  }
+  if (count % 64 != 0) out.is_distance[count / 64] &= (std::uint64_t{1} << count % 64) - 1;
+}
+
+HWY_INLINE void copy_match_exactly(std::size_t distance, std::size_t count, std::uint8_t* to) {
+  for (; count > 0; --count, ++to) *to = *(to - distance);
+}
+
+#if HWY_TARGET == HWY_SCALAR
+
+HWY_INLINE void copy_steps(const std::uint8_t* from, std::size_t count, std::uint8_t* to) {
+  std::copy_n(from, count, to);
+}
+HWY_INLINE void copy_match(std::size_t distance, std::size_t count, std::uint8_t* to) {
+  copy_match_exactly(distance, count, to);
+}
+
+#else
+
+constexpr hn::CappedTag<std::uint8_t, max_step_bytes> step;
+constexpr std::size_t step_bytes = hn::MaxLanes(step);
+
+HWY_INLINE void copy_steps(const std::uint8_t* from, std::size_t count, std::uint8_t* to) {
+  hn::StoreU(hn::LoadU(step, from), step, to);
+  for (std::size_t i = step_bytes; i < count; i += step_bytes) {
+    hn::StoreU(hn::LoadU(step, from + i), step, to + i);
+  }
+}
+
+// How to repeat the first bytes of a vector, for each period up to its length. A shuffle takes from
+// 16 bytes, and gives 0 for `elsewhere`.
+struct Repeats {
+  static constexpr std::uint8_t elsewhere = 0x80;
+  alignas(64) std::uint8_t orders[step_bytes + 1][2][step_bytes]{};
+  std::uint8_t whole_periods_bytes[step_bytes + 1]{};
+
+  constexpr Repeats() {
+    for (std::size_t period = 1; period <= step_bytes; ++period) {
+      whole_periods_bytes[period] = step_bytes / period * period;
+      for (std::size_t i = 0; i < step_bytes; ++i) {
+        orders[period][0][i] = i % period < 16 ? i % period : elsewhere;
+        orders[period][1][i] = i % period < 16 ? elsewhere : i % period - 16;
+      }
+    }
+  }
+};
+constexpr Repeats repeats;
+
+// Whether a match overlaps its source cannot be predicted, so its first step takes no branch.
+HWY_INLINE void copy_match(std::size_t distance, std::size_t count, std::uint8_t* to) {
+  const std::uint8_t* from = to - distance;
+  const std::size_t period = std::min(distance, step_bytes);
+  const auto half = [&](std::size_t i) HWY_ATTR {
+    return hn::TableLookupBytesOr0(hn::LoadDup128(step, from + 16 * i),
+                                   hn::Load(step, repeats.orders[period][i]));
+  };
+  const auto first = hn::Or(half(0), half(1));
+  hn::StoreU(first, step, to);
+  if (HWY_LIKELY(count <= step_bytes)) return;
+  if (distance > step_bytes)
+    return copy_steps(from + step_bytes, count - step_bytes, to + step_bytes);
+  const std::size_t stride = repeats.whole_periods_bytes[period];
+  for (std::size_t i = stride; i < count; i += stride) hn::StoreU(first, step, to + i);
+}
+
+#endif
+
+}  // namespace
+
+int write_tokens(const Lane& lane, int first, Output& output) {
+  std::size_t count = lane.size() - first;
+  const Token* const tokens = &lane.tokens[first];
+  const std::uint32_t* const bits = &lane.bits[first];
+  Unpacked unpacked;
+  unpack(tokens, count, unpacked);
+  const std::uint8_t* const begin = output.begin;
+  const std::uint8_t* const end = output.end;
+  std::uint8_t* next = output.next;
+  std::size_t done = 0;  // tokens
+  for (std::size_t word = 0; word * 64 < count; ++word) {
+    for (std::uint64_t rest = unpacked.is_distance[word]; rest != 0; rest &= rest - 1) {
+      const std::size_t i = word * 64 + std::countr_zero(rest);
+      if (HWY_UNLIKELY(tokens[i] & stop_flag)) {
+        count = i;
+        break;
+      }
+      const std::size_t literals = i - 1 - done;
+      const std::size_t bytes = unpacked.values[i - 1] + min_match_bytes;
+      const std::size_t distance = distance_of(tokens[i], bits[i]);
+      const std::size_t room = end - next;
+      decline_unless(distance <= next - begin + literals);
+      if (HWY_LIKELY(literals + bytes + max_step_bytes <= room)) {
+        copy_steps(unpacked.values + done, literals, next);
+        copy_match(distance, bytes, next + literals);
+      } else {
+        decline_unless(literals + bytes <= room);
+        copy_match_exactly(distance, bytes, std::copy_n(unpacked.values + done, literals, next));
+      }
+      next += literals + bytes;
+      done = i + 1;
+    }
+  }
+  decline_unless(count - done <= static_cast<std::size_t>(end - next));
+  output.next = std::copy_n(unpacked.values + done, count - done, next);
+  return first + static_cast<int>(count);
+}
+
+}  // namespace bw::io::deflate::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace bw::io::deflate {
+
+int write_tokens(const Lane& lane, int first, Output& output) {
+  return BW_DISPATCH(write_tokens)(lane, first, output);
+}
+
+}  // namespace bw::io::deflate
+#endif
