@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/io/adjacency.hpp>
 #include <blockwork/io/grid_like.hpp>
 #include <cmath>
 #include <set>
@@ -212,7 +213,10 @@ Grid grid_like(const Variable& variable, const Resources& resources, const GridC
   for (int axis = 0; variable.is_compressed() && axis < variable.shape().size(); ++axis) {
     chunk_boundaries.push_back(variable.chunk_boundaries(axis));
   }
-  return grid_like(variable.dimensions(), variable.shape(), chunk_boundaries, resources, choices);
+  Grid grid =
+      grid_like(variable.dimensions(), variable.shape(), chunk_boundaries, resources, choices);
+  check_halo_fits(variable, grid, grid.ghost);
+  return grid;
 }
 
 }  // namespace bw

@@ -28,7 +28,7 @@ struct Persistence {
   Persistence(Job& job, const Source& cells, bool of_maxima, double min_persistence,
               const Breaks& breaks)
       : tree(job) {
-    bw::persistence(
+    bw::detail::persistence_by(
         job, cells, tree,
         {of_maxima ? bw::Extrema::maxima : bw::Extrema::minima, min_persistence, breaks});
   }

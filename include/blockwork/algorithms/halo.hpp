@@ -6,6 +6,7 @@
 // Link with Blockwork::algorithms.
 
 #include <blockwork/algorithms/field.hpp>
+#include <blockwork/io/adjacency.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/job.hpp>
 
@@ -27,13 +28,28 @@ void read_with_halo(const Field& field, const Grid& grid, const Box& box, T fill
 // more for each axis.
 Box with_halo(const Box& bounds, const Halo& halo);
 
-// A block's cells with their halo, converted to T.
-template <std::floating_point T = float>
-Array<T> read_with_halo(const Field& field, const Block& block, const Halo& halo) {
-  Array<T> array(with_halo(detail::bounds_to_read(block), halo));
+namespace detail {
+
+inline void check_halo_fits(const Field& field, const Grid& grid, const Halo& halo) {
+  if (field.variable()) bw::check_halo_fits(*field.variable(), grid, halo.depth);
+}
+
+template <std::floating_point T>
+Array<T> read_with_checked_halo(const Field& field, const Block& block, const Halo& halo) {
+  Array<T> array(with_halo(bounds_to_read(block), halo));
   read_with_halo(field, block.decomposition().grid(), array.box(), static_cast<T>(halo.fill),
                  array.values());
   return array;
+}
+
+}  // namespace detail
+
+// A block's cells with their halo, converted to T. Here and in map_overlap, a Variable is refused
+// if the halo would reach across a hole in its x or y.
+template <std::floating_point T = float>
+Array<T> read_with_halo(const Field& field, const Block& block, const Halo& halo) {
+  detail::check_halo_fits(field, block.decomposition().grid(), halo);
+  return detail::read_with_checked_halo<T>(field, block, halo);
 }
 
 // Writes `Array<R> function(const std::vector<Array<T>>&)` of every block to `output`. The function
@@ -45,6 +61,7 @@ void map_overlap(Job<State>& job, std::vector<Field> fields, const Halo& halo, a
                  const FieldOutput& output) {
   for (const Field& field : fields) {
     detail::check_field_fits(field, job.decomposition());
+    detail::check_halo_fits(field, job.decomposition().grid(), halo);
     for (const Field& other : fields) field.check_matches(other);
     detail::plan_of(job).describe("map_overlap", field.description(), halo);
   }
@@ -52,7 +69,9 @@ void map_overlap(Job<State>& job, std::vector<Field> fields, const Halo& halo, a
   const auto declare = [&] {
     job.write_field(output, [=](State&, const Block& block) {
       std::vector<Array<T>> arrays;
-      for (const Field& field : fields) arrays.push_back(read_with_halo<T>(field, block, halo));
+      for (const Field& field : fields) {
+        arrays.push_back(detail::read_with_checked_halo<T>(field, block, halo));
+      }
       return detail::call(function, block, std::as_const(arrays));
     });
   };

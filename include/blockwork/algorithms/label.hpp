@@ -75,8 +75,9 @@ class RegionStatistics {
 
 namespace detail {
 
-// Adds the gaps in the times of the field's files, if it has any, to the breaks of the track axis.
-ComponentOptions with_time_gaps(ComponentOptions options, const Field* field);
+// Adds the holes and the gaps in time of the field's files, if it has any.
+ComponentOptions with_breaks_of(const Field* field, const Decomposition& decomposition,
+                                ComponentOptions options);
 
 // As label(), but it adds no breaks. `Interval interval_of()` is called each time that a block's
 // cells have been found.
@@ -120,8 +121,9 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
 // Adds the steps that label `field`, and that measure it and each of `measured` in every region.
 // Afterwards `member`, which is as in Labeller::declare_rounds, has the results. A Variable or a
 // Field is read by the first step, and no block keeps its cells; name it in Job::load as
-// Rereadable. The tracks of a Variable end at the gaps in its times. Throws BadInput if one does
-// not have the grid's shape, and as Labeller does.
+// Rereadable. The tracks of a Variable end at the gaps in its times, and its regions at the holes
+// in its x and y. Throws BadInput if one does not have the grid's shape, and as Labeller and
+// add_holes (io/adjacency.hpp) do.
 template <class State>
 RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& field,
                        Interval interval, std::vector<SourceFor<State>> measured = {},
@@ -129,7 +131,7 @@ RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& fie
   detail::plan_of(job).describe("interval", interval.description());
   return detail::label_by(
       job, member, field, [interval] { return interval; }, std::move(measured),
-      detail::with_time_gaps(options, field.field()));
+      detail::with_breaks_of(field.field(), job.decomposition(), options));
 }
 
 }  // namespace bw

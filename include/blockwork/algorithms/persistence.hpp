@@ -12,6 +12,7 @@
 // Of two equal values, the one with the lower index (in the C order of the grid) is more extreme.
 
 #include <blockwork/algorithms/field.hpp>
+#include <blockwork/io/adjacency.hpp>
 #include <blockwork/job.hpp>
 
 namespace bw {
@@ -22,8 +23,8 @@ struct PersistenceOptions {
   Extrema of = Extrema::maxima;
   // An extremum is reported only if its birth and death differ by more than this.
   double min_persistence = 0;
-  // For each axis, the positions at which a cell is no neighbor of the one before it, such as the
-  // holes that layout_of (io/description.hpp) finds.
+  // For each axis, the positions at which a cell is no neighbor of the one before it. The holes in
+  // the x and y of a Variable need not be given.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
 };
 
@@ -91,19 +92,14 @@ class MergeTreeSteps {
   std::vector<Coords> group_shapes_;  // in blocks, for each level; the first is a single block
 };
 
-// Declares the steps that compute the merge tree of `cells`. Afterwards `std::invoke(tree, state)`,
-// such as a member `&Tile::tree`, holds the pairs of each block's own extrema.
-//
-// It takes one round, and two more each time that the number of blocks grows eightfold. Only the
-// extrema whose regions reach a block's faces leave that block. No bit of the answer depends on the
-// blocks. Throws BadInput if the grid has windows, if `cells` is a field of another shape, or if
-// min_persistence is negative.
+namespace detail {
+
+// As persistence(), but it adds no breaks.
 template <class State>
-void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells, auto tree,
-                 const PersistenceOptions& options = {}) {
+void persistence_by(Job<State>& job, std::type_identity_t<CellSource<State>> cells, auto tree,
+                    const PersistenceOptions& options) {
   cells.check_fits(job.decomposition());
-  detail::plan_of(job).describe("persistence", cells.description(), detail::offset_of(tree),
-                                options);
+  plan_of(job).describe("persistence", cells.description(), offset_of(tree), options);
   const auto steps = std::make_shared<const MergeTreeSteps>(job.decomposition(), options);
   const auto on_tree = [=]<class Mailbox>(void (*step)(MergeTree&, Mailbox&)) {
     return [=](State& state, Mailbox& mailbox) { step(std::invoke(tree, state), mailbox); };
@@ -125,6 +121,25 @@ void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells,
                                  on_tree(&MergeTreeSteps::receive_down));
   }
   job.each([=](State& state) { steps->list_pairs(std::invoke(tree, state)); });
+}
+
+}  // namespace detail
+
+// Declares the steps that compute the merge tree of `cells`. Afterwards `std::invoke(tree, state)`,
+// such as a member `&Tile::tree`, holds the pairs of each block's own extrema.
+//
+// It takes one round, and two more each time that the number of blocks grows eightfold. Only the
+// extrema whose regions reach a block's faces leave that block. No bit of the answer depends on the
+// blocks. Throws BadInput if the grid has windows, if `cells` is a field of another shape, or if
+// min_persistence is negative; and for a Variable, as add_holes (io/adjacency.hpp) does.
+template <class State>
+void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells, auto tree,
+                 PersistenceOptions options = {}) {
+  cells.check_fits(job.decomposition());
+  if (const Field* field = cells.field(); field != nullptr && field->variable()) {
+    add_holes(options.breaks, *field->variable(), job.decomposition().grid());
+  }
+  detail::persistence_by(job, std::move(cells), tree, options);
 }
 
 // Brings every block's pairs to main(), for sort_pairs(). If they are too many for one machine,

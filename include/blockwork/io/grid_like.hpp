@@ -27,7 +27,7 @@ std::int64_t affordable_block_cells(const Resources& resources);
 
 // A grid with the variable's shape. Unless they are given, the blocks follow its chunks as far as
 // they can, while there are several for each worker and each is a small part of a worker's memory.
-// Throws BadInput for an unknown dimension.
+// Throws BadInput for an unknown dimension, and as check_halo_fits (adjacency.hpp) does for ghosts.
 Grid grid_like(const Variable& variable, const Resources& resources,
                const GridChoices& choices = {});
 

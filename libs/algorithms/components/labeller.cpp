@@ -1,4 +1,5 @@
 #include <blockwork/algorithms/label.hpp>
+#include <blockwork/io/adjacency.hpp>
 #include <blockwork/io/series.hpp>
 
 #include "algorithms/components/exchanges.hpp"
@@ -105,12 +106,13 @@ std::vector<Labeller::Exchange> Labeller::exchanges() const {
                                        : components::tree_exchanges(settings_);
 }
 
-ComponentOptions detail::with_time_gaps(ComponentOptions options, const Field* field) {
+ComponentOptions detail::with_breaks_of(const Field* field, const Decomposition& decomposition,
+                                        ComponentOptions options) {
+  if (field == nullptr || !field->variable()) return options;
+  check_field_fits(*field, decomposition);
   const std::optional<int> axis = options.track_axis;
-  if (field == nullptr || !field->variable() || !axis || *axis < 0 ||
-      *axis >= field->shape().size()) {
-    return options;
-  }
+  add_holes(options.breaks, *field->variable(), decomposition.grid(), axis);
+  if (!axis || *axis < 0 || *axis >= field->shape().size()) return options;
   if (const auto gaps = gaps_along(*field->variable(), *axis)) {
     std::ranges::copy(*gaps, std::back_inserter(options.breaks[*axis]));
   }
