@@ -105,7 +105,7 @@ def _is_repacked(stack: list[Any]) -> bool:
 
 
 def refuse_replaced_by_xarray(stack: list[Any]) -> None:
-    """For local input that the engine has not inspected, such as a group of NetCDF or a store inside a wrapper."""
+    """For local input that xarray reads: a group of NetCDF, a store inside a wrapper, or more than four axes."""
     leaf = stack[-1]
     for path in paths_of_leaf(leaf) if hasattr(leaf, "datastore") or hasattr(leaf, "_array") else ():
         if not is_old(path) and _is_repacked(stack):

@@ -153,6 +153,23 @@ def test_so_are_they_if_such_a_store_was_opened_before_the_import(tmp_path, scri
     assert done.stdout == "True\n" and "coordinate 'time' shows" in done.stderr, done.stderr
 
 
+@pytest.mark.parametrize("members", [1, 2])
+@pytest.mark.parametrize("day, scale", [(2, 0.5), (1, 0.25)], ids=["dates", "scale"])
+def test_so_is_a_file_of_five_axes(members, day, scale):
+    def write(day, scale):
+        forecast(day).expand_dims(member=members, depth=2, y=2).to_netcdf(
+            "new.nc", encoding={"sst": dict(dtype="i2", scale_factor=scale, _FillValue=-1)})
+        os.replace("new.nc", "a.nc")
+
+    write(1, 0.5)
+    with xr.open_dataset("a.nc") as file:
+        sst = file.sst.isel(member=0)
+        assert bw.reduce(sst, "mean", ["depth", "y", "x"], processes=1).values.tolist() == [1, 2, 3]
+    write(day, scale)
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.reduce(sst, "mean", "x", processes=1)
+
+
 @pytest.mark.parametrize("form", ["a group", "for appending", "a wrapped store"])
 @pytest.mark.parametrize("day, scale", [(2, 0.5), (1, 0.25)], ids=["dates", "scale"])
 def test_so_is_local_input_that_the_engine_does_not_read(form, day, scale):
