@@ -147,9 +147,13 @@ class Adjacency:
                                f"the first and it cannot be periodic: leave them out with .isel({axis.dim}=slice(0, "
                                f"{axis.length - repeated}))")
 
-    def breaks(self, dims: Iterable[Hashable], but: Hashable | None = None) -> list[list[int]]:
-        """The holes along four axes, for an algorithm that connects cells along all the dimensions `but` one."""
+    def breaks(self, grid: Any, but: Hashable | None = None) -> list[list[int]]:
+        """The holes along four axes, for an algorithm that connects cells along all the grid's dimensions `but` one."""
+        dims = list(grid._dimensions.names())
         for dim, axis in self.axes.items():
+            if dim in dims and dim != but and axis.crosses_seam and dims.index(dim) not in grid._periodic_axes:
+                raise BadInput(f"{dim} has the halves of a box at its two ends, which are neighbors: give the job "
+                               f"periodic={dim!r}")
             if axis.role in (Role.tiles, Role.other) and axis.length > 1 and dim != but:
                 parts = "tiles" if axis.role == Role.tiles else "separate fields"
                 raise BadInput(f"{dim} counts {parts}, so cells that follow each other along it are no neighbors: "

@@ -98,7 +98,7 @@ class LabelStep:
         if connectivity > len(dims):
             warn(f"connectivity={connectivity} connects through corners too, since it counts dimensions and not "
                  "neighbors. On a map, give 1 for 4 neighbors, and 2 for 8")
-        breaks = adjacency.breaks(dims, but=None if track_axis is None else dims[track_axis])
+        breaks = adjacency.breaks(job.grid, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
         job._identity.append(repr(self._names))  # in the order of the measures

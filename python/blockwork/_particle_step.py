@@ -120,6 +120,34 @@ def _check_directions(u: Any, v: Any, x: Axis) -> None:
         raise BadInput(f"by their attributes, u points toward {first} and v toward {second}: swap them")
 
 
+def _is_rotated(u: Any, x: Any) -> bool:
+    """Whether x is a longitude about a pole that was moved. A DataArray may have left its `grid_mapping` behind."""
+    if meaning := x.attrs.get("standard_name"):
+        return meaning == "grid_longitude"
+    kinds = [one.attrs.get("grid_mapping_name") for one in u.coords.values()]
+    return x.name == "rlon" or ("rotated_latitude_longitude" in kinds and "east" not in units_of(x))
+
+
+def _check_east_is_along_x(u: Any, v: Any, x: Any, is_longitude: bool) -> None:
+    """Even where a map has the east along x, as Mercator's does, its metres are not those of the velocity."""
+    for name, field in ("u", u), ("v", v):
+        way = header_of(field).direction().name
+        if way in ("east", "north") and (not is_longitude or _is_rotated(u, x)):
+            raise BadInput(f"{name} is {way}ward, but {x.name} is no true longitude, so the {way} may lie anywhere: "
+                           "interpolate the flow to longitudes and latitudes, or if u and v do point along the axes, "
+                           'say so with u.assign_attrs(standard_name="sea_water_x_velocity") and the same with y for '
+                           "v")
+
+
+def _check_is_no_index(u: Any, x: Any) -> None:
+    """A curvilinear grid often numbers its rows and columns, and those numbers would be taken for metres."""
+    maps = [name for name, one in u.coords.items() if one.ndim == 2 and header_of(one, name).role() == Role.x]
+    if maps and unit_of(u, _Quantity.speed) and not unit_of(x, _Quantity.length):
+        raise BadInput(f"the cells lie at {maps[0]}, and {x.name} has no units of length: grids with two-dimensional "
+                       "coordinates are not supported. Interpolate the flow to longitudes and latitudes, or give "
+                       "sphere=False if each velocity is in the units of its axis")
+
+
 def _check_unit_of_time(velocity: Any, clock: "_Clock") -> None:
     """On a plane. The time of a steady flow says nothing about a step that is a plain number."""
     counted = "s" if clock.has_dates else clock.written_unit if clock.coordinate.size > 1 else ""
@@ -236,13 +264,17 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
     time_dim = u.dims[0]
     described = list(describe(u).values())
     in_time, in_y, in_x = (u[axis.dim if axis.coordinate is None else axis.coordinate] for axis in described)
+    is_longitude = described[2].described.is_longitude()
     if sphere is None:
-        sphere = _is_on_sphere(in_x, in_y, described[2].described.is_longitude())
+        sphere = _is_on_sphere(in_x, in_y, is_longitude)
+        if not sphere:
+            _check_is_no_index(u, in_x)
     scale = _velocity_scale(u, "u") if sphere else 1
     if sphere and _velocity_scale(v, "v") != scale:
         raise BadInput("u and v have different units")
     _check_units(u, v, (in_x, in_y), sphere, scale)
     _check_directions(u, v, described[2])
+    _check_east_is_along_x(u, v, in_x, sphere or is_longitude)
     clock = _Clock(in_time, sphere)
     for velocity in () if sphere else (u, v):
         _check_unit_of_time(velocity, clock)

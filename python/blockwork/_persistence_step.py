@@ -17,5 +17,5 @@ def declare(job: Any, source: Any, of: str, min_persistence: float, adjacency: A
     import pandas
 
     columns_of = _engine.Persistence(job._plan, source, of == "maxima", float(min_persistence),
-                                     adjacency.breaks(job.grid._dimensions.names())).gather(job._plan)
+                                     adjacency.breaks(job.grid)).gather(job._plan)
     return Answer(job.grid, lambda result: pandas.DataFrame(columns_of(result), copy=False))

@@ -107,6 +107,17 @@ def test_a_job_of_ones_own_knows_the_holes(run):
     bw.Job.like(ones(BOXES["sorted"]).roll(lon=-5, roll_coords=True), ghost=1)
 
 
+def test_a_job_of_ones_own_does_not_cut_a_sorted_box_at_the_seam(run):
+    field = ones(BOXES["sorted"])
+    for step in lambda job: job.label(above=0), lambda job: job.persistence(lambda cells: cells):
+        (job := bw.Job.like(field)).load(field)
+        with pytest.raises(bw.BadInput, match="periodic='lon'"):
+            step(job)
+    (job := bw.Job.like(field, periodic="lon")).load(field)
+    regions = job.label(above=0)
+    assert run(job).get(regions).cells.tolist() == [field.size]
+
+
 @pytest.mark.parametrize("lon", [np.arange(0, 361, 10), np.arange(20, 421, 10)])
 def test_columns_beyond_one_turn_are_not_counted_twice(lon):
     field = ones(lon)
@@ -152,6 +163,27 @@ def test_swapped_components_are_refused():
     u, v = (ones(range(5)).assign_attrs(standard_name=f"{way}ward_sea_water_velocity") for way in ("east", "north"))
     with pytest.raises(bw.BadInput, match="swap them"):
         bw.advect(v, u, x=[1], y=[0], step=1, duration=2)
+
+
+@pytest.mark.parametrize("x, speed", [({"units": "m", "standard_name": "projection_x_coordinate"}, 1), ({}, 1),
+                                      ({"units": "degrees", "standard_name": "grid_longitude"}, METRES_PER_DEGREE)])
+def test_an_eastward_velocity_is_not_taken_to_point_along_a_maps_x(x, speed):
+    field = ones(range(5)).rename(lon="x", lat="y")
+    field.x.attrs = x
+    u, v = (size * field for size in (speed, 0))
+    u.attrs, v.attrs = ({"standard_name": f"{way}ward_sea_water_velocity"} for way in ("east", "north"))
+    with pytest.raises(bw.BadInput, match="u is eastward.*sea_water_x_velocity"):
+        bw.advect(u, v, x=[1], y=[0], step=1, duration=2)
+    u, v = u.assign_attrs(standard_name="sea_water_x_velocity"), v.assign_attrs(standard_name="sea_water_y_velocity")
+    assert bw.advect(u, v, x=[1], y=[0], step=1, duration=2, **SMALL).x.item() == pytest.approx(3)
+
+
+def test_the_indexes_of_a_curvilinear_grid_are_not_taken_for_metres():
+    u = ones(range(5)).rename(lon="i", lat="j").assign_attrs(units="m s-1")
+    u = u.assign_coords(longitude=u.i + 0.1 * u.j, latitude=u.j + 0.1 * u.i)
+    with pytest.raises(bw.BadInput, match="two-dimensional coordinates.*sphere=False"):
+        bw.advect(u, u, x=[1], y=[0], step=1, duration=2)
+    assert bw.advect(u, u, x=[1], y=[0], step=1, duration=2, sphere=False, **SMALL).x.item() == pytest.approx(3)
 
 
 @pytest.mark.parametrize("form", ["transposed", "auxiliary"])
