@@ -568,11 +568,12 @@ def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shi
     opened = [xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"]
     merged = xr.merge(opened, join="override")
     with pytest.raises(bw.BadInput, match="give --stagger") if shift == 0.5 else contextlib.nullcontext():
-        assert bw.census(merged, processes=1).equals(bw.census(sea, processes=1))  # it is read from its stores
+        found = bw.census(merged, processes=1)  # it is read from its stores
+        assert found.equals(bw.census([tmp_path / "u.zarr", tmp_path / "v.zarr"], processes=1))
     for same in merged.isel(T=[0]), merged.compute(), merged.compute().copy(deep=True).isel(x=slice(2, None)):
         with pytest.raises(bw.BadInput, match="may have been merged"):
             bw.census(same, processes=1)
-    assert bw.census(merged, stagger="none", processes=1).equals(bw.census(sea, processes=1))
+    assert bw.census(merged.compute(), stagger="none", processes=1).equals(bw.census(sea, processes=1))
 
 
 def test_a_snapshot_of_a_file_that_has_depth_first_keeps_its_levels(tmp_path):
