@@ -78,6 +78,7 @@ nav:
           - Find eddies in a model's output: docs/model-grids.md
       - Read and write:
           - docs/datasets.md
+          - docs/axes.md
           - docs/rechunk.md
           - Write tables and fields: docs/output.md
       - Write a job of your own:
@@ -90,6 +91,7 @@ nav:
           - Run in the cloud, from S3: docs/cloud.md
           - Keep the ledger in etcd: docs/ledger.md
       - When something goes wrong:
+          - docs/resuming.md
           - docs/out-of-memory.md
           - Find out why a job was slow: docs/report.md
           - Continue a job that has paused: docs/paused.md
@@ -104,6 +106,7 @@ nav:
       - docs/commands.md
       - docs/glossary.md
       - Definitions:
+          - docs/spec/fields.md
           - docs/spec/census.md
           - docs/spec/grids.md
           - docs/spec/command-line.md

@@ -44,6 +44,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [quarantine](quarantine.md) | A failure is blamed on its machine first, and the ledger remembers it. A callback counts as hung by comparison with its peers. |
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
+| [launches](launches.md) | Saved work belongs to one launch, unless the job is closed. A ticket says which launch a process is of, and nothing watches the analyst's code. |
 
 ## Checkpoints and storage
 | page | decision |
@@ -56,6 +57,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [store](store.md) | Saved states go into pack files with no index, and not into a file each. |
 | [ledger](ledger.md) | The compare-and-swap takes no lock. It is a `link` in a directory, or a transaction in etcd. |
 | [object-ledger](object-ledger.md) | In an object store, each version of the record is an object that is created only if it is absent. |
+| [marking-commits](marking-commits.md) | A node syncs a mark of each commit before it acts on it, so that a ledger restored from a backup is refused. |
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 
@@ -109,6 +111,9 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [one-route](one-route.md) | The census recognises a Dataset's grid from the Dataset alone. Private parts of xarray are gated by version, and a replaced file is refused. |
 | [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
+| [declared-input](declared-input.md) | Input is declared and compared whole, or read once. Nothing watches which files callbacks open. |
+| [describing-fields](describing-fields.md) | One description in C++ says what a field's axes, units and directions are, for every caller. |
+| [what-is-missing](what-is-missing.md) | Values outside a valid range are missing, the default fill is a number in bytes and Zarr, and tracks end at gaps in time. |
 
 ## Writing output
 | page | decision |
@@ -134,6 +139,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [packaging](packaging.md) | One wheel serves every Python from 3.11. Our own GCC builds it for glibc 2.28, with all libraries static and hidden. |
 | [python](python.md) | A state stays a live object, which is pickled only for a checkpoint, and the interpreter is forked. |
 | [fingerprint](fingerprint.md) | The fingerprint covers all that Python's callbacks can reach, by a walk of our own. Also, which warnings became errors. |
+| [closed-calls](closed-calls.md) | Which Python jobs are proved to be closed, and so resume unasked. |
+| [overlap-depth](overlap-depth.md) | `map_overlap` divides only the dimensions that the analyst names, and a field keeps its type. |
 | [check](check.md) | `--check` compares runs call by call, and tests associativity directly. |
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
@@ -149,6 +156,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [window-length](window-length.md) | A worker's blocks are one range, so that it maps its rows once. On several machines a window is long enough to outlast a silent death. |
 | [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
+| [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |
 | [census-labels](census-labels.md) | Labels are compressed straight from their runs of cells, and matplotlib draws the map from the finished catalog. |
 
 ## Testing
@@ -158,6 +166,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [fault-campaigns](fault-campaigns.md) | Faults are injected into real processes in namespaces, which found defects that the simulator could not. |
 | [audit](audit.md) | The audit checks what blocks sent and received by tracing back from the answer, with no model of the job. |
 | [flaky-tests](flaky-tests.md) | We run many tests at once on two cores, and reproduce a suspected cause before we fix it. |
+| [one-ocean-stored-many-ways](one-ocean-stored-many-ways.md) | One analytic ocean is stored in many random ways, and must give the same eddies in each. |
 | [not-in-the-product](not-in-the-product.md) | Of the work that followed c3405da we kept the fixes, and left out the new calls and the changes for speed. |
 
 ## Reviews

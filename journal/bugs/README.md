@@ -5,15 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 725 bugs, 681 are fixed and 44 are open.
+Of 726 bugs, 720 are fixed and 6 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
-| [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | open |
-| [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -44,11 +42,13 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [A commit is logged that the ledger never took](a-commit-is-logged-that-the-ledger-never-took.md) | broken promise | 3 | fixed |
 | [A failed listing at a node's start hid its store for good](a-failed-listing-hides-a-store-for-good.md) | hang | 3 | fixed |
 | [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A loop without messages sent every state through the disk in each of its first 16 rounds](a-loop-without-messages-spills-in-every-round.md) | broken promise | 3 | fixed |
 | [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
 | [A machine that stood by for room missed a job that ended at once](a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) | broken promise | 3 | fixed |
+| [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | fixed |
 | [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
 | [A launch after an upgrade left stores that no version could resume](an-upgrade-from-the-previous-layout-strands-the-commit.md) | lost data | 3 | fixed |
 | [A ledger in a bucket whose path has `//` or `..` went back, or hung the job](bucket-ledger-with-an-untidy-path-goes-back.md) | broken promise | 3 | fixed |
@@ -63,6 +63,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A member whose disk was corrupted was refused as a stranger](member-with-a-corrupt-disk-is-a-stranger.md) | broken promise | 3 | fixed |
 | [Input that is not re-readable was loaded again without a word](one-off-input-is-loaded-again-without-a-word.md) | broken promise | 3 | fixed |
 | [In Python, `run()` returned a result that had been declared void](python-returns-a-result-that-was-declared-void.md) | wrong answer | 3 | fixed |
+| [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | fixed |
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
 | [Under Slurm, a resume without the result's only holder failed, though the commit was there](slurm-ends-a-resume-before-it-gives-up-a-result.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
@@ -73,20 +74,6 @@ Of 725 bugs, 681 are fixed and 44 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | open |
-| [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | open |
-| [A chunk that another host has deleted is taken for changed input](a-chunk-that-another-host-deletes-is-taken-for-a-change.md) | broken promise | 3 | open |
-| [A changing mask without a time axis passes for that of the first day](a-daily-mask-without-a-time-axis-is-that-of-the-first-day.md) | wrong answer | 3 | open |
-| [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | open |
-| [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | open |
-| [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | open |
-| [Callbacks that open a growing remote store can see it at two lengths](callbacks-see-a-growing-store-at-two-lengths.md) | wrong answer | 3 | open |
-| [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | open |
-| [The census refuses clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | open |
-| [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | open |
-| [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | open |
-| [One level of a Dataset that has forgotten its file has its records taken for levels](records-that-nothing-marks-as-time-are-levels.md) | wrong answer | 3 | open |
-| [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [The census copied a remote store that was gone as land, and one that was packed anew by its old scale](census-copies-a-remote-store-that-is-gone-as-land.md) | wrong answer | 1 | fixed |
@@ -161,16 +148,21 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A callback's own read of declared remote input took another version](values-of-declared-remote-input-are-of-another-version.md) | wrong answer | 2 | fixed |
 | [A variable behind two links was read from the wrong file](variable-behind-a-soft-link-is-read-from-the-wrong-file.md) | wrong answer | 2 | fixed |
 | [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
+| [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | fixed |
+| [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | fixed |
 | [A callback could read days of a growing remote store that another had not seen](a-callback-reads-days-that-another-did-not-see.md) | wrong answer | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
+| [A chunk that another host has deleted is taken for changed input](a-chunk-that-another-host-deletes-is-taken-for-a-change.md) | broken promise | 3 | fixed |
 | [A chunk that the job had deleted was taken for changed input](a-chunk-that-the-job-deletes-is-taken-for-a-change.md) | broken promise | 3 | fixed |
 | [A changing mask passed for that of the first day if its files were unlike](a-daily-mask-in-unlike-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
+| [A changing mask without a time axis passes for that of the first day](a-daily-mask-without-a-time-axis-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
 | [A variable that had got a date from another store was refused as replaced](a-date-from-another-store-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A path in `rereadable=` that a later callback opened could change unseen](a-declared-path-that-a-later-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A field that named two longitudes got the first](a-field-that-names-two-longitudes-gets-the-first.md) | wrong answer | 3 | fixed |
 | [The census refused a Dataset that also held `relative_vorticity`](a-field-with-lat-in-its-name-is-a-moving-grid.md) | broken promise | 3 | fixed |
 | [A file that tasks of Dask had read only on a host that is lost is no longer watched](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A Zarr array that the job filled was taken for changed input after a recovery](a-filled-zarr-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A folder or a link that the job's own program put beneath a declared path was refused](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
@@ -183,6 +175,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
 | [A remote store that only a callback opened could change or lose chunks](a-remote-store-that-only-a-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
+| [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | fixed |
 | [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A store that only Zarr reads got its old dates if it was opened before the import](a-store-with-a-token-that-was-opened-before-the-import-gets-old-dates.md) | wrong answer | 3 | fixed |
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
@@ -192,17 +185,23 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array could change unseen if another host filled a part of it](an-array-that-another-host-fills-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |
+| [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | fixed |
 | [A Zarr array with `#` or `%` in its name was not found on a web server](an-array-whose-name-needs-escaping-is-not-found-on-the-web.md) | broken promise | 3 | fixed |
 | [With an untested version of xarray, a job lost the masks of Dask's chunks](an-untested-xarray-drops-the-mask-of-dask.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
+| [Callbacks that open a growing remote store can see it at two lengths](callbacks-see-a-growing-store-at-two-lengths.md) | wrong answer | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
 | [After arithmetic, NetCDF's default fill was a velocity if the first plane had no land](census-takes-a-moved-fill-below-the-surface-for-water.md) | wrong answer | 3 | fixed |
+| [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | fixed |
+| [The census refuses clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [The census refused axes and masks that were in order](harmless-axes-are-refused-as-misplaced.md) | broken promise | 3 | fixed |
 | [The census refused fill values that could not change its catalog](harmless-fill-values-are-refused.md) | broken promise | 3 | fixed |
 | [A credential program that hung held the job for ever](hung-credential-process-hangs-the-job.md) | hang | 3 | fixed |
 | [Land that xarray had written as a number was water, if the first plane had none](lost-land-of-later-planes-is-not-looked-for.md) | wrong answer | 3 | fixed |
+| [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | fixed |
 | [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
@@ -213,11 +212,13 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [The default fill of packed integers was water once xarray had written it unpacked](packed-default-fill-is-water-after-xarray.md) | wrong answer | 3 | fixed |
 | [A file whose units were padded with a zero and spaces was refused as replaced](padded-units-are-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [Mercator's projection and UTM were refused, unless they were in CF's own words](plain-projections-in-other-words-are-refused.md) | broken promise | 3 | fixed |
+| [One level of a Dataset that has forgotten its file has its records taken for levels](records-that-nothing-marks-as-time-are-levels.md) | wrong answer | 3 | fixed |
 | [A reply that was cut within its headers was believed](reply-cut-in-its-headers-is-believed.md) | broken promise | 3 | fixed |
 | [A field that was resampled to earlier dates was refused as replaced](resample-to-midnights-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A resume published what netCDF4 had read from another version of a remote file](resume-publishes-what-netcdf4-read-from-another-version.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 variable that stops short was misread through xarray](short-variable-is-misread-through-xarray.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
+| [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
 | [The metadata of a remote store that only a callback opened could change unseen](the-metadata-of-a-callbacks-remote-store-is-not-compared.md) | wrong answer | 3 | fixed |
 | [Whether the census refused packed land depended on the blocks](the-refusal-of-packed-land-depends-on-the-blocks.md) | wrong answer | 3 | fixed |
@@ -229,10 +230,6 @@ Of 725 bugs, 681 are fixed and 44 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | open |
-| [A machine whose name another host has taken says that the result is lost](a-replaced-machine-takes-itself-for-a-holder.md) | broken promise | 3 | open |
-| [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | open |
-| [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | open |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
 | [A job that failed left neither the old store nor the new in a bucket](failed-job-destroys-the-earlier-store-in-a-bucket.md) | lost data | 1 | fixed |
@@ -266,9 +263,12 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
 | [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
+| [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | fixed |
+| [A machine whose name another host has taken says that the result is lost](a-replaced-machine-takes-itself-for-a-holder.md) | broken promise | 3 | fixed |
 | [In C++, real numbers that a program had scaled on purpose were refused](a-scale-of-a-programs-own-is-refused.md) | broken promise | 3 | fixed |
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
 | [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
+| [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
 | [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [A store that `finish` had changed showed wrong cells after a job failed to replace it](changed-store-shows-wrong-cells-after-a-failed-job.md) | wrong answer | 3 | fixed |
@@ -287,6 +287,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
 | [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
+| [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
@@ -296,18 +297,6 @@ Of 725 bugs, 681 are fixed and 44 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A finished job's old result is given by the machines that had not read the changed file](a-finished-job-is-refused-only-where-its-file-was-read.md) | wrong answer | 2 | open |
-| [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | open |
-| [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | open |
-| [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | open |
-| [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | open |
-| [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | open |
-| [A machine leaves a `--from-start` that it was given too](a-machine-leaves-a-from-start-that-it-was-given-too.md) | broken promise | 3 | open |
-| [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | open |
-| [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | open |
-| [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | open |
-| [A wiped machine takes its own value of a variable for a change](a-wiped-machine-takes-its-own-variable-for-a-change.md) | broken promise | 3 | open |
-| [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [`--from-start` mixed old and new beside a running machine that had never read the changed file](from-start-beside-a-machine-without-notes-mixes-old-and-new.md) | wrong answer | 1 | fixed |
@@ -329,6 +318,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A resume of a C++ job never compared the steps that follow a loop](the-step-after-a-loop-is-never-compared.md) | wrong answer | 1 | fixed |
 | [A script that had started a cluster of Dask could not be resumed](a-cluster-of-dask-in-the-script-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A finished job's old result was given after a change to a dead machine's file, or to another machine's variable](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) | wrong answer | 2 | fixed |
+| [A finished job's old result is given by the machines that had not read the changed file](a-finished-job-is-refused-only-where-its-file-was-read.md) | wrong answer | 2 | fixed |
 | [A `--from-start` that was ended at once let the next resume mix old and new](a-from-start-that-is-killed-hides-a-change.md) | wrong answer | 2 | fixed |
 | [A NetCDF result in a bucket could not be the input of the next call](a-netcdf-result-in-a-bucket-cannot-feed-the-next-call.md) | broken promise | 2 | fixed |
 | [New input in `L2` was missed if the job wrote like names in `L3`](a-numbered-folder-of-input-is-taken-for-output.md) | wrong answer | 2 | fixed |
@@ -356,12 +346,15 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A resume missed a package's new table, or an edit to an installed file](resume-misses-a-packages-table-or-an-edit-in-place.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting that a package keeps in an object, or whose setter gives a result](resume-misses-a-setting-in-a-packages-object.md) | wrong answer | 2 | fixed |
 | [A resume missed a setting in a named partial, a `threading.local` or a `ContextVar`](resume-misses-a-setting-in-a-wrapper.md) | wrong answer | 2 | fixed |
+| [A resume can miss a setting that an installed package stores for the script](resume-misses-a-setting-inside-a-package.md) | wrong answer | 2 | fixed |
 | [A resume missed a rebuilt static program, and another version of a library that a callback loads](resume-misses-a-static-program-or-a-late-library.md) | wrong answer | 2 | fixed |
 | [A resume missed a value in a future, a store, a ufunc or a package's decorator](resume-misses-a-value-in-a-future-a-store-or-a-ufunc.md) | wrong answer | 2 | fixed |
 | [A resume missed an inherited variable that a program or a shell command reads](resume-misses-a-variable-that-a-program-reads.md) | wrong answer | 2 | fixed |
 | [A resume missed a variable that only one launch had exported](resume-misses-a-variable-that-only-one-launch-exports.md) | wrong answer | 2 | fixed |
 | [A resume missed another version of a library or a program on the search path](resume-misses-another-version-on-the-search-path.md) | wrong answer | 2 | fixed |
 | [A resume missed what the script had left in a cache or in the environment](resume-misses-what-a-script-has-cached-or-exported.md) | wrong answer | 2 | fixed |
+| [A resume of a C++ job can miss a change to a value that a lambda captures](resume-mixes-two-values-captured-in-cpp.md) | wrong answer | 2 | fixed |
+| [A resume can miss a change to what a callback looks up by a route that is not watched](resume-mixes-what-a-callback-looks-up.md) | wrong answer | 2 | fixed |
 | [On separate machines, a resumed script kept the result of a job whose callbacks had read a file that was changed since](resumed-script-keeps-a-result-whose-dependencies-changed.md) | wrong answer | 2 | fixed |
 | [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
 | [Under Slurm, a finished job's old result was given although its file was gone, or one node had refused it](slurm-gives-a-result-that-one-node-has-refused.md) | wrong answer | 2 | fixed |
@@ -374,11 +367,14 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [Wiped stores still passed an old output after a change to a variable, or in a program's last job](wiped-stores-pass-a-changed-variable-or-a-programs-last-job.md) | wrong answer | 2 | fixed |
 | [Machines with wiped stores passed an old output although a file had changed](wiped-stores-pass-a-stale-output.md) | wrong answer | 2 | fixed |
 | [A backup that was unpacked over a later start let a resume mix old and new](a-backup-unpacked-over-a-later-start-mixes-old-and-new.md) | wrong answer | 3 | fixed |
+| [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A callback failed if it wrote its environment as YAML](a-callback-cannot-dump-its-environment.md) | crash | 3 | fixed |
+| [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [A job that ended without its notes gave its old result after a change](a-job-that-ends-without-its-notes-gives-its-old-result.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A machine leaves a `--from-start` that it was given too](a-machine-leaves-a-from-start-that-it-was-given-too.md) | broken promise | 3 | fixed |
 | [A machine that had missed a `--from-start` withdrew another's report of a change](a-machine-that-missed-from-start-withdraws-reports.md) | wrong answer | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |
@@ -386,15 +382,19 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [After `--unchanged`, a result without its notes was given whatever changed](a-result-without-notes-is-vouched-for-once-and-for-all.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [A script that imports `ipykernel` could not be resumed](a-script-that-imports-ipykernel-cannot-be-resumed.md) | broken promise | 3 | fixed |
+| [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | fixed |
 | [A search in a `while` loop was taken for a wait](a-search-in-a-while-loop-is-taken-for-a-wait.md) | wrong answer | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
+| [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | fixed |
 | [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
 | [A variable was missed if it came from a copy of the environment, or by a template](a-variable-from-a-copy-of-the-environment-is-missed.md) | wrong answer | 3 | fixed |
+| [A wiped machine takes its own value of a variable for a change](a-wiped-machine-takes-its-own-variable-for-a-change.md) | broken promise | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
 | [`--from-start` mixed old and new if the first launcher died just before it could obey](from-start-mixes-old-and-new-if-the-first-launcher-dies.md) | wrong answer | 3 | fixed |
@@ -405,6 +405,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A machine took an old index from the ledger, and paused where it should have been refused](old-index-lets-a-refused-resume-pause.md) | hang | 3 | fixed |
 | [A requeued `resume --unchanged` vouched for later changes](requeue-repeats-unchanged.md) | wrong answer | 3 | fixed |
 | [Different texts for `add_to_fingerprint` gave one fingerprint](texts-of-a-fingerprint-run-together.md) | wrong answer | 3 | fixed |
+| [The trials of a C++ job still run callbacks of committed rounds](trials-run-callbacks-of-committed-rounds.md) | broken promise | 3 | fixed |
 | [A resume of a C++ job overwrote files that `main` had opened or mapped](trying-the-callbacks-overwrites-open-files.md) | lost data | 3 | fixed |
 | [`--unchanged` did not last after a refusal for a file in the script's new directory](unchanged-does-not-last-in-a-new-working-directory.md) | broken promise | 3 | fixed |
 | [`--unchanged` took a time that grew with the square of a job's files](unchanged-takes-the-square-of-the-files.md) | hang | 3 | fixed |
@@ -415,10 +416,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | open |
-| [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
-| [Slow code between two jobs leaves the next one to a single machine](slow-code-between-jobs-leaves-the-next-to-one-machine.md) | broken promise | 3 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -497,8 +495,10 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [On separate machines, a launch that had been refused misled later resumes](a-refused-skip-misleads-later-resumes-on-nodes.md) | lost data | 3 | fixed |
 | [If a script renames an output that the next job reads, one resuming machine can be refused](a-renamed-output-is-unknown-to-a-machine-that-waited.md) | broken promise | 3 | fixed |
 | [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
+| [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
+| [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | fixed |
 | [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [A start was taken for begun before it had passed over a lost one](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
@@ -525,6 +525,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A resume whose ledger was absent went on with another run's output](resume-without-its-ledger-reads-another-runs-output.md) | wrong answer | 3 | fixed |
 | [SIGTERM as a script's census started named no command that resumes](sigterm-as-a-census-starts-names-no-resume.md) | broken promise | 3 | fixed |
 | [SIGTERM while the outputs were written named no command that resumes](sigterm-while-publishing-names-no-resume.md) | broken promise | 3 | fixed |
+| [Slow code between two jobs leaves the next one to a single machine](slow-code-between-jobs-leaves-the-next-to-one-machine.md) | broken promise | 3 | fixed |
 | [A resume under Slurm on more nodes hid a refusal, and waited for ever](slurm-resume-on-more-nodes-hides-a-refusal-and-hangs.md) | hang | 3 | fixed |
 | [The resume ran a mistyped command that had first been given with that `--dir`](slurm-resume-runs-an-earlier-mistaken-command.md) | broken promise | 3 | fixed |
 | [`blockwork slurm` gives a machine's death as the reason why a job failed](slurm-tells-a-death-in-place-of-the-failure.md) | broken promise | 3 | fixed |
@@ -578,7 +579,6 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [A second signal kills a launcher that is ending, before it names the resume](a-second-signal-kills-a-launcher-that-is-ending.md) | broken promise | 3 | open |
 | [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | open |
 | [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
@@ -627,6 +627,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
 | [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | fixed |
+| [A second signal kills a launcher that is ending, before it names the resume](a-second-signal-kills-a-launcher-that-is-ending.md) | broken promise | 3 | fixed |
 | [A stop in `finish` left the callbacks' programs running, if the script had hundreds of children](a-stop-in-finish-misses-programs-behind-many-children.md) | broken promise | 3 | fixed |
 | [The test of a ledger that takes no writes failed under a long path](a-test-of-a-full-ledger-fails-under-a-long-path.md) | broken promise | 3 | fixed |
 | [A trial of a callback outlives its launcher](a-trial-outlives-its-launcher.md) | broken promise | 3 | fixed |
@@ -666,8 +667,6 @@ Of 725 bugs, 681 are fixed and 44 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | open |
-| [A task of Dask that changes a large array, or one that its function holds, is applied again](a-task-that-changes-a-large-or-hidden-array-is-applied-again.md) | wrong answer | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
@@ -708,6 +707,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [Labelling rounds integers beyond 2^53](large-integers-are-rounded.md) | wrong answer | 2 | fixed |
 | [A lazy field's cells were cast to the type that it only declared](lazy-cells-are-cast-to-the-declared-type.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passed an interpolation across a gap that was longer than a block](map-overlap-leaves-a-long-gap-unfilled.md) | wrong answer | 2 | fixed |
+| [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passes a function that looks too far only in some blocks](map-overlap-misses-too-little-depth.md) | wrong answer | 2 | fixed |
 | [Numbers whose units are "days since" come back as dates](numbers-come-back-from-an-output-as-dates.md) | wrong answer | 2 | fixed |
 | [A packed variable of netCDF4 was rounded to float32 in a step](packed-netcdf4-variable-is-rounded.md) | wrong answer | 2 | fixed |
@@ -729,6 +729,7 @@ Of 725 bugs, 681 are fixed and 44 are open.
 | [A DataArray that a callback had sorted was written upside down](a-sorted-tile-is-written-upside-down.md) | wrong answer | 3 | fixed |
 | [A sorted tile was misplaced if its dates fell between whole seconds](a-sorted-tile-with-dates-between-seconds-is-misplaced.md) | wrong answer | 3 | fixed |
 | [Staggered fields were refused if their maps had an axis of time among the last two](a-staggered-section-is-refused.md) | broken promise | 3 | fixed |
+| [A task of Dask that changes a large array, or one that its function holds, is applied again](a-task-that-changes-a-large-or-hidden-array-is-applied-again.md) | wrong answer | 3 | fixed |
 | [Blocks shared the script's array if numba or ctypes had made a view of it](a-view-from-numba-is-shared.md) | wrong answer | 3 | fixed |
 | [In a model's calendar, `advect` ignored the time zone of `start` and `end`](advect-ignores-a-time-zone.md) | wrong answer | 3 | fixed |
 | [`advect` moved particles whose positions were masked](advect-moves-masked-particles.md) | wrong answer | 3 | fixed |
