@@ -32,7 +32,7 @@ Each file's field becomes a view on (time, depth, y, x) before any other rule lo
 We first left 2-D coordinates in their stored order, to keep their ids. The property test then found an eddy cut in two on a globe stored as (x, y), whose seam lay between its rows. Such a grid is now transposed.
 
 We also first took the first of four axes for time whatever the second was. The same test showed that an extra axis of length 1 then made unmarked levels into snapshots.
-An unmarked axis is now time unasked only before an axis of levels, as in `(record, depth, y, x)`, which was documented and is how many models write.
+We then kept that only before an axis of levels, as in `(record, depth, y, x)`. That still linked the members of `(run, depth, y, x)` into tracks, so the first axis must now also be unlimited, which is how models write their records.
 
 ## Land that looks like clipped water
 Clipped jets and lost land that was clipped have the same numbers, so no check can pass one and refuse the other. Asking every file without missing values for an option would refuse each box of open sea.

@@ -16,12 +16,15 @@ DURATIONS = {"s|sec(ond)?s?": 1.0, "min(ute)?s?": 60.0, "h|h(ou)?rs?": 3600.0, "
 STANDARD_ROLES = {"time": "time", "x": "(grid_)?longitude|projection_x_.*", "y": "(grid_)?latitude|projection_y_.*",
                   "z": "depth|height|altitude|(air|sea_water)_pressure|model_level_number|(ocean|atmosphere)_.*_coordinate.*",
                   "other": "realization"}
+COMPASS = r"deg(?:ree)?s?[-_ ,.(]*(?:(e|east|longitude)|n|north|latitude)\)?"
+SPELLED_DATE = (r"\d{4}((0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])([0-5]\d){0,2})?)?"
+                r"|(?!000)([012]\d\d|3[0-5]\d|36[0-6]))\.\d*")
 ANGLE = r"(nav_|geo|grid_|[rgxytuv])?({}.*|{}[cfhpqrstuv]?([_\d].*)?)"
 LONGITUDE, LATITUDE = "long|" + ANGLE.format("longitude", "lon"), ANGLE.format("latitude", "lat")
 NAMED_ROLES = {"time": "time.*|ocean_time", "x": LONGITUDE + r"|x[cfghpqtuv]?([_\d].*)?|xi_.*|easting|nlon|west_east",
                "y": LATITUDE + r"|y[cfghpqtuv]?([_\d].*)?|eta_.*|northing|nlat|south_north",
-               "z": r"(z[cfilptuw]?|p?lev)([_\d].*)?|depth.*|levels?|olevel|zlev|nav_lev|nz|layer|height|altitude|pres"
-                    "|pressure|s_rho|s_w|s[tw]_ocean|bottom_top|sigma|k|k_[lu]|k_p1",
+               "z": r"(z[cfilptuw]?|p?lev)([_\d].*)?|depth.*|levels?|olevel|zlev|nav_lev|nz|height|altitude|pres"
+                    "|pressure|s_rho|s_w|s[tw]_ocean|bottom_top|sigma|k|k_[lu]|k_p1|n?layers?|nlev(els)?|model_level|elevation",
                "tiles": "faces?|nface|nf|tiles?",
                "other": "members?|member_id|ens|ensemble(_member)?|realization|number|station|bnds|nbnd|bounds|nv"}
 
@@ -55,7 +58,7 @@ def scale_of(unit: str) -> float | None:
 
 def angle_of(variable: Any) -> str | None:
     """ "x" for a longitude, and "y" for a latitude."""
-    if found := re.fullmatch(r"deg(?:ree)?s?[_ ]*(?:(e|east)|n|north)", units(variable)):
+    if found := re.fullmatch(COMPASS, units(variable)):
         return "x" if found[1] else "y"
     if not re.match("$|deg|rad", units(variable)):
         return None
@@ -104,6 +107,11 @@ def valid_range(variable: Any, dtype: np.dtype) -> tuple[Any, ...]:
     least, greatest = np.nanmax(ranges[:, 0]), np.nanmin(ranges[:, 1])
     if least > greatest or variable.dimensions == (variable.name,) or (" since " in units(variable) and variable.ndim < 2):
         return -np.inf, np.inf
+    types = [np.asarray(getattr(variable, name, 0.0)).dtype for name in ("valid_range", "valid_min", "valid_max")]
+    others = [one.kind in "iu" and one != variable.dtype for one in types]
+    if dtype.kind != "f" and dtype.itemsize > 1 and (others[0] or all(others[1:])) and (
+            greatest - least < min(256, 0.9 / abs(scale))):
+        least, greatest = np.sort((np.array([least, greatest]) - offset) / scale)
     turn = 360 / abs(scale) if angle_of(variable) == "x" else 0
     bounds = np.array([least - turn, greatest + turn])
     return tuple(bounds.astype(dtype) if dtype.kind == "f" else np.trunc(bounds + np.copysign(0.5, bounds)))
@@ -142,7 +150,7 @@ def _first_match(patterns: dict[str, str], word: str) -> str | None:
 def role_of(coordinate: Any) -> str | None:
     if "since" in units(coordinate):
         return "time"
-    if re.fullmatch(r"deg(ree)?s?[_ ]*(e|east|n|north)", units(coordinate)):
+    if re.fullmatch(COMPASS, units(coordinate)):
         return angle_of(coordinate)
     is_vertical = (text(coordinate, "positive") in ("up", "down") and not units(coordinate).startswith("deg")
                    or re.fullmatch("h?pa|mbar|millibars?|dbar|decibar", units(coordinate)))
@@ -227,8 +235,14 @@ def arranged(field: Any, leading: str | None, plane: Sequence[str] = ()) -> View
         raise ValueError("name variables on the axes ([time,] [depth,] y, x)")
     rest = [axis for axis in axes if axis not in horizontal]
     found = {name: next((axis for axis in rest if roles[axis] == role), None) for name, role in (("time", "time"), ("depth", "z"))}
-    if found["time"] is None and len(rest) == 2 and not roles[min(rest)] and field.shape[min(rest)] > 1:
-        found["time"] = min(rest) if roles[max(rest)] == "z" or field.shape[max(rest)] > 1 else None
+    unmarked = sorted(axis for axis in rest if not roles[axis] and field.shape[axis] > 1)
+    if found["time"] is None and len(rest) == 2 and 0 in unmarked and field.get_dims()[0].isunlimited():
+        found["time"] = 0
+    elif found["time"] is None and (dated := [
+            axis for axis in unmarked if field.dimensions[axis] in ("year", "month", "dayofyear")]):
+        found["time"] = dated[0]
+    elif set(found.values()) == {None} and len(unmarked) == 2 and leading == "time":
+        found["time"], found["depth"] = unmarked
     for axis in [axis for axis in rest if axis not in found.values() and field.shape[axis] > 1]:
         if not leading or roles[axis] == "tiles" or (found[leading] is not None and field.shape[found[leading]] > 1):
             raise ValueError(f"nothing marks '{field.dimensions[axis]}' as time or depth; give --leading, or cut out one")
@@ -244,6 +258,8 @@ def _holes(steps: Any) -> list[int]:
     """The cells that are no neighbors of the one before."""
     usual = _lower_median(steps)
     is_even = 4 * np.sum(abs(steps - usual) <= 0.15 * usual) >= 3 * len(steps)
+    doubled = np.flatnonzero(abs(steps / 2 - usual) <= 0.15 * usual)
+    is_even = is_even and not (len(doubled) >= 4 and np.ptp(np.diff(doubled)) <= 2)  # it was coarsely rounded
 
     def is_hole(at: int) -> bool:
         around = max(_lower_median(steps[max(at - 3, 0):at]), _lower_median(steps[at + 1:at + 4]))
@@ -294,7 +310,8 @@ def times_of(fields: Sequence[View]) -> Any:
             values = netCDF4.date2num(netCDF4.num2date(values, own, calendar), wanted, calendar)
         times.append(values)
     joined = np.concatenate(times)
-    spell_dates = not wanted and all(re.fullmatch(r"\d{4}(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])\.\d*", f"{one:f}") for one in joined)
+    is_count = "since" in (wanted or "") or size_in(DURATIONS, (wanted or "").lower())
+    spell_dates = not is_count and all(re.fullmatch(SPELLED_DATE, f"{one:f}") for one in joined)
     return joined * np.nan if spell_dates else joined
 
 

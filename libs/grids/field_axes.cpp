@@ -83,14 +83,36 @@ class Arranger {
   }
 
   void take_marked_axes() {
-    // Models write their records before their levels, and many give the records no coordinate.
-    const bool may_have_records = leading_.size() == 2 && role(leading_[0]) == unknown &&
-                                  length(leading_[0]) != 1 &&
-                                  (role(leading_[1]) == vertical || length(leading_[1]) > 1);
-    const int first = leading_.empty() ? -1 : leading_[0];
+    // Many models give their records no coordinate, and mark them only by an unlimited dimension.
+    const bool has_records = leading_.size() == 2 && leading_[0] == 0 && role(0) == unknown &&
+                             length(0) != 1 && field_.file->time_axis(*field_.info) == 0;
     time_ = take([&](int axis) { return role(axis) == time; });
     depth_ = take([&](int axis) { return role(axis) == vertical; });
-    if (!time_ && may_have_records) time_ = take([&](int axis) { return axis == first; });
+    if (!time_ && has_records) time_ = take([](int axis) { return axis == 0; });
+    if (!time_) time_ = take([&](int axis) { return is_of_calendar(axis); });
+    take_two_unmarked_axes();
+  }
+
+  // As xarray's groupby names the axis of a climatology. Files are not joined along it.
+  bool is_of_calendar(int axis) const {
+    const std::string& name = about_.axes[axis].dimension;
+    return role(axis) == unknown && length(axis) > 1 &&
+           (name == "year" || name == "month" || name == "dayofyear");
+  }
+
+  // One option must settle both.
+  void take_two_unmarked_axes() {
+    const auto is_unmarked = [&](int axis) { return role(axis) == unknown && length(axis) > 1; };
+    if (time_ || depth_ || std::ranges::count_if(leading_, is_unmarked) != 2) return;
+    if (options_.leading != LeadingAxis::time) {
+      field_.refuse(fmt::format(
+          "nothing marks the time and the depth of {}; give --leading time if the first of those "
+          "axes counts the snapshots and the second the levels, or else cut out one (ncwa, or isel "
+          "in xarray)",
+          field_.describe()));
+    }
+    time_ = take(is_unmarked);
+    depth_ = take(is_unmarked);
   }
 
   void take_by_option(int axis) {

@@ -56,8 +56,9 @@ std::vector<Names> pairs_by_standard_names(
   for (const auto& [u, of_u] : standard_names) {
     const std::string wanted = name_of_partner(of_u);
     if (wanted.empty()) continue;
+    const bool is_whole = of_u.ends_with("velocity") && !of_u.starts_with("barotropic");
     for (const auto& [v, of_v] : standard_names) {
-      if (of_v == wanted) (of_u.ends_with("velocity") ? wholes : parts).push_back({u, v});
+      if (of_v == wanted) (is_whole ? wholes : parts).push_back({u, v});
     }
   }
   return wholes.empty() ? parts : wholes;

@@ -42,9 +42,13 @@ void check_has_positions(const CoordinatePair& pair, const Coordinates2D& points
       pair.x.name(), pair.y.name()));
 }
 
-// Those of an axis whose coordinate is the distance along the row. None if it lacks a position.
-std::vector<std::int64_t> holes_in_row(const Coordinates2D& points, std::int64_t row) {
-  const std::vector<Position> p = points.positions({{row, 0}, {row + 1, points.columns}});
+// Those of an axis whose coordinate is the distance along one row (axis 1) or column (axis 0),
+// which lies so many quarters into the grid. None if it lacks a position.
+std::vector<std::int64_t> holes_in_line(const Coordinates2D& points, int axis, int quarters) {
+  Box line{{0, 0}, {points.rows, points.columns}};
+  line.lower[1 - axis] = quarters * line.upper[1 - axis] / 4;
+  line.upper[1 - axis] = line.lower[1 - axis] + 1;
+  const std::vector<Position> p = points.positions(line);
   std::vector<double> distances{0};
   for (std::size_t i = 1; i < p.size(); ++i) {
     const Position step = difference(p[i], p[i - 1]);
@@ -54,18 +58,22 @@ std::vector<std::int64_t> holes_in_row(const Coordinates2D& points, std::int64_t
 }
 
 // A box that was cut from both ends of a global grid has its two halves the wrong way round.
-void check_no_hole(const CoordinatePair& pair, const Coordinates2D& points) {
-  std::vector<std::int64_t> holes = holes_in_row(points, points.rows / 2);
-  for (const std::int64_t row : {points.rows / 4, 3 * points.rows / 4}) {
+void check_no_hole(const CoordinatePair& pair, const Coordinates2D& points, int axis) {
+  std::vector<std::int64_t> holes = holes_in_line(points, axis, 2);
+  // Models leave any numbers in their outermost rows, as HYCOM does beyond its fold.
+  std::erase_if(holes,
+                [&](auto hole) { return axis == 0 && (hole <= 2 || hole >= points.rows - 2); });
+  for (const int quarters : {1, 3}) {
     if (holes.empty()) return;
-    const std::vector<std::int64_t> others = holes_in_row(points, row);
+    const std::vector<std::int64_t> others = holes_in_line(points, axis, quarters);
     std::erase_if(holes, [&](auto hole) { return !std::ranges::binary_search(others, hole); });
   }
   if (holes.empty()) return;
   pair.x.refuse(fmt::format(
-      "'{0}' and '{1}' have a hole before column {2}; if this is a box across the seam, put that "
-      "column first (in xarray, .roll({3}=-{2}, roll_coords=True)), or else give each side alone",
-      pair.x.name(), pair.y.name(), holes[0], pair.x.dimension(-1)));
+      "'{0}' and '{1}' have a hole before {4} {2}; if this is a box across the seam, put that "
+      "{4} first (in xarray, .roll({3}=-{2}, roll_coords=True)), or else give each side alone",
+      pair.x.name(), pair.y.name(), holes[0], pair.x.dimension(axis - 2),
+      axis == 0 ? "row" : "column"));
 }
 
 }  // namespace
@@ -74,7 +82,7 @@ void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coo
                           std::int64_t columns, ModelAxes& axes) {
   if (!points.metres) check_latitudes(pair, points);
   check_has_positions(pair, points);
-  check_no_hole(pair, points);
+  for (const int axis : {1, 0}) check_no_hole(pair, points, axis);
   const CurvilinearGrid& grid = axes.curvilinear.emplace(points, stagger, columns);
   if (grid.first_column() + grid.columns() > columns) {
     pair.x.refuse("u has more columns around the globe than v; give --x and --y");

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <blockwork/io/description.hpp>
 #include <cmath>
+#include <numeric>
 
 namespace bw {
 namespace {
@@ -57,7 +58,7 @@ class Steps {
     }
     usual_ = median(steps_);
     const auto usual = std::ranges::count_if(steps_, [&](double step) { return is_usual(step); });
-    is_even_ = 4 * usual >= 3 * std::ssize(steps_);
+    is_even_ = 4 * usual >= 3 * std::ssize(steps_) && !is_coarsely_rounded();
   }
 
   double before(std::int64_t cell) const { return steps_[cell - 1]; }
@@ -78,6 +79,17 @@ class Steps {
   static constexpr std::int64_t reach = 3;
 
   bool is_usual(double step) const { return std::abs(step - usual_) <= rounding * usual_; }
+  // Eighths of a degree that are written with one decimal have a double step every few cells.
+  bool is_coarsely_rounded() const {
+    std::vector<std::int64_t> doubled;
+    for (std::int64_t at = 0; at < std::ssize(steps_); ++at) {
+      if (is_usual(steps_[at] / 2)) doubled.push_back(at);
+    }
+    if (doubled.size() < 4) return false;
+    std::adjacent_difference(doubled.begin(), doubled.end(), doubled.begin());
+    const auto [least, greatest] = std::ranges::minmax(std::span(doubled).subspan(1));
+    return greatest - least <= 2;
+  }
   double median_from(std::int64_t first) const {
     return median(std::span(steps_).subspan(first, std::min(reach, std::ssize(steps_) - first)));
   }

@@ -11,6 +11,7 @@ namespace bw {
 namespace {
 
 using enum AxisRole;
+using io::compass_letter;
 using io::lowered;
 using Words = std::initializer_list<std::string_view>;
 
@@ -53,6 +54,8 @@ AxisRole role_by_name(std::string_view name) {
   }
   if (has_stem(name, "z", "cfilptuw") || name.starts_with("depth") || has_stem(name, "lev", "") ||
       has_stem(name, "plev", "") ||
+      is_among(name,
+               {"layers", "nlayer", "nlayers", "nlev", "nlevels", "model_level", "elevation"}) ||
       is_among(name, {"level",    "levels",     "olevel", "zlev",     "nav_lev", "nz",  "layer",
                       "height",   "altitude",   "pres",   "pressure", "s_rho",   "s_w", "st_ocean",
                       "sw_ocean", "bottom_top", "sigma",  "k",        "k_l",     "k_u", "k_p1"})) {
@@ -83,15 +86,6 @@ AxisRole role_by_standard_name(std::string_view name) {
     return vertical;
   }
   return name == "realization" ? other : unknown;
-}
-
-// 'e' for degrees_east in any of CF's spellings, 'n' for north, and otherwise 0.
-char compass_letter(std::string_view units) {
-  if (!units.starts_with("deg")) return 0;
-  units.remove_prefix(units.starts_with("degree") ? 6 : 3);
-  units.remove_prefix(std::min(units.find_first_not_of("s_ "), units.size()));
-  if (is_among(units, {"e", "east"})) return 'e';
-  return is_among(units, {"n", "north"}) ? 'n' : '\0';
 }
 
 // What the attributes say outright.

@@ -72,6 +72,12 @@ Range range_of_type(const Encoding& encoding) {
   });
 }
 
+Range packed(Range range, const Encoding& encoding) {
+  const double first = (range.least - encoding.offset) / encoding.scale;
+  const double second = (range.greatest - encoding.offset) / encoding.scale;
+  return encoding.scale < 0 ? Range{second, first} : Range{first, second};
+}
+
 // CF wants a range in the type and the units in which the cells are stored. Where an attribute has
 // another type, that shows what its writer meant. Nothing if it cannot be meant for these cells.
 std::optional<Range> as_stored(Range range, const Attribute& attribute, const Encoding& encoding) {
@@ -81,11 +87,7 @@ std::optional<Range> as_stored(Range range, const Attribute& attribute, const En
     const bool is_left_over = !attribute.integers.empty() && bytes_of(attribute.type) <= 2;
     return is_left_over ? std::nullopt : std::optional(range);
   }
-  if (attribute.integers.empty()) {  // in unpacked units, as NCEP's reanalyses have it
-    const double first = (range.least - encoding.offset) / encoding.scale;
-    const double second = (range.greatest - encoding.offset) / encoding.scale;
-    return encoding.scale < 0 ? Range{second, first} : Range{first, second};
-  }
+  if (attribute.integers.empty()) return packed(range, encoding);  // as in NCEP's reanalyses
   const Range possible = range_of_type(encoding);
   for (double* bound : {&range.least, &range.greatest}) {
     if (std::isinf(*bound)) continue;
@@ -112,14 +114,31 @@ Range valid_range_of(const VariableInfo& variable, const Encoding& encoding) {
   return {std::fmax(one.least, other.least), std::fmin(one.greatest, other.greatest)};
 }
 
+// A script that writes valid_range=[-5, 5] beside a scale of 0.001 gets integers of 64 bits. As
+// stored numbers, they would leave a finely packed variable a few values, within less than one
+// unit.
+bool is_meant_unpacked(Range range, const VariableInfo& variable, const Encoding& encoding) {
+  const auto has_other_integers = [&](const char* name) {
+    const auto found = variable.attributes.find(name);
+    return found != variable.attributes.end() && !found->second.integers.empty() &&
+           found->second.type != variable.type;
+  };
+  const double steps = range.greatest - range.least;
+  return encoding.type() >= DataType::int16 && steps < 256 &&
+         steps * std::abs(encoding.scale) < 0.9 &&
+         (has_other_integers("valid_range") ||
+          (has_other_integers("valid_min") && has_other_integers("valid_max")));
+}
+
 // Many files give the extremes of a coordinate as its range, and keep them when they are joined
 // along time or their longitudes are moved by a turn.
 void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
   const bool is_date = variable.text("units").find(" since ") != std::string::npos;
   if (variable.dimensions == std::vector{variable.name} || (is_date && variable.shape.size() <= 1))
     return;
-  const Range range = valid_range_of(variable, encoding);
+  Range range = valid_range_of(variable, encoding);
   if (!(range.least <= range.greatest)) return;
+  if (is_meant_unpacked(range, variable, encoding)) range = packed(range, encoding);
   if (std::isinf(range.least) && std::isinf(range.greatest)) return;
   const double turn = angle_of(variable) == Angle::longitude ? 360 / std::abs(encoding.scale) : 0;
   encoding.valid_min = range.least - turn;

@@ -14,11 +14,29 @@ namespace {
 
 using Powers = std::map<std::string, int>;
 
+// Without the typesetting and the punctuation that some writers add, as in "[m·s⁻¹]".
+std::string in_plain_letters(std::string text) {
+  static const std::vector<std::pair<std::regex, std::string>> changes{
+      {std::regex("·"), " "},
+      {std::regex("⁻|−"), "-"},
+      {std::regex("¹"), "1"},
+      {std::regex(R"(^[(\[]([^()]*)[)\]]$|^(.*[a-z])\.$)"), "$1$2"},
+      {std::regex(R"((\^|\*\*)\((-?\d)\))"), "$1$2"},
+      {std::regex("[_-]per[_-]"), "/"},
+      {std::regex(R"(_(?=s-1$))"), " "},
+      {std::regex(R"(([a-z]) (-\d))"), "$1$2"},
+      {std::regex("^mps$"), "m/s"}};
+  for (const auto& [spelling, plain] : changes) text = std::regex_replace(text, spelling, plain);
+  return text;
+}
+
 // Replaces the words that are spelled out, or have several symbols, by one symbol.
 std::string with_symbols(std::string text) {
   static const std::regex mega("(^|[^A-Za-z])M(?=(W|J|N|S|Pa|g|m)([^A-Za-z]|$))");
   text = io::lowered(std::regex_replace(text, mega, "$1mega"));
   std::erase_if(text, [](char letter) { return letter == '{' || letter == '}'; });
+  if (const char letter = io::compass_letter(text)) return letter == 'e' ? "east" : "north";
+  text = in_plain_letters(text);
   const auto word = [](const std::string& spellings) {
     return std::regex("(^|[^a-z_])(?:" + spellings + ")(?![a-z_])");
   };
@@ -160,6 +178,15 @@ bool same_units(const std::string& a, const std::string& b) {
     return powers == Powers{{name, 1}};
   };
   return one == other || (is(*one, "degree") && (is(*other, "east") || is(*other, "north")));
+}
+
+char io::compass_letter(std::string_view units) {
+  if (!units.starts_with("deg")) return 0;
+  units.remove_prefix(units.starts_with("degree") ? 6 : 3);
+  units.remove_prefix(std::min(units.find_first_not_of("s_ -,.("), units.size()));
+  if (units.ends_with(')')) units.remove_suffix(1);
+  if (units == "e" || units == "east" || units == "longitude") return 'e';
+  return units == "n" || units == "north" || units == "latitude" ? 'n' : '\0';
 }
 
 std::string io::lowered(std::string text) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace bw::io {
 
@@ -31,5 +32,9 @@ std::optional<Conversion> time_conversion(const TimeUnits& from, const TimeUnits
 inline bool is_even(const TimeUnits& time) { return time.units.find('%') == std::string::npos; }
 
 std::string lowered(std::string text);
+
+// 'e' for degrees_east in any spelling, such as OSCAR's "degrees-east"; 'n' for north; otherwise 0.
+// `units` are in lower case.
+char compass_letter(std::string_view units);
 
 }  // namespace bw::io

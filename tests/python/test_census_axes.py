@@ -115,6 +115,36 @@ def test_an_axis_that_nothing_marks_needs_an_option(census):
             census(stored)
     assert census(records, leading="time").snapshot.tolist() == [0, 1, 2]
     assert census(records, leading="depth").bottom.tolist() == [2]
+    for levels in "depth", "n":
+        with pytest.raises(bw.BadInput, match="--leading time"):
+            census(runs := sea().expand_dims({"run": 3, levels: 2}))
+        assert census(runs, leading="time")[["snapshot", "bottom"]].values.tolist() == [[0, 1], [1, 1], [2, 1]]
+
+
+def test_an_unlimited_axis_before_the_levels_is_time(tmp_path):
+    sea().expand_dims(record=3, depth=2).to_netcdf(path := tmp_path / "sea.nc", unlimited_dims=["record"])
+    with xr.open_dataset(path) as opened:
+        for source in path, opened, opened * 2, opened.isel(depth=0):
+            assert bw.census(source, processes=1, threshold=-2e-11).snapshot.tolist() == [0, 1, 2]
+
+
+def test_so_are_the_months_of_a_climatology(census):
+    assert census(sea().expand_dims(month=[1, 2, 3], depth=2)).snapshot.tolist() == [0, 1, 2]
+
+
+def test_the_degrees_of_oscar_are_known(census):
+    oscar = sea().rename(lon="a", lat="b")
+    oscar.a.attrs, oscar.b.attrs = {"units": "degrees-east"}, {"units": "degrees-north"}
+    assert_is_the_cyclone(census(oscar))
+
+
+def test_stores_of_an_eastward_flow_may_be_joined_and_loaded(tmp_path):
+    days = sea().expand_dims(time=DAYS)
+    days.u.attrs["standard_name"] = "eastward_sea_water_velocity"
+    for day in range(2):
+        days.isel(time=[day]).to_zarr(tmp_path / f"{day}.zarr")
+    joined = xr.open_mfdataset(sorted(tmp_path.glob("*.zarr")), engine="zarr").load()
+    assert bw.census(joined, processes=1, threshold=-2e-11).snapshot.tolist() == [0, 1]
 
 
 def test_axes_may_come_in_any_order_and_those_of_length_one_are_passed_over(census):
@@ -165,6 +195,9 @@ def test_velocities_are_known_by_their_standard_names(census):
                 for name, way in (("u", "eastward"), ("v", "northward"))}
 
     assert_is_the_cyclone(census(xr.Dataset(named("_a", "_due_to_tides", -1) | named("_b", "", 1))))
+    mean_flow = {name: one.assign_attrs(standard_name="barotropic_" + one.standard_name)
+                 for name, one in named("_a", "", -1).items()}
+    assert_is_the_cyclone(census(xr.Dataset(mean_flow | named("_b", "", 1))))
     with pytest.raises(bw.BadInput, match="give --u and --v"):
         census(xr.Dataset(named("_a", "", -1) | named("_b", "", 1)))
 
@@ -238,4 +271,8 @@ def test_maps_may_overlap_widely_but_a_hole_in_them_is_refused(census):
     box = on_maps(np.r_[0:5:0.25, 355:360:0.25])
     with pytest.raises(bw.BadInput, match=r"a hole before column 20.*\.roll\(i=-20"):
         census(box)
-    assert_is_the_cyclone(census(box.roll(i=-20, roll_coords=True)), 0.1)
+    assert_is_the_cyclone(census(box := box.roll(i=-20, roll_coords=True)), 0.1)
+    with pytest.raises(bw.BadInput, match="a hole before row 10.*each side alone"):
+        census(box.isel(j=np.r_[:10, 20:40]))
+    box["lon"][-1] += 100  # as beyond the fold of RTOFS
+    assert_is_the_cyclone(census(box), 0.1)

@@ -62,6 +62,7 @@ def test_packed_bytes_have_a_default_fill_if_they_were_filled(fill, value, tmp_p
     ([-201, -200, 200, 201], "i2", dict(valid_range=np.float32([150, 350]), scale_factor=0.5, add_offset=250.0),
      [NAN, 150, 350, NAN]),
     ([-11, -10, 99], "i2", dict(valid_max=5.0, scale_factor=-0.5), [NAN, 5, -49.5]),
+    ([-641, 640, 641], "i2", dict(valid_min=-5, valid_max=5, scale_factor=2.0 ** -7), [NAN, 5, NAN]),
     # These cannot be meant for the cells.
     ([1, 2], "f4", dict(valid_range=[5.0, 0.0]), [1, 2]),
     ([1, 2], "f4", dict(valid_range="0, 1"), [1, 2]),

@@ -46,7 +46,8 @@ TEST(Units, HaveTheirSizesInTheUsualSpellings) {
   const std::map<double, std::vector<std::string>> speeds{
       {1,
        {"m/s", "m s-1", "m.s-1", "m s**-1", "ms-1", "m s^{-1}", "meter second-1", "M/SEC",
-        "metres per second", "meters/second"}},
+        "metres per second", "meters/second", "m·s⁻¹", "[m/s]", "(m/s)", "meters_per_second",
+        "m s -1", "m_s-1", "m s^(-1)", "mps", "m/s."}},
       {0.01, {"cm/s", "cm s-1", "cms-1", "centimeter/s", "centimeters/second"}},
       {0.001, {"mm/s", "mm s-1", "mms-1"}},
       {1852.0 / 3600, {"knots", "kt"}},
@@ -62,7 +63,8 @@ TEST(Units, HaveTheirSizesInTheUsualSpellings) {
   EXPECT_EQ(scale_of("km", Quantity::length), 1000);
   EXPECT_EQ(scale_of("nautical miles", Quantity::length), 1852);
   EXPECT_EQ(scale_of("days", Quantity::duration), 86400);
-  for (const char* text : {"degrees", "degree_E", "degrees_north", "degreesN", "deg"}) {
+  for (const char* text : {"degrees", "degree_E", "degrees_north", "degreesN", "deg",
+                           "degrees-east", "degrees (north)", "degrees_longitude"}) {
     EXPECT_EQ(scale_of(text, Quantity::angle), 1) << text;
   }
   EXPECT_EQ(scale_of("radians", Quantity::angle), 180 / std::numbers::pi);
@@ -71,7 +73,7 @@ TEST(Units, HaveTheirSizesInTheUsualSpellings) {
 TEST(Units, OfAnythingElseAreUnknown) {
   for (const char* text :
        {"", "1", "m2 s-1", "m s-2", "s-1", "Pa", "N m-2", "degC", "degrees_K", "Mm", "m s",
-        "kg m s-1", "10 m/s", "days since 2000-01-01", "furlongs"}) {
+        "kg m s-1", "10 m/s", "days since 2000-01-01", "furlongs", "(m/s)^2", "degrees_west"}) {
     EXPECT_EQ(parse_unit(text), std::nullopt) << text;
   }
   EXPECT_EQ(scale_of("m", Quantity::speed), std::nullopt);
@@ -204,6 +206,11 @@ TEST(AxisLayout, TellsHolesFromAChangeOfResolution) {
   std::vector<double> rounded = runs({{0, 1.0 / 12, 500}});
   for (double& value : rounded) value = std::round(value * 100) / 100;
   EXPECT_THAT(holes(rounded), IsEmpty());
+  for (const double step : {1.0 / 8, 1.0 / 9}) {
+    rounded = runs({{0, step, 100}});
+    for (double& value : rounded) value = std::nearbyint(value * 10) / 10;
+    EXPECT_THAT(holes(rounded), IsEmpty());
+  }
 }
 
 }  // namespace

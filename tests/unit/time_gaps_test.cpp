@@ -42,5 +42,18 @@ TEST(TimeGaps, PassOverStepsThatAreNoDurations) {
   EXPECT_THAT(gaps_in_time({}, ""), IsEmpty());
 }
 
+TEST(TimeGaps, AreNotLookedForInNumbersThatSpellDates) {
+  const std::vector<std::vector<double>> spellings{{200011, 200012, 200101},
+                                                   {2001364, 2001365, 2002001},
+                                                   {20200130, 20200131, 20200201},
+                                                   {2000010112, 2000010118, 2000010200},
+                                                   {200001010030, 200001010040, 200001010200}};
+  for (const std::vector<double>& dates : spellings) {
+    for (const char* units : {"", "yyyymmdd"}) EXPECT_THAT(gaps_in_time(dates, units), IsEmpty());
+    EXPECT_THAT(gaps_in_time(dates, "hours since 1900-01-01"), ElementsAre(2));
+  }
+  EXPECT_THAT(gaps_in_time(std::vector<double>{1.7e9, 1.7e9 + 60, 1.8e9}, ""), ElementsAre(2));
+}
+
 }  // namespace
 }  // namespace bw
