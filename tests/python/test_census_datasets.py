@@ -180,7 +180,8 @@ def test_a_level_or_a_snapshot_that_is_picked_keeps_the_meaning_of_the_other_axi
 
 @pytest.mark.parametrize("axis", ["Z", "record"])
 def test_also_if_the_fields_have_been_renamed(tmp_path, axis):
-    open_sea().drop_vars("T").rename(T="record", u="uo", v="vo").to_netcdf(tmp_path / "sea.nc")
+    open_sea().drop_vars("T").rename(T="record", u="uo", v="vo").to_netcdf(
+        tmp_path / "sea.nc", unlimited_dims=["record"])
     with xr.open_dataset(tmp_path / "sea.nc") as sea:
         sea = (sea * 2).rename(uo="u", vo="v")
         picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))
@@ -195,9 +196,10 @@ def assert_right_or_refused(source, reference):
 
 def test_also_if_the_dataset_has_forgotten_its_file():
     sea = open_sea().drop_vars("T").rename(T="record")
-    with pytest.raises(bw.BadInput, match="--leading time"):
-        bw.census(sea.isel(Z=0), processes=1)
-    picked, kept = bw.census(sea.isel(Z=0), leading="time", processes=1), bw.census(sea.isel(Z=[0]), processes=1)
+    for key in 0, [0]:
+        with pytest.raises(bw.BadInput, match="--leading time"):
+            bw.census(sea.isel(Z=key), processes=1)
+    picked, kept = (bw.census(sea.isel(Z=key), leading="time", processes=1) for key in (0, [0]))
     assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
 
 
@@ -261,7 +263,8 @@ def test_maps_without_a_position_and_a_mask_without_sea_are_refused(tmp_path, fa
 @pytest.mark.parametrize("axis, factor", [("Z", None), ("Z", 2), ("record", 2)])
 def test_an_axis_of_records_stays_time_in_one_level_and_depth_stays_depth(tmp_path, has_coordinate, axis, factor):
     sea = open_sea().drop_vars("T").rename(T="record")
-    sea.assign_coords({"record": [10, 20, 30, 40]} if has_coordinate else {}).to_netcdf(tmp_path / "sea.nc")
+    sea.assign_coords({"record": [10, 20, 30, 40]} if has_coordinate else {}).to_netcdf(
+        tmp_path / "sea.nc", unlimited_dims=["record"])
     with xr.open_dataset(tmp_path / "sea.nc") as sea:
         sea = sea * factor if factor else sea
         picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))

@@ -200,9 +200,7 @@ def test_nor_are_the_months_of_a_climatology_taken_for_levels():
     monthly = OCEAN.assign_coords(time=xr.date_range("2000", periods=4, freq="MS")).groupby("time.month").mean()
     monthly.to_netcdf("monthly.nc")
     for source in monthly, "monthly.nc":
-        with pytest.raises(bw.BadInput, match="'month'.*--leading time"):
-            census(source)
-    assert census(monthly, leading="time").id.tolist() == census(OCEAN).id.tolist() != []
+        assert census(source).id.tolist() == census(OCEAN).id.tolist() != []
 
 
 @pytest.mark.parametrize("parts", [([0], [1], [2], [3]), ([0], [1, 2, 3]), (0, 1, 2, 3)])

@@ -110,6 +110,8 @@ def test_particles_circle_the_vortices(seed, tmp_path):
     for name in stored.names * (ocean.kind == "plane"):  # where it converts nothing, and refuses other units
         in_units_of_x = data[name] * SPEEDS[stored.ways["units"]] / stored.metres
         data[name] = in_units_of_x.assign_attrs(data[name].attrs, units=stored.ways["units of x"] + "/s")
+        if standard_name := data[name].attrs.get("standard_name"):  # the east of a plane is refused
+            data[name].attrs["standard_name"] = standard_name.replace("eastward", "x").replace("northward", "y")
     duration = 86400 * (10 if ocean.kind == "globe" else 4)
     x, y, ends = map(np.array, zip(*ocean.orbits(duration)))
     if (west := stored.ways.get("west")) is not None:  # as the file counts them
