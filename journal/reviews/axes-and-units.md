@@ -11,9 +11,9 @@ One counted as right if it had just those eddies in every snapshot, each within 
 
 | ways | what |
 | --- | --- |
-| 31 | laid out like GLORYS and Copernicus, HYCOM, RTOFS, both versions of OSCAR, ECCO, ERA5, AVISO, CMIP6 (NEMO, MPI-ESM, POP, regridded), POP, MOM5, MOM6 and ROMS |
+| 34 | laid out like GLORYS and Copernicus, HYCOM, RTOFS, both versions of OSCAR, ECCO, ERA5, AVISO, CMIP6 (NEMO, MPI-ESM, POP, regridded), POP, MOM5, MOM6 and ROMS |
 | 11 | axes that are stretched, Mercator, nested, telescoping or rounded |
-| 17 | kinds of time: monthly, every eight days, a forecast's steps, climatologies, dates spelled as numbers |
+| 14 | kinds of time: monthly, every eight days, a forecast's steps, climatologies, dates spelled as numbers |
 | 19 | names of the vertical axis |
 | 75 | spellings of units |
 
