@@ -49,8 +49,6 @@ class LibraryCall:
         grid = grid or _input.grid_like(self.fields.sizes, [] if blocks else self.fields.chunk_boundaries(), blocks,
                                         ghost, periodic, windows, _options.run_options(options))
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
-        self.job._inputs = _arguments.present_call().rereadable
-        self.job._is_self_contained = _arguments.present_call().is_self_contained
         self.job._plan.load_nothing()
         self.job.name_steps(name)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
@@ -68,7 +66,9 @@ class LibraryCall:
 
     def run(self, *derived: str, finish: Callable[[Result], None] | None = None) -> Result:
         """Runs the job. `derived` is what the call has taken from the cells of arguments that the job does not read."""
-        self.job._calls.append(_arguments.present_call().describe())
+        call = _arguments.present_call()
+        self.job._inputs, self.job._is_self_contained = call.rereadable, call.is_self_contained
+        self.job._calls.append(call.describe())
         self.job._identity += derived
         return self.job.run(finish)
 

@@ -129,7 +129,7 @@ def test_a_repeated_filter_is_not_copied_for_each_slice(lazy_sst):
     for _ in range(8):
         lazy_sst = (lazy_sst[:-2] + 2 * lazy_sst[1:-1] + lazy_sst[2:]) / 4
     reader = reader_of(lazy_sst)
-    assert len(getattr(reader._files.view_of(lazy_sst), "_leaves", list)()) < 1000
+    assert len(getattr(reader.files.view_of(lazy_sst), "_leaves", list)()) < 1000
     assert np.array_equal(reader.read_box(lazy_sst, [0, 0], lazy_sst.shape), lazy_sst)
 
 
