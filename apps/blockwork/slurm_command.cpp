@@ -400,12 +400,15 @@ class Allocation {
       }
     }
     const Step* last = last_to_exit_;
+    const Step* refused = nullptr;
     for (const Step& step : steps_) {
       if (!awaited.empty() && std::ranges::count(awaited, step.machine) == 0) continue;
       if (!step.exit_status) return nullptr;
       if (!awaited.empty()) last = &step;
+      if (is_refused_by_gate(step)) refused = &step;
     }
-    return last;
+    // A refusal names the remedy, which a step that has merely failed does not.
+    return refused != nullptr && last->exit_status != 0 ? refused : last;
   }
 
   // A step is never started again. So a job stays paused for good once all holders of its missing
@@ -422,8 +425,9 @@ class Allocation {
   }
 
   bool is_refused_by_gate(const Step& step) const {
+    if (step.exit_status != 2) return false;
     const std::string errors = bw::read_file(output(step, "err")).value_or("");
-    return step.exit_status == 2 && errors.find(bw::words_of_the_gate) != std::string::npos;
+    return errors.find(bw::words_of_the_gate) != std::string::npos;
   }
 
   int relay(const Step& step, const bw::Status& status) {
