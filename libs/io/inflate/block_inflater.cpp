@@ -7,9 +7,9 @@ namespace bw::io::deflate {
 namespace {
 
 // Lanes overlap, so that each has fallen into step by the time that it is needed.
-constexpr double spacing_share = 0.92;  // of a lane's expected bits
+constexpr double spacing_share = 0.95;  // of a lane's expected bits
 constexpr int min_groups = 24;
-constexpr int catch_up_groups = 8;
+constexpr int catch_up_groups = 12;
 static_assert(catch_up_groups <= min_groups);
 
 }  // namespace

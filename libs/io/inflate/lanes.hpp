@@ -10,7 +10,7 @@ namespace bw::io::deflate {
 // goes on past a stop, since that may be false. Positions count bits.
 struct Lane {
   static constexpr int group_tokens = 5;  // that come from one peek
-  static constexpr int max_groups = 800;
+  static constexpr int max_groups = 700;
   static constexpr int max_tokens = max_groups * group_tokens;
   static constexpr int padding = 64;  // for loads of whole vectors
 
@@ -32,7 +32,7 @@ struct Lane {
 // Decodes at several positions of one block at once. A decoder spends most of its time in waiting
 // for its table, since each word tells where the next begins. Here those waits overlap.
 struct Lanes {
-  static constexpr int count = 4;
+  static constexpr int count = 5;
 
   // Decoding this many groups reads no more bytes than this, from the byte of a lane's start on.
   static constexpr std::size_t reach_bytes(int groups) {
