@@ -37,7 +37,7 @@ void compare_with_mended_checksum(Buffer stored, std::size_t room) {
   compare(stored, Frame::zlib, room);
 }
 
-std::size_t room_of(unsigned choice) { return std::size_t{40} << choice / 64 * 3; }
+std::size_t room_of(unsigned choice) { return std::array{40, 600, 8000, 60'000}[choice / 64]; }
 
 }  // namespace
 

@@ -71,6 +71,16 @@ TEST(Inflate, DeclinesAStreamThatIsCutShortOrDoesNotFit) {
   }
 }
 
+// Matches are not checked one by one while they are far from the end.
+TEST(Inflate, WritesNothingBeyondItsRoom) {
+  const Buffer stored = deflate_with_zlib(Buffer(200'000, std::byte{1}));
+  for (std::size_t room = 30'000; room < 60'000; room += 101) {
+    Buffer out(room + 100);
+    ASSERT_FALSE(io::deflate::try_inflate(stored, Frame::zlib, std::span(out).first(room)));
+    ASSERT_EQ(std::count(out.end() - 100, out.end(), std::byte{0}), 100) << room;
+  }
+}
+
 TEST(Inflate, TakesAStreamWithAFlippedBitOnlyAsZlibDoes) {
   const Buffer data = mixed_data(1500, 2);
   for (const Frame frame : {Frame::zlib, Frame::gzip}) {

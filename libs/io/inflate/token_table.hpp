@@ -17,6 +17,8 @@ inline constexpr Token distance_flag = 1 << 6;
 inline constexpr int value_shift = 7;
 inline constexpr int length_shift = 15;
 inline constexpr int min_match_bytes = 3;
+inline constexpr int max_match_bytes = 258;
+inline constexpr int max_distance = 1 << 15;
 inline constexpr int max_token_bits = 28;
 
 // A stop is the end of the block, or a symbol that no stream may use.

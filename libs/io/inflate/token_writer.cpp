@@ -105,6 +105,31 @@ HWY_INLINE void copy_match(std::size_t distance, std::size_t count, std::uint8_t
 
 #endif
 
+// Whether the matches of any 64 tokens, and the literals that wait, would stay within the output.
+HWY_INLINE bool is_far_from_the_ends(const Output& output) {
+  constexpr std::ptrdiff_t max_written_bytes =
+      Lane::max_tokens + 32 * max_match_bytes + max_step_bytes;
+  return output.next - output.begin >= max_distance &&
+         output.end - output.next >= max_written_bytes;
+}
+
+template <bool ChecksBounds>
+HWY_INLINE void write_match(std::span<const std::uint8_t> literals, std::size_t distance,
+                            std::size_t bytes, Output& output) {
+  std::uint8_t* const to = output.next;
+  const std::size_t room = output.end - to;
+  const std::size_t total = literals.size() + bytes;
+  if (ChecksBounds)
+    decline_unless(distance <= to - output.begin + literals.size() && total <= room);
+  if (ChecksBounds && total + max_step_bytes > room) {
+    copy_match_exactly(distance, bytes, std::ranges::copy(literals, to).out);
+  } else {
+    copy_steps(literals.data(), literals.size(), to);
+    copy_match(distance, bytes, to + literals.size());
+  }
+  output.next += total;
+}
+
 }  // namespace
 
 int write_tokens(const Lane& lane, int first, Output& output) {
@@ -113,35 +138,27 @@ int write_tokens(const Lane& lane, int first, Output& output) {
   const std::uint32_t* const bits = &lane.bits[first];
   Unpacked unpacked;
   unpack(tokens, count, unpacked);
-  const std::uint8_t* const begin = output.begin;
-  const std::uint8_t* const end = output.end;
-  std::uint8_t* next = output.next;
+  Output out = output;   // which can stay in registers
   std::size_t done = 0;  // tokens
-  for (std::size_t word = 0; word * 64 < count; ++word) {
-    for (std::uint64_t rest = unpacked.is_distance[word]; rest != 0; rest &= rest - 1) {
-      const std::size_t i = word * 64 + std::countr_zero(rest);
+  const auto write_matches = [&]<bool ChecksBounds>(std::size_t base) HWY_ATTR {
+    for (std::uint64_t rest = unpacked.is_distance[base / 64]; rest != 0; rest &= rest - 1) {
+      const std::size_t i = base + std::countr_zero(rest);
       if (HWY_UNLIKELY(tokens[i] & stop_flag)) {
         count = i;
-        break;
+        return;
       }
-      const std::size_t literals = i - 1 - done;
-      const std::size_t bytes = unpacked.values[i - 1] + min_match_bytes;
-      const std::size_t distance = distance_of(tokens[i], bits[i]);
-      const std::size_t room = end - next;
-      decline_unless(distance <= next - begin + literals);
-      if (HWY_LIKELY(literals + bytes + max_step_bytes <= room)) {
-        copy_steps(unpacked.values + done, literals, next);
-        copy_match(distance, bytes, next + literals);
-      } else {
-        decline_unless(literals + bytes <= room);
-        copy_match_exactly(distance, bytes, std::copy_n(unpacked.values + done, literals, next));
-      }
-      next += literals + bytes;
+      write_match<ChecksBounds>({unpacked.values + done, i - 1 - done},
+                                distance_of(tokens[i], bits[i]),
+                                unpacked.values[i - 1] + std::size_t{min_match_bytes}, out);
       done = i + 1;
     }
+  };
+  for (std::size_t base = 0; base < count; base += 64) {
+    is_far_from_the_ends(out) ? write_matches.operator()<false>(base)
+                              : write_matches.operator()<true>(base);
   }
-  decline_unless(count - done <= static_cast<std::size_t>(end - next));
-  output.next = std::copy_n(unpacked.values + done, count - done, next);
+  decline_unless(count - done <= static_cast<std::size_t>(out.end - out.next));
+  output.next = std::copy_n(unpacked.values + done, count - done, out.next);
   return first + static_cast<int>(count);
 }
 
