@@ -35,10 +35,16 @@ What remains unproved is that settings are not edited between the commands of on
 
 With `--peers`, a thousand machines must not all read the ledger. There a closed job draws no ticket. Any other draws it when the program reaches the job, which proves only that no work had begun by then, so the rule is stricter. The same goes for a machine whose ledger was silent at first.
 
+## The word is about one launch
+
+At first `--unchanged` made a process trusted in any launch. [An independent check](reviews/launches-and-input.md) showed that a true word then outlives its subject: while the process stalls, a job with no commit may begin again with other settings.
+So on separate machines the word now gives a process the ticket of the launch that has the work, and no more. It also covers the results that the program's earlier jobs had saved by then.
+A count of the changes of launch in each record would not have done, since a program's next job has a new record. The simulator's checker had passed over every process with the word, and now goes by whose work that process found.
+
 ## `--from-start`
 
 It had a protocol of its own: two series of registers, by which a machine that had been away learnt whether its notes were of dropped work. Now it is one compare-and-swap, which raises `fresh_starts` and clears the launch.
-A ticket has the count that its process saw. One that was given the option, and finds a higher count, has been beaten to it and joins. One that was not given it leaves. A machine whose store has an older count is late, and ignores the option.
+A ticket has the count that its process saw. One that was given the option, and finds the next count, has been beaten to it and joins. One that was not given it leaves, and so does one that has missed two. A machine whose store has an older count is late, and ignores the option.
 Under `--jobs-dir` the count is the number of the start, so the ledger also knows the numbers that a restored directory has lost.
 
 ## Machines that only hold replicas

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "launcher/gate.hpp"
+#include "launcher/sequence_dir.hpp"
 
 namespace command {
 
@@ -36,6 +37,11 @@ void become(const std::string& program, const Words& command) {
 
 void become_job(bw::Handover handover, const std::string& program, const Words& command) {
   handover.serial = bw::random_number();
+  if (handover.takes_turns) {
+    const bw::SequenceDir sequence(handover.node->jobs_dir);
+    const int latest = sequence.latest_job();
+    handover.finished_jobs = sequence.has_result(latest) ? latest : latest - 1;
+  }
   handover.put_in_environment();
   // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
   if (handover.node) setenv("PYTHONHASHSEED", "0", /*replace=*/0);

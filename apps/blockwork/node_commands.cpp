@@ -182,7 +182,9 @@ void begin_with_own_choice(auto& list, const std::string& machine) {
 // get it later, by a stricter rule.
 std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& texts) {
   if (node.is_slurms) return bw::Ticket{bw::LaunchId(texts.launch), bw::Ticket::after_any_start};
-  return texts.peers.empty() || !node.jobs_dir.empty() ? bw::draw_ticket_for(node) : std::nullopt;
+  const bool may_wait =
+      !texts.peers.empty() && node.jobs_dir.empty() && !bw::is_said_to_be_unchanged();
+  return may_wait ? std::nullopt : bw::draw_ticket_for(node);
 }
 
 }  // namespace

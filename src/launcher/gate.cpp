@@ -15,6 +15,7 @@ const Ticket local_ticket = ticket_of_a_new_launch();
 
 std::optional<Ticket> ticket_of_this_machine;
 bool is_word_void = false;
+bool is_job_older_than_command = false;
 
 // The program has been running for some time, so the record proves only that no launch had begun
 // before it started. Nor may a --from-start have come since, unless this process was given it too.
@@ -27,21 +28,10 @@ Ticket draw_late(const Handover& handover) {
                         "stopped by a signal while waiting for the ledger; give the same command "
                         "again");
                   });
-  if (ticket->launch != first_launch || (ticket->fresh_starts > 0 && !handover.from_start))
-    ticket->launch = ticket_of_a_new_launch().launch;
+  const bool may_be_stale =
+      ticket->launch != first_launch || (ticket->fresh_starts > 0 && !handover.from_start);
+  if (may_be_stale && !is_said_to_be_unchanged()) ticket->launch = ticket_of_a_new_launch().launch;
   return *ticket;
-}
-
-// A wrapper that starts the program again when it fails hands the same ticket to each.
-bool is_first_to_use_ticket(const Handover& handover) {
-  static const bool is_first = [&] {
-    const JobDir store((handover.first_node ? handover.first_node : handover.node)->dir);
-    const std::string serial = std::to_string(handover.serial);
-    if (read_file(store.last_ticket()) == serial) return false;
-    storage::try_replace_file(store.last_ticket(), serial, Durable::no);
-    return true;
-  }();
-  return is_first;
 }
 
 }  // namespace
@@ -63,6 +53,15 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
     // A ledger that has lost a finished job must not make this process pass for one of its launch.
     if (sequence && sequence->has_result(job) && !(record && record->launch))
       ticket = ticket_of_a_new_launch();
+    if (is_said_to_be_unchanged()) {
+      std::optional<Record> begun = record;  // that of the latest job which has placed blocks
+      for (int earlier = job - 1; earlier > 0 && !(begun && begun->launch); --earlier) {
+        LedgerClient its_ledger(sequence->ledger_of(earlier, node.ledger));
+        if (!its_ledger.refresh()) return std::nullopt;
+        begun = its_ledger.latest().record;
+      }
+      ticket = draw_ticket_on_word(begun ? &*begun : nullptr);
+    }
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;
   } catch (const JobFailed&) {  // The launcher will say what is wrong with the record.
@@ -81,11 +80,29 @@ Ticket own_ticket(const detail::Plan& plan) {
   if (handover.node && !ticket_of_this_machine &&
       (!plan.is_closed || !handover.node->jobs_dir.empty()))
     ticket_of_this_machine = draw_late(handover);
-  if (handover.node && !plan.is_closed && !is_word_void && !is_first_to_use_ticket(handover))
-    leave_own_launch();
+  if (handover.node && !plan.is_closed) use_ticket(handover);
   Ticket ticket = ticket_of_this_machine.value_or(local_ticket);
-  ticket.is_trusted = plan.is_closed || (is_said_to_be_unchanged() && !is_word_void);
+  // Elsewhere the work may yet pass to a launch with other settings, which no word has covered.
+  const bool is_launch_final =
+      !handover.node || handover.node->is_slurms || is_job_older_than_command;
+  ticket.is_trusted =
+      plan.is_closed || (is_said_to_be_unchanged() && !is_word_void && is_launch_final);
   return ticket;
+}
+
+void use_ticket(const Handover& handover) {
+  static const bool is_first = [&] {
+    const JobDir store((handover.first_node ? handover.first_node : handover.node)->dir);
+    const std::string serial = std::to_string(handover.serial);
+    if (read_file(store.last_ticket()) == serial) return false;
+    storage::try_replace_file(store.last_ticket(), serial, Durable::no);
+    return true;
+  }();
+  if (!is_first && !is_word_void) leave_own_launch();
+}
+
+void come_to_job(bool had_finished_before_command) {
+  is_job_older_than_command = had_finished_before_command;
 }
 
 void join_new_launch(std::uint32_t fresh_starts) {

@@ -20,6 +20,12 @@ Ticket ticket_of_a_new_launch();
 
 // The ticket of this process, for the job that it has come to. One that has none yet gets it now.
 Ticket own_ticket(const detail::Plan& plan);
+// A wrapper that starts the program again when it fails hands the same ticket to each. Only the
+// first that calls this is of the ticket's launch.
+void use_ticket(const Handover& handover);
+// For a program of several jobs. The word covers the saved results that there were when it was
+// given.
+void come_to_job(bool had_finished_before_command);
 // Call it once this process has carried out its --from-start, or has joined that of another.
 void join_new_launch(std::uint32_t fresh_starts);
 // Call it if another's --from-start has come after this process started. Its word is then void.

@@ -44,8 +44,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, posi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
                                    may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, may_be_followed, first_node, start, ticket, serial,
-                                   program, place)
+                                   takes_turns, may_be_followed, first_node, start, ticket,
+                                   finished_jobs, serial, program, place)
 
 namespace {
 

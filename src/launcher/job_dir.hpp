@@ -116,6 +116,7 @@ struct Handover {
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
   std::optional<Ticket> ticket;  // see gate.hpp
+  int finished_jobs = 0;         // that had saved their results when the command was given
   std::uint64_t serial = 0;      // a random number for each command that hands over
 
   std::optional<Program> program;  // these two are for a command

@@ -137,9 +137,12 @@ bool start_over(const PreparedJob& job, LedgerClient& ledger, const std::optiona
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) return false;
     if (asked == record.fresh_starts) return false;
-    // Another machine has been given the option together with this one.
-    if (record.fresh_starts > job.setup.settings.ticket.fresh_starts) return false;
-    if (is_running || (job.file.node && !has_seen_latest_start(job, seen, record))) {
+    // Another machine has been given the option together with this one. But between two that have
+    // come since this process started, the settings may have been edited.
+    const std::int64_t missed =
+        std::int64_t{record.fresh_starts} - job.setup.settings.ticket.fresh_starts;
+    if (missed == 1) return false;
+    if (missed > 1 || is_running || (job.file.node && !has_seen_latest_start(job, seen, record))) {
       is_in_new_launch = false;
       return false;
     }

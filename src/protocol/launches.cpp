@@ -18,6 +18,12 @@ Ticket draw_ticket(const Record* record, int job) {
   return ticket;
 }
 
+Ticket draw_ticket_on_word(const Record* record) {
+  Ticket ticket = draw_ticket(record);
+  if (record != nullptr && record->launch) ticket.launch = *record->launch;
+  return ticket;
+}
+
 std::optional<LaunchId> launch_for(const Record& record, const View& view) {
   if (record.commit && !record.start_over) return record.launch;
   if (record.launch && count_able_to_work(record, view) > 0) return record.launch;

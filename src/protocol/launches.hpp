@@ -13,6 +13,10 @@ namespace bw {
 // is none yet. `job` is that job's number in its program.
 Ticket draw_ticket(const Record* record, int job = 1);
 
+// As above, for a process that has the analyst's word. That word is about the work that there is
+// now, so the process joins its launch, and is a stranger to any that may begin again later.
+Ticket draw_ticket_on_word(const Record* record);
+
 // Whether the process may run callbacks, and give the result, if the work belongs to `launch`.
 inline bool may_work_for(std::optional<LaunchId> launch, const Ticket& ticket) {
   return !launch || ticket.is_trusted || ticket.launch == launch;

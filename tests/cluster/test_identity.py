@@ -2,11 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 
 import pytest
-from harness import BLOCKWORK, wait_until, words
+from harness import BLOCKWORK, send_signal, wait_until, words
 
 SETTING_JOB = BLOCKWORK.parent / "setting_job"
 AUDIT_JOB = BLOCKWORK.parent / "audit_job"
@@ -249,6 +250,27 @@ def test_a_machine_that_returns_with_the_word_takes_over(jobs, start_node):
     assert used(b) == ["1", "5"]
 
 
+@pytest.mark.parametrize("more", ["", "--jobs-dir jobs", "--peers 127.0.0.2"])
+def test_its_word_does_not_cover_a_launch_that_begins_later(jobs, start_node, more):
+    program = [SETTING_JOB, "--commit", "1000000", "--json"]
+    settle(jobs, "1 1 1 1 0 5")
+    a = start_node("a", program, machines=1, more=words(more))
+    a.wait_for_round(12)
+    b = start_node("b", program, machines=1, more=words(more, "--unchanged"))
+    a.wait_for(all_alive(2))
+    send_signal(b.processes(), signal.SIGSTOP)
+    a.kill()
+    settle(jobs, "2 2 2 2 0 6")
+    a = jobs.resume(a)  # nothing was saved, so it begins again
+    wait_until(lambda: re.search(r" resumed .* round\b", " ".join(note["event"] for note in a.events())),
+               lambda: a.stderr)
+    send_signal(b.processes(), signal.SIGCONT)
+    a.wait_for(all_alive(2))
+    wait_until(lambda: ONLY_HOLDS in b.stderr, lambda: b.stderr)
+    (jobs.folder / "go").touch()
+    assert used(a) == ["2", "6"]
+
+
 @pytest.mark.parametrize("more", ["", "--jobs-dir jobs"])
 @pytest.mark.parametrize("is_finished", [False, True], ids=["stopped", "finished"])
 def test_no_machine_of_a_new_launch_uses_the_saved_work(jobs, start_node, more, is_finished):
@@ -307,6 +329,29 @@ def test_but_not_of_one_that_a_from_start_has_begun_meanwhile(jobs, start_node):
     assert b.wait() == 1 and "--from-start on another machine" in b.stderr, b.stderr
     a.process.send_signal(signal.SIGTERM)
     assert a.wait() == 1
+
+
+@pytest.mark.parametrize("more", ["", "--jobs-dir jobs"])
+def test_nor_does_its_own_from_start_join_the_second_of_two_that_came_meanwhile(jobs, start_node, more):
+    settle(jobs, "1 1 1 1 0 5")
+    a, b = (start_node(name, PROGRAM, machines=2, more=words(more)) for name in "ab")
+    a.wait_for_commit(12)
+    a.kill()
+    b.kill()
+    (jobs.folder / "settings").unlink()
+    os.mkfifo(jobs.folder / "settings")  # b's program stays in the reading of it
+    b = jobs.resume(b, "--from-start")
+    with open(jobs.folder / "settings", "w") as pipe:
+        (jobs.folder / "settings").unlink()
+        for settings in "1 1 1 1 0 5", "2 2 2 2 0 6":
+            a.kill()
+            settle(jobs, settings)
+            a = jobs.resume(a, "--from-start")
+            wait_until(lambda: re.search(r"running, round \d\d", a.stderr), lambda: a.stderr)
+        pipe.write("1 1 1 1 0 5")
+    wait_until(lambda: ONLY_HOLDS in b.stderr or b.process.poll() == 1, lambda: b.stderr)
+    (jobs.folder / "go").touch()
+    assert used(a) == ["2", "6"]
 
 
 def test_all_machines_that_are_given_from_start_together_are_one_launch(jobs, start_node):

@@ -6,10 +6,11 @@ Every machine must now refuse the job, or else the output must be that of the ne
 import os
 import re
 import shutil
+import sys
 
 import numpy as np
 import pytest
-from harness import BLOCKWORK, wait_until
+from harness import BLOCKWORK, blockwork, wait_until, words
 from scripts import start_nodes, wait_until_reached, write
 
 # Each block keeps every value that it has seen of its own share. The script may wait after the job, and run another.
@@ -241,3 +242,25 @@ def test_a_file_that_tasks_have_read_is_not_mixed_with_its_successor(jobs, how, 
         replace(jobs.folder / f"day{day}", jobs.folder / f"new{day}", how)
     (jobs.folder / "hold").unlink()
     assert "".join(node.stdout for node in finish(nodes)) == "0\n"  # the script read them once, before the job
+
+
+def test_a_script_that_a_wrapper_starts_again_after_a_closed_job_is_of_another_launch(jobs, monkeypatch):
+    """On b the script dies between its jobs, and is run again with other gains."""
+    write(jobs, """
+held("absent")
+if os.getenv("DIES"):
+    os._exit(1)
+""" + SHARES)
+    (jobs.folder / "shares").mkdir()
+    for block in "01":
+        (jobs.folder / "shares" / block).write_text("1")
+    assert blockwork("secret", jobs.folder / "secret").returncode == 0
+    again = 'DIES=1 "$@"; GAIN_0=2 GAIN_1=2 exec "$@"'
+    a, b = (jobs.spawn([BLOCKWORK, *words(
+        f"node --name {name} --store {name} --listen 127.0.0.1 --machines 2 --processes 1 --secret secret",
+        "--ledger ledger --jobs-dir jobs --"), *wrapper, sys.executable, "script.py", "--commit", "3"],
+        jobs.folder / name) for name, wrapper in [("a", []), ("b", ["sh", "-c", again, "sh"])])
+    a.wait_for_commit(6)
+    (jobs.folder / "hold").unlink()
+    finish([a])
+    assert seen(jobs) == OLD

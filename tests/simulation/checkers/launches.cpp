@@ -23,13 +23,19 @@ class Launches : public Checker {
     }
     for (const Placement::Range& range : view.placement.ranges) {
       const NodeProcess& node = process_of(view.member(range.worker.machine));
-      if (node.ticket.is_trusted) continue;
-      expect(node.booted <= began_at_, "{} has blocks, but was started after their work began",
-             node.name);
-      const bool is_first = node.booted <= *first_began_at_;
+      expect(node.has_word || node.booted <= began_at_,
+             "{} has blocks, but was started after their work began", node.name);
+      const bool is_first = is_of_first_launch(node);
       expect(std::exchange(is_of_first_launch_, is_first).value_or(is_first) == is_first,
              "{} shares the work with a process of another launch", node.name);
     }
+    is_first_since_[world_.now()] = is_of_first_launch_.value_or(true);
+  }
+
+  // A process with the word is like those whose work there was when it started.
+  bool is_of_first_launch(const NodeProcess& node) const {
+    if (node.booted <= *first_began_at_) return true;
+    return node.has_word && std::prev(is_first_since_.upper_bound(node.booted))->second;
   }
 
   void on_stuck(const CoordinatorStatus& status) override {
@@ -37,11 +43,8 @@ class Launches : public Checker {
     expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
     if (truth_.faults.hindered()) return;
     for (Machine& machine : world_.machines) {
-      expect(
-          !machine.up() ||
-              (!machine.node()->ticket.is_trusted && machine.node()->booted > *first_began_at_) ||
-              is_of_first_launch_ != true,
-          "the job waits for a word, though {} could go on", machine.name);
+      expect(!machine.up() || !is_of_first_launch(*machine.node()) || is_of_first_launch_ != true,
+             "the job waits for a word, though {} could go on", machine.name);
     }
   }
 
@@ -53,6 +56,7 @@ class Launches : public Checker {
   std::optional<Time> first_began_at_;
   Time began_at_{};  // when the input was last loaded for all blocks
   std::optional<bool> is_of_first_launch_;
+  std::map<Time, bool> is_first_since_;  // whose the work was, from each epoch on
 };
 
 }  // namespace

@@ -8,10 +8,10 @@
 namespace bw::sim {
 namespace {
 
-Ticket ticket_for(World& world, Machine& machine) {
-  Ticket ticket = world.hardware.draws_tickets ? draw_ticket(world.ledger.record()) : Ticket();
-  ticket.is_trusted = std::exchange(machine.is_given_word, false);
-  return ticket;
+Ticket ticket_for(World& world, bool has_word) {
+  if (!world.hardware.draws_tickets) return {};
+  const Record* record = world.ledger.record();
+  return has_word ? draw_ticket_on_word(record) : draw_ticket(record);
 }
 
 }  // namespace
@@ -20,7 +20,8 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
     : Process(machine, machine.name, false),
       info(std::move(info)),
       booted(world.now()),
-      ticket(ticket_for(world, machine)),
+      has_word(std::exchange(machine.is_given_word, false)),
+      ticket(ticket_for(world, has_word)),
       world_(world),
       ledger_(world, *this) {}
 

@@ -13,6 +13,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   const NodeInfo info;
   const Time booted;
+  const bool has_word;  // the analyst's, that nothing has changed
   const Ticket ticket;
 
   void start();
