@@ -36,9 +36,15 @@ def _is_known(code: Any) -> bool:
     return str(module).partition(".")[0].lstrip("_") in _PACKAGES
 
 
+def _is_known_callable(one: Any) -> bool:
+    """For what is no function to Python, such as a routine of f2py, ctypes or Cython. Those of f2py name no module."""
+    return type(one).__name__ != "fortran" and str(
+        getattr(one, "__module__", None) or type(one).__module__).partition(".")[0].lstrip("_") in _PACKAGES
+
+
 def _has_only_known_code(digest: Digest) -> bool:
     """The digest has also met the function beneath each method and each code object."""
-    return not digest.uncompared and all(
+    return not digest.uncompared and all(map(_is_known_callable, filter(callable, digest.others))) and all(
         isinstance(code, (CodeType, MethodType)) or _is_known(code) for code in digest.code)
 
 

@@ -1,5 +1,6 @@
 """A call of the library is closed if its fingerprint covers all that decides its answer, and only then."""
 
+import ctypes
 import functools
 import json
 
@@ -11,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from scipy import ndimage, special
+from scipy import linalg, ndimage, special
 
 import blockwork as bw
 
@@ -55,6 +56,13 @@ def like(sea, cells):
     return xr.DataArray(cells, dims=sea.u.dims)
 
 
+def c_function():
+    function = ctypes.CDLL("libm.so.6").exp
+    function.argtypes, function.restype = [ctypes.c_double], ctypes.c_double
+    return function
+
+
+LAZILY = dict(dask="parallelized", output_dtypes=[float])
 FIELDS = {
     "in memory": (True, lambda sea: sea.u.compute()),
     "in memory, with chunks": (True, lambda sea: sea.u.compute().chunk(time=2) + 1),
@@ -77,6 +85,8 @@ FIELDS = {
     "a ufunc of Numba": (False, lambda sea: numba.vectorize(["f8(f8)"])(twice).ufunc(sea.u)),
     "another package's function": (False, lambda sea: like(sea, sea.u.data.map_blocks(
         h5py._hl.base.array_for_new_object, dtype=float))),
+    "a function of ctypes": (False, lambda sea: xr.apply_ufunc(c_function(), sea.u, vectorize=True, **LAZILY)),
+    "a routine of f2py": (False, lambda sea: xr.apply_ufunc(linalg.blas.dscal, 2.0, sea.u, **LAZILY)),
     "another reader": (False, lambda sea: like(sea, dask.array.from_array(h5py.File("1.nc")["u"], chunks=16))),
 }
 
