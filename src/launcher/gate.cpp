@@ -44,23 +44,36 @@ bool is_said_to_be_unchanged() {
 std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
   std::optional<SequenceDir> sequence;
   if (!node.jobs_dir.empty()) sequence.emplace(node.jobs_dir);
-  const int job = sequence ? sequence->latest_job() : 1;
-  try {
+  std::optional<Record> record;
+  const auto read = [&](int job) {
     LedgerClient ledger(sequence ? sequence->ledger_of(job, node.ledger) : node.ledger);
-    if (!ledger.refresh()) return std::nullopt;
-    const std::optional<Record>& record = ledger.latest().record;
+    if (!ledger.refresh()) return false;
+    record = ledger.latest().record;
+    return true;
+  };
+  int job = sequence ? sequence->latest_job() : 1;
+  try {
+    if (!read(job)) return std::nullopt;
+    // A directory that was restored from a backup may lack jobs that a ledger elsewhere still has.
+    // By the record of an earlier one, this process could get the ticket of those that ran them.
+    while (sequence && !node.ledger.endpoints.empty() && record && record->is_done()) {
+      const Record done = *record;
+      if (!read(job + 1)) return std::nullopt;
+      if (!record) {
+        record = done;
+        break;
+      }
+      ++job;
+    }
     Ticket ticket = draw_ticket(record ? &*record : nullptr, job);
     // A ledger that has lost a finished job must not make this process pass for one of its launch.
     if (sequence && sequence->has_result(job) && !(record && record->launch))
       ticket = ticket_of_a_new_launch();
     if (is_said_to_be_unchanged()) {
-      std::optional<Record> begun = record;  // that of the latest job which has placed blocks
-      for (int earlier = job - 1; earlier > 0 && !(begun && begun->launch); --earlier) {
-        LedgerClient its_ledger(sequence->ledger_of(earlier, node.ledger));
-        if (!its_ledger.refresh()) return std::nullopt;
-        begun = its_ledger.latest().record;
+      while (job > 1 && !(record && record->launch)) {  // to the latest job that has placed blocks
+        if (!read(--job)) return std::nullopt;
       }
-      ticket = draw_ticket_on_word(begun ? &*begun : nullptr);
+      ticket = draw_ticket_on_word(record ? &*record : nullptr);
     }
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;

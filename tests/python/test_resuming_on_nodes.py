@@ -264,3 +264,26 @@ if os.getenv("DIES"):
     (jobs.folder / "hold").unlink()
     finish([a])
     assert seen(jobs) == OLD
+
+
+def test_a_restored_jobs_dir_does_not_give_a_new_process_the_ticket_of_an_old_one(jobs, s3):
+    """The ledger still has the second job, of which the backup knows nothing."""
+    write(jobs, 'held("absent")' + THEN.replace('held("second")', SHARES))
+    (jobs.folder / "shares").mkdir()
+    for name in "shares/0", "shares/1", "gap":
+        (jobs.folder / name).write_text("1")
+    nodes = start_nodes(jobs, "--ledger s3://bucket/ledger --jobs-dir jobs")
+    wait_until_reached(jobs, nodes[0], "gap")
+    kill(jobs, nodes)
+    shutil.copytree(jobs.folder / "jobs", jobs.folder / "backup", symlinks=True)
+    (jobs.folder / "hold").touch()
+    nodes = resume(jobs, "ab")
+    wait_until(lambda: re.search(r"committed \d\d", nodes[0].stderr), lambda: nodes[0].stderr)
+    kill(jobs, nodes)
+    shutil.rmtree(jobs.folder / "jobs")
+    (jobs.folder / "backup").rename(jobs.folder / "jobs")
+    (jobs.folder / "shares/1").write_text("2")
+    assert_right_or_refused(jobs, resume(jobs, "ab"))
+    (jobs.folder / "shares/1").write_text("1")
+    finish(resume(jobs, "ab", "--unchanged"))
+    assert seen(jobs) == OLD
