@@ -20,7 +20,7 @@ It had four cores of a host whose load was 40 to 90. **It found five wrong answe
 
 ## The wrong answers
 
-All five were found by reading the code, and then shown on real processes. In each, every word was true, and the status was 0.
+All five were found by reading the code, and then shown on real processes. Every word that the analyst gave was true.
 
 | | what happened | the fix | its test |
 | --- | --- | --- | --- |
@@ -36,17 +36,24 @@ All five were found by reading the code, and then shown on real processes. In ea
 It draws twelve events for each job: kills, pauses, returns with whole, old or empty disks, resumes of all, and edits. It gives `--unchanged` only where that is true.
 Every answer must have one setting, which is that of the process that gives it. A job that ends without one must give it after `--from-start`, and a closed job must never be refused.
 
-@RUNS@
+| build | seeds | kills | pauses | returns: whole, old, empty | resumes of all | edits | ended in: answer, pause, refusal | wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 19ce3f4d | 0 to 17 | 74 | 33 | 45, 3, 17 | 12 | 31 | 8, 3, 7 | 0 |
+| with A to D fixed | 0 to 53 | 223 | 90 | 136, 13, 54 | 29 | 109 | 34, 8, 12 | 0 |
+| with all five fixed | 54 to 107 | 224 | 77 | 143, 15, 42 | 42 | 103 | 36, 3, 15 | 0 |
+
+In the first run, three C++ jobs gave an answer that the script could not read, since it had resumed them without `--json`. It was mended, and those seeds are in the second run.
 
 The first run did not meet any of the five, so this campaign is weak at routes that need four or five events in one order.
 
 **Restored ledgers.** In 24 jobs on three nodes, the ledger's folder was copied, all were killed 0 to 300 ms later, and the copy was put back.
-In 13 it lacked a commit that had been logged or shown, and all three machines refused it each time. Of the other 11, nine finished, and in two some or all machines refused a copy that had the last reported commit.
+In 13 it lacked a commit that had been logged or shown, and all three machines refused it each time. Of the other 11, eight finished, and in three some or all machines refused a copy that had the last reported commit.
 
 **Declared input.** In 16 self-contained Python jobs, a file that every step reads was rewritten in place, renamed over, given its old time, or changed and changed back, beside a kill, a pause or a kill of all.
 Twelve ended with status 2 on all machines. Of the four whose file was changed back, three gave the answer of that file. In the fourth, two machines left with status 2, and the one that had stalled paused the job.
 
-**The older recorder.** @TRIALS@
+**The older recorder.** `tests/soak/audit.sh` ran seeds 4 and 5 after all fixes: 40 faults, 274,223 callbacks and 252 statuses, and every promise was kept.
+Seeds 0 to 3 had ended without a complaint, with 70 faults, when that run was stopped for the fix of E.
 
 **The simulator** passed 6,500 seeds from 90,000,000,000, with a checker that now also judges processes that have the word.
 
@@ -56,7 +63,7 @@ Of 196 that were run on 19ce3f4d, 165 were right as they stood, 8 showed their b
 
 | how many | what they were | how they ended |
 | --- | --- | --- |
-| 23 | They resume a job that is not closed, and give no word | right with `--unchanged`, or for the requeue with `self_contained()`. Where one has a control and a change, only the control got the word |
+| 23 | They resume a job that is not closed, and give no word | right with `--unchanged`, or for the requeue with `self_contained()`. In six that resume once unchanged and once after a change, only the first resume got the word |
 | 1 | The same, with a second case in which a callback reads and assigns to one Zarr array | the first is right, and the second is refused before it starts |
 | 1 | Staggered velocities of two regions | right, by a refusal, once it has `--x` and `--y` |
 | 1 | A later job replaces a store whose writer has stalled | that job is now refused, with a remedy |
@@ -65,6 +72,6 @@ Of 196 that were run on 19ce3f4d, 165 were right as they stood, 8 showed their b
 
 ## What was not checked, and what remains
 
-- The 13 reproducers of the security group were not run. Nor were real hosts, real Slurm, NFS, losses of power, or partitions in a job that is not closed.
+- The 15 reproducers of the security group were not run. Nor were real hosts, real Slurm, NFS, losses of power, or partitions in a job that is not closed.
 - The backups were of a folder only, and not of etcd or a bucket. The scenes of backups and of input were not kept, since `make test` has their like.
 - A ticket says when a command was given, and not when its program read a setting. An edit between the commands of one launch, or while one of its programs may still read the setting, is seen by nobody. The same goes for a wrapper's second run, if the first died before any job. The guide now says so, and the campaign edits only once every process has been admitted.
