@@ -207,3 +207,5 @@ These pages record what reviewers found. They are not decisions.
 | [promises-sixth-check](reviews/promises-sixth-check.md) | The same, with the audit and further loads. No job under faults answered wrongly, but four new bugs showed, and 26 promises were broken. |
 | [audit-of-the-third-search](reviews/audit-of-the-third-search.md) | The audit of 0c404513, after the fixes of the third search. No job under faults answered wrongly, but two runs did not pass, and 28 promises were broken. |
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |
+| [launches-and-input](reviews/launches-and-input.md) | A model's independent check of launches, tickets and declared input under faults. Reading the code found five wrong answers, which random faults had missed. |
+| [axes-and-units](reviews/axes-and-units.md) | A model's independent check of axes and units, on one flow stored in 153 ways. |
