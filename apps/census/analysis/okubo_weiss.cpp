@@ -59,8 +59,9 @@ class Feed {
     }
     for (const auto& [rect, planes] : bands_) {
       for (const int c : {0, 1}) {
-        field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns,
-                                   out[c] + (rect.first_column - west_));
+        float* const cells = out[c] + (rect.first_column - west_);
+        field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns, cells);
+        field_.own.note(c, level_, cells, rect.columns);
       }
     }
   }

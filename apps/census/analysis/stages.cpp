@@ -60,7 +60,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   return {.ghost_width = width, .early_swaps = smooth / width, .single = smooth < width};
 }
 
-Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land)
+Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes)
     : levels_(box.shape()[depth_axis]), box_(box) {
   box_.lower[time_axis] = box_.lower[depth_axis] = 0;
   box_.upper[time_axis] = 1;
@@ -77,6 +77,7 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land)
                   {&values_[0][filled], &values_[1][filled]});
       filled += rect.cells();
     }
+    reader->look_for_lost_land(extremes);
   }
   source.release(box);
 }

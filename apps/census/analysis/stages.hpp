@@ -26,7 +26,8 @@ struct Stages {
 class Batch {
  public:
   Batch() = default;
-  Batch(Source& source, const bw::Box& box, bool zero_is_land);  // `box` may be empty
+  // `box` may be empty. Adds to `extremes`, as Reader::look_for_lost_land does.
+  Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes);
 
   BoundaryCells boundary_cells(const bw::Block& block, const bw::Links& links) const;
   void smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry);

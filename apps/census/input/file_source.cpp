@@ -13,8 +13,8 @@ namespace {
 // Gives the cells where they lie in the dataset's chunks, which it pins for one level at a time.
 class PlainReader : public Reader {
  public:
-  PlainReader(const std::vector<ModelField>& fields, const bw::Box& box, std::int64_t snapshot)
-      : fields_(fields), slice_(box) {
+  PlainReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot)
+      : fields_(model.fields), slice_(box), watch_(model, box, snapshot) {
     slice_.lower[time_axis] = snapshot;
     slice_.upper[time_axis] = snapshot + 1;
   }
@@ -35,6 +35,11 @@ class PlainReader : public Reader {
     }
     return band;
   }
+
+  void note(int component, std::int64_t level, const float* values, std::int64_t count) override {
+    watch_.note(component, level, values, count);
+  }
+  void look_for_lost_land(Extremes& extremes) const override { watch_.check(extremes); }
 
  private:
   void view(std::int64_t level) {
@@ -70,6 +75,7 @@ class PlainReader : public Reader {
 
   const std::vector<ModelField>& fields_;
   bw::Box slice_;
+  LostLandWatch watch_;
   std::int64_t level_ = -1;
   Components<std::vector<bw::ChunkView>> views_;
   Components<std::vector<std::byte>> joined_;
@@ -102,7 +108,7 @@ class FileSource : public Source {
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
-    if (model_.is_plain) return std::make_unique<PlainReader>(model_.fields, box, snapshot);
+    if (model_.is_plain) return std::make_unique<PlainReader>(model_, box, snapshot);
     return geometry_ ? make_geostrophic_reader(model_, *geometry_, box, snapshot)
                      : make_velocity_reader(model_, box, snapshot);
   }
@@ -116,9 +122,6 @@ class FileSource : public Source {
     }
   }
 
-  void look_for_lost_land(const bw::Box& box, Extremes& extremes) override {
-    census::look_for_lost_land(model_, box, extremes);
-  }
   void check_no_packed_land(const Extremes& extremes) const override {
     census::check_no_packed_land(model_, extremes);
   }

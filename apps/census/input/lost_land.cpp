@@ -230,19 +230,47 @@ bool is_land(const Extreme& extreme) {
          extreme.sharp >= min_telling_cells && extreme.sharp > 2 * extreme.smooth;
 }
 
+// Adds a level's extremes if its range says all that Level::look would find. The range may take in
+// the cells of other blocks, which changes no extreme of the whole input.
+bool add_if_certain(const ModelGrid& model, const ModelField& field, const ValueRange& range,
+                    std::array<Extreme, 2>& extremes) {
+  if (std::max(range.height(0), range.height(1)) >= least_fill) return false;
+  if (!field.may_have_lost_land) return true;
+  const bool may_be_masked = model.mask && model.stagger == bw::Stagger::none;
+  for (const int side : {0, 1}) {
+    const float height = range.height(side);
+    if (height == -INFINITY || height < extremes[side].height) continue;
+    if (may_be_masked || (height != 0 && range.flat_height(side) == height)) return false;
+    extremes[side].add({.height = height});
+  }
+  return true;
+}
+
 }  // namespace
 
-void look_for_lost_land(const ModelGrid& model, const bw::Box& cells, Extremes& extremes) {
+LostLandWatch::LostLandWatch(const ModelGrid& model, const bw::Box& cells, std::int64_t snapshot)
+    : model_(model), cells_(cells) {
+  cells_.lower[time_axis] = snapshot;
+  cells_.upper[time_axis] = snapshot + 1;
   for (std::size_t c = 0; c < model.fields.size(); ++c) {
     const ModelField& field = model.fields[c];
-    const bw::Box own = stored_box(model, field.values, cells);
-    for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis]; ++t) {
-      if (!field.may_have_lost_land &&
-          !can_hold_default_fill(field.values.encoding_at({t, 0, 0, 0}))) {
-        continue;
-      }
-      for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k)
-        Level(model, c, t, k).look(Rect::of(own), extremes[c]);
+    if (field.may_have_lost_land ||
+        can_hold_default_fill(field.values.encoding_at({snapshot, 0, 0, 0}))) {
+      ranges_[c].resize(cells_.shape()[depth_axis]);
+    }
+  }
+}
+
+void LostLandWatch::check(Extremes& extremes) const {
+  for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+    const ModelField& field = model_.fields[c];
+    const bw::Box own = stored_box(model_, field.values, cells_);
+    if (ranges_[c].empty() || own.cells() == 0) continue;
+    const bool is_noted = own.intersect(model_.cells_read(c, cells_)) == own;
+    for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k) {
+      const ValueRange& range = ranges_[c][k - cells_.lower[depth_axis]];
+      if (!is_noted || !add_if_certain(model_, field, range, extremes[c]))
+        Level(model_, c, cells_.lower[time_axis], k).look(Rect::of(own), extremes[c]);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <blockwork/grids/seam.hpp>
 
 #include "census/input/cell_velocities.hpp"
+#include "census/input/lost_land.hpp"
 #include "census/input/model_rows.hpp"
 #include "census/kernel.hpp"
 
@@ -107,6 +108,8 @@ class VelocityReader : public Reader {
     return canvas_.planes();
   }
 
+  void look_for_lost_land(Extremes& extremes) const override { watch_.check(extremes); }
+
  private:
   // Faces are unpacked in bands that stay in the nearest cache.
   static constexpr std::int64_t rows_at_once = 4;
@@ -127,6 +130,8 @@ class VelocityReader : public Reader {
     }
     u_rows_.unpack({row, west + shift_, rows, columns + extra}, u_.data());
     v_rows_.unpack({row + shift_, west, rows + extra, columns}, v_.data());
+    watch_.note(0, level, u_.data(), rows * (columns + extra));
+    watch_.note(1, level, v_.data(), (rows + extra) * columns);
     stored_.u = u_.data();
     stored_.v = v_.data();
     if (!turned_) return;
@@ -207,6 +212,7 @@ class VelocityReader : public Reader {
   ModelRows u_rows_{model_, model_.fields[0].values};
   ModelRows v_rows_{model_, model_.fields[1].values};
   Mask mask_{model_};
+  LostLandWatch watch_{model_, box_, snapshot_};
   Rect unpacked_;  // the cells whose faces are in these two
   std::vector<float> u_;
   std::vector<float> v_;
@@ -245,6 +251,8 @@ class GeostrophicReader : public Reader {
     return canvas_.planes();
   }
 
+  void look_for_lost_land(Extremes& extremes) const override { watch_.check(extremes); }
+
  private:
   // In metres, and undefined on land and outside the grid.
   bw::Array<float> read_heights(std::int64_t level, const Rect& rect) {
@@ -254,6 +262,7 @@ class GeostrophicReader : public Reader {
     mask_.select(slice);
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
       rows_.unpack(j, rect.first_column, rect.columns, &height(j, rect.first_column));
+      watch_.note(0, level, &height(j, rect.first_column), rect.columns);
       mask_.apply(j, rect, &height(j, rect.first_column));
     }
     const float scale = model_.fields[0].scale;
@@ -298,6 +307,7 @@ class GeostrophicReader : public Reader {
   std::int64_t snapshot_;
   ModelRows rows_{model_, model_.fields[0].values};
   Mask mask_{model_};
+  LostLandWatch watch_{model_, box_, snapshot_};
   Canvas canvas_;
 };
 

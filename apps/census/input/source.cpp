@@ -67,6 +67,7 @@ void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int
       encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
     }
   }
+  for (const int c : {0, 1}) reader.note(c, level, out[c], rect.cells());
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 

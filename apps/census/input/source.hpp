@@ -67,6 +67,7 @@ struct Extreme {
   void add(const Extreme& more) {
     if (more.height > height) {
       *this = more;
+      height += 0.0;  // Which zero is seen first depends on the width of vectors.
     } else if (more.height == height) {
       flat += more.flat;
       in_sea += more.in_sea;
@@ -100,6 +101,13 @@ class Reader {
   }
   // Adds the memory that make_row() will soon read for this row of the same level, if it has any.
   virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
+
+  // Whoever unpacks what read() gave shows the reader the result, before any land is marked in it.
+  virtual void note(int /*component*/, std::int64_t /*level*/, const float* /*values*/,
+                    std::int64_t /*count*/) {}
+  // Throws BadInput for land that has become a number: see lost_land.hpp. Call it once every cell
+  // of the box has been read, and before the box is released.
+  virtual void look_for_lost_land(Extremes& /*extremes*/) const {}
 };
 
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
@@ -129,9 +137,7 @@ class Source {
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;
 
-  // These throw BadInput for land that has become a number: see lost_land.hpp. Call the first
-  // before the box is released, and the second with the extremes of all blocks.
-  virtual void look_for_lost_land(const bw::Box& /*box*/, Extremes& /*extremes*/) {}
+  // Throws BadInput if the extremes of all blocks show land that has become a number.
   virtual void check_no_packed_land(const Extremes& /*extremes*/) const {}
 
   // Hints that a box will be read soon, and that this block has read it for the last time.
