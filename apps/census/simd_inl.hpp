@@ -21,7 +21,38 @@ using Mask = hn::Mask<decltype(floats)>;
 HWY_INLINE Mask is_defined(Floats values) { return hn::Eq(values, values); }
 
 HWY_INLINE Floats defined_or(Floats values, Floats otherwise) {
+#if HWY_TARGET == HWY_AVX3
+  constexpr int keep_all_but_nan = 0x11111100;
+  return {_mm512_fixupimm_ps(otherwise.raw, values.raw, _mm512_set1_epi32(keep_all_but_nan), 0)};
+#else
   return hn::IfThenElse(is_defined(values), values, otherwise);
+#endif
+}
+
+// The western neighbors of `cells`, given the vector before them. Highway 1.0 shifts lanes only
+// within blocks of 16 bytes.
+HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, Floats before) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_castsi512_ps(
+      _mm512_alignr_epi32(_mm512_castps_si512(cells.raw), _mm512_castps_si512(before.raw), 15))};
+#elif HWY_TARGET == HWY_AVX2
+  return hn::CombineShiftRightBytes<12>(floats, cells, hn::ConcatLowerUpper(floats, cells, before));
+#elif HWY_TARGET == HWY_SCALAR
+  return before;
+#else
+  return hn::CombineShiftRightBytes<12>(floats, cells, before);
+#endif
+}
+
+// The eastern neighbors of the `cells` that lie `at` an aligned address. An unaligned vector of
+// AVX-512 always spans two cache lines, which costs more than a shift.
+HWY_INLINE Floats east_of([[maybe_unused]] Floats cells, const float* at) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_castsi512_ps(_mm512_alignr_epi32(_mm512_load_si512(at + vector_lanes),
+                                                  _mm512_castps_si512(cells.raw), 1))};
+#else
+  return hn::LoadU(floats, at + 1);
+#endif
 }
 
 HWY_INLINE Floats undefined_unless(Mask mask, Floats values) {

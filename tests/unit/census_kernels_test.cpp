@@ -93,9 +93,9 @@ void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes,
     for (int row = 0; row < step_rows; ++row) {
       for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], lines.newest(row)[c]);
     }
-    lines.mask_land(land);
+    for (int row = 0; row < step_rows; row += band_rows) lines.mask_land(row, land);
     PrefetchQueue::Cursor nothing;
-    for (int pass = 0; pass < passes; ++pass) lines.smooth(pass, nothing);
+    lines.smooth(passes, nothing);
     for (int row = std::max(2 * passes - first, 0); row < step_rows; ++row) {
       for (int cell = 0; cell < 2 * (columns - 2 * passes); ++cell) {
         const int i = passes + cell / 2;
@@ -130,7 +130,7 @@ TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
     const int columns = trial % 5 == 0 ? 1026 + random() % 100 : 34 + 8 * (random() % 20);
     LineBuffer lines(passes, columns, 1 + trial % 20);
     for (const Land land : {Land::not_finite, Land::also_zero, Land::marked}) {
-      check_sweep(lines, random_ocean(random, 16 * step_rows, columns), passes, land);
+      check_sweep(lines, random_ocean(random, 64, columns), passes, land);
     }
   }
 }

@@ -132,7 +132,7 @@ class Smoother {
       // A pass starts once the passes before it have left it three rows.
       const std::int64_t passes = std::min(passes_, (first + reach + step_rows - 1) / 2);
       PrefetchQueue::Cursor ahead = expect_step(first + step_rows, reach);
-      for (std::int64_t pass = 0; pass < passes; ++pass) lines_.smooth(pass, ahead);
+      lines_.smooth(passes, ahead);
       ahead.take_all();
       for (int i = 0; i < step_rows; ++i) {
         const std::int64_t row = first + i - reach;
@@ -169,6 +169,9 @@ class Smoother {
   }
 
   void unpack(std::int64_t first, std::int64_t end) {
+    const Land land = field_.unpacked ? Land::marked
+                      : zero_is_land_ ? Land::also_zero
+                                      : Land::not_finite;
     lines_.advance();
     for (int i = 0; i < step_rows; ++i) {
       const Components<float*> out = lines_.newest(i);
@@ -179,10 +182,8 @@ class Smoother {
         for (float* cells : out)
           std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
       }
+      if ((i + 1) % band_rows == 0) lines_.mask_land(i + 1 - band_rows, land);
     }
-    lines_.mask_land(field_.unpacked ? Land::marked
-                     : zero_is_land_ ? Land::also_zero
-                                     : Land::not_finite);
   }
 
   const Field& field_;

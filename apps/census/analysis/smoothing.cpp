@@ -22,7 +22,7 @@ namespace {
 // A pass sums eight values and then divides by eight, so values below this never overflow.
 constexpr float safe_from_overflow = 1e37F;
 
-// What one group of columns holds in the rows of a step.
+// What one group of columns holds in the rows of a band.
 struct Group {
   bool has_sea = false;
   bool has_huge_value = false;
@@ -35,7 +35,7 @@ HWY_INLINE std::optional<Group> plain_group(const Lines& lines, std::int64_t fir
   auto highest = hn::Zero(ints);
   auto lowest = hn::Set(ints, INT32_MAX);
   for (std::int64_t i = first; i < first + lanes; i += vector_lanes) {
-    for (int row = 0; row < step_rows; ++row) {
+    for (int row = 0; row < band_rows; ++row) {
       const auto u = hn::BitCast(ints, hn::Abs(hn::Load(floats, lines.u[row] + i)));
       const auto v =
           hn::BitCast(ints, hn::Abs(hn::Load(floats, lines.u[row] + lines.v_offset + i)));
@@ -63,7 +63,7 @@ HWY_INLINE Group mixed_group(const Lines& lines, std::int64_t first, Land land) 
     Mask any_sea = hn::FirstN(floats, 0);
     Mask any_huge = any_sea;
     Mask all_sea = hn::Not(any_sea);
-    for (int row = 0; row < step_rows; ++row) {
+    for (int row = 0; row < band_rows; ++row) {
       float* const u_cells = lines.u[row] + first + lane;
       float* const v_cells = u_cells + lines.v_offset;
       Floats u = hn::Load(floats, u_cells);
@@ -97,100 +97,119 @@ HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
   return group;
 }
 
-bool mask_land(const Lines& given, Land land, LandMask* mask) {
+BandSummary mask_land(const Lines& given, Land land, LandMask* masks) {
   // These are local copies. The compiler must assume that a store may change the arguments, but it
   // can keep these in registers.
-  std::array<float*, step_rows> rows{};
-  std::copy_n(given.u, step_rows, rows.begin());
+  std::array<float*, band_rows> rows{};
+  std::copy_n(given.u, band_rows, rows.begin());
   const Lines lines{rows.data(), given.v_offset, given.groups, given.first_column,
                     given.end_column};
-  const auto mark = [mask](std::uint64_t LandMask::*what, std::int64_t group, bool is_so) {
-    mask[group / 64].*what |= static_cast<std::uint64_t>(is_so) << group % 64;
-  };
   Group west = mask_group(lines, -lanes, land);
   Group own = mask_group(lines, 0, land);
-  bool has_huge_value = west.has_huge_value || own.has_huge_value;
+  BandSummary band{.has_huge_value = west.has_huge_value || own.has_huge_value};
   for (std::int64_t index = 0; index < lines.groups; ++index) {
     const Group east = mask_group(lines, (index + 1) * lanes, land);
-    mark(&LandMask::sea, index, own.has_sea);
-    mark(&LandMask::land, index, (own.land | west.land >> (lanes - 1) | (east.land & 1)) != 0);
-    has_huge_value |= east.has_huge_value;
+    const bool is_near_land = (own.land | west.land >> (lanes - 1) | (east.land & 1)) != 0;
+    masks[index] = {masks[index].sea << 1 | std::uint32_t{own.has_sea},
+                    masks[index].land << 1 | std::uint32_t{is_near_land}};
+    band.has_sea |= own.has_sea;
+    band.has_huge_value |= east.has_huge_value;
     west = own;
     own = east;
   }
-  return has_huge_value;
+  return band;
 }
 
-// Smooths one component from west to east, a column of vectors at a time. A column's results
-// overwrite the western neighbors of the next column, so they wait in registers until that has been
-// read. The first ones to be stored rewrite the padding as it is.
-class Pass {
- public:
-  HWY_INLINE Pass(float* const* rows, std::int64_t offset) {
-    for (int row = 0; row < step_rows + 2; ++row) rows_[row] = rows[row] + offset;
-    for (int row = 0; row < step_rows; ++row) waiting_[row] = hn::Load(floats, rows_[row] - lanes);
+template <bool NearLand>
+HWY_INLINE Floats smoothed(Floats c, Floats w, Floats e, Floats s, Floats n) {
+  const Floats four = hn::Set(floats, 4);
+  const Floats eighth = hn::Set(floats, 0.125F);
+  if constexpr (NearLand) {
+    const Floats around =
+        (defined_or(w, c) + defined_or(e, c)) + (defined_or(s, c) + defined_or(n, c));
+    return (around + four * c) * eighth;
   }
+  // The product is exact unless it overflows, so fusing it with the sum changes no bit.
+  return hn::MulAdd(four, c, (w + e) + (s + n)) * eighth;
+}
 
-  template <bool NearLand>
-  HWY_INLINE void smooth(std::int64_t first, std::int64_t end, PrefetchQueue::Cursor& ahead) {
-    for (std::int64_t i = first; i < end; i += vector_lanes) {
-      if (vector_lanes == lanes || i % lanes == 0) ahead.take();
-      Floats south = hn::Load(floats, rows_[0] + i);
-      Floats center = hn::Load(floats, rows_[1] + i);
+using StepRows = std::array<float*, step_rows + 2>;
+using Column = std::array<Floats, step_rows>;
+
+// The results of a column overwrite the western neighbors of the next, so `before` keeps those.
+template <bool NearLand>
+HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t first, Column& before) {
+#pragma GCC unroll 2
+  for (std::int64_t i = first; i < first + lanes; i += vector_lanes) {
+    Floats south = hn::Load(floats, rows[0] + i);
+    Floats center = hn::Load(floats, rows[1] + i);
 #pragma GCC unroll step_rows
-      for (int row = 0; row < step_rows; ++row) {
-        const Floats north = hn::Load(floats, rows_[row + 2] + i);
-        const Floats west = hn::LoadU(floats, rows_[row + 1] + i - 1);
-        const Floats east = hn::LoadU(floats, rows_[row + 1] + i + 1);
-        hn::Store(waiting_[row], floats, rows_[row] + waiting_at_);
-        waiting_[row] = smoothed<NearLand>(center, west, east, south, north);
-        south = center;
-        center = north;
-      }
-      waiting_at_ = i;
+    for (int row = 0; row < step_rows; ++row) {
+      const Floats north = hn::Load(floats, rows[row + 2] + i);
+      const Floats west = west_of(center, before[row]);
+      const Floats east = east_of(center, rows[row + 1] + i);
+      hn::Store(smoothed<NearLand>(center, west, east, south, north), floats, rows[row] + i);
+      before[row] = center;
+      south = center;
+      center = north;
     }
   }
-
-  HWY_INLINE void finish() {
-    for (int row = 0; row < step_rows; ++row)
-      hn::Store(waiting_[row], floats, rows_[row] + waiting_at_);
-  }
-
- private:
-  template <bool NearLand>
-  HWY_INLINE static Floats smoothed(Floats c, Floats w, Floats e, Floats s, Floats n) {
-    const Floats four = hn::Set(floats, 4);
-    const Floats eighth = hn::Set(floats, 0.125F);
-    if constexpr (NearLand) {
-      const Floats around =
-          (defined_or(w, c) + defined_or(e, c)) + (defined_or(s, c) + defined_or(n, c));
-      return (around + four * c) * eighth;
-    }
-    // The product is exact unless it overflows, so fusing it with the sum changes no bit.
-    return hn::MulAdd(four, c, (w + e) + (s + n)) * eighth;
-  }
-
-  std::array<float*, step_rows + 2> rows_;
-  std::array<Floats, step_rows> waiting_;
-  std::int64_t waiting_at_ = -lanes;
-};
-
-HWY_NOINLINE void smooth_component(float* const* rows, std::int64_t offset,
-                                   std::span<const Stretch> stretches,
-                                   PrefetchQueue::Cursor& queue) {
-  Pass pass(rows, offset);
-  PrefetchQueue::Cursor ahead{queue.next, queue.end};
-  for (const auto [first, end, is_near_land] : stretches) {
-    is_near_land ? pass.smooth<true>(first, end, ahead) : pass.smooth<false>(first, end, ahead);
-  }
-  pass.finish();
-  queue.next = ahead.next;
 }
 
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+// One pass over the columns from `first` to `end` of one component. `seam` takes the cells at the
+// end of one strip to the next.
+HWY_NOINLINE void smooth_strip(float* const* given_rows, std::int64_t offset, const LandMask* masks,
+                               std::uint32_t bands, std::int64_t first, std::int64_t end,
+                               float* seam, PrefetchQueue::Cursor& queue) {
+  StepRows rows;
+  Column before;
+#pragma GCC unroll 16
+  for (int row = 0; row < step_rows + 2; ++row) rows[row] = given_rows[row];
+#pragma GCC unroll step_rows
+  for (int row = 0; row < step_rows; ++row) {
+    before[row] = hn::Load(
+        floats, first == 0 ? rows[row + 1] + offset - vector_lanes : seam + row * vector_lanes);
+  }
+  PrefetchQueue::Cursor ahead{queue.next, queue.end};
+  const LandMask* mask = masks + first / lanes;
+  for (std::int64_t i = offset + first; i < offset + end; i += lanes, ++mask) {
+    ahead.take();
+    if ((mask->sea & bands) == 0) {
+#pragma GCC unroll step_rows
+      for (int row = 0; row < step_rows; ++row) before[row] = hn::Set(floats, undefined);
+    } else if ((mask->land & bands) == 0) {
+      smooth_group<false>(rows, i, before);
+    } else {
+      smooth_group<true>(rows, i, before);
+    }
+  }
+  queue.next = ahead.next;
+#pragma GCC unroll step_rows
+  for (int row = 0; row < step_rows; ++row)
+    hn::Store(before[row], floats, seam + row * vector_lanes);
+}
+
+// Long rows are cut into strips, so that a pass finds the results of the one before it in the
+// nearest cache. It needs those of the group to its east, so it ends one group sooner.
+void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes, float* seams,
                   PrefetchQueue::Cursor& ahead) {
-  smooth_component(lines.u, 0, stretches, ahead);
-  smooth_component(lines.u, lines.v_offset, stretches, ahead);
+  constexpr std::int64_t strip_groups = 32;
+  const std::int64_t strips = divide_up(lines.groups, strip_groups);
+  const std::int64_t width = divide_up(lines.groups, strips);
+  const auto edge = [&](std::int64_t strip, std::int64_t pass) {
+    return lanes * (strip == strips
+                        ? lines.groups
+                        : std::clamp<std::int64_t>(strip * width - pass, 0, lines.groups));
+  };
+  for (const std::int64_t offset : {std::int64_t{0}, lines.v_offset}) {
+    for (std::int64_t strip = 0; strip < strips; ++strip) {
+      for (std::int64_t pass = 0; pass < passes; ++pass) {
+        smooth_strip(lines.u - 2 * pass, offset, masks, bands_of(pass, pass + step_rows + 1),
+                     edge(strip, pass), edge(strip + 1, pass), seams + pass * step_rows * lanes,
+                     ahead);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -200,13 +219,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-bool mask_land(const Lines& lines, Land land, LandMask* mask) {
-  return CENSUS_DISPATCH(mask_land)(lines, land, mask);
+BandSummary mask_land(const Lines& lines, Land land, LandMask* masks) {
+  return CENSUS_DISPATCH(mask_land)(lines, land, masks);
 }
 
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes, float* seams,
                   PrefetchQueue::Cursor& ahead) {
-  CENSUS_DISPATCH(smooth_lines)(lines, stretches, ahead);
+  CENSUS_DISPATCH(smooth_lines)(lines, masks, passes, seams, ahead);
 }
 
 }  // namespace census

@@ -1,16 +1,17 @@
 #pragma once
 
-// The two kernels of a LineBuffer. Both work on one step of rows, in groups of `lanes` columns.
+// The two kernels of a LineBuffer. Both work on a few rows, in groups of `lanes` columns.
 
 #include <cstdint>
-#include <span>
 
 #include "census/prefetch_queue.hpp"
 
 namespace census {
 
 // Each smoothing pass advances by this many rows at a time, which it keeps in registers.
-inline constexpr int step_rows = 4;
+inline constexpr int step_rows = 8;
+// Land is noted for bands of this many rows, which divides `step_rows`.
+inline constexpr int band_rows = 4;
 
 // Which of the cells that are unpacked into a line buffer are land.
 enum class Land : std::uint8_t {
@@ -19,18 +20,17 @@ enum class Land : std::uint8_t {
   marked,      // only what is undefined already, in each component by itself
 };
 
-// Where some rows have sea and land. Each bit stands for one group of columns.
+// Where one group of columns has sea and land. Each bit stands for a band, and bit 0 for the
+// latest.
 struct LandMask {
-  std::uint64_t sea = 0;   // The group has some sea.
-  std::uint64_t land = 0;  // The group has some land, or the column on either side of it has.
+  std::uint32_t sea = 0;   // The group has some sea.
+  std::uint32_t land = 0;  // The group has some land, or the column on either side of it has.
 };
 
-// Columns that have sea, in whole groups.
-struct Stretch {
-  std::int32_t first;
-  std::int32_t end;
-  bool is_near_land;
-};
+// The bits of the bands that hold the rows from `latest` to `oldest`, which count back from 0.
+constexpr std::uint32_t bands_of(std::int64_t latest, std::int64_t oldest) {
+  return (2U << oldest / band_rows) - (1U << latest / band_rows);
+}
 
 // Rows of a line buffer. Each is aligned, and has a group of padding at both ends.
 struct Lines {
@@ -42,14 +42,20 @@ struct Lines {
   std::int64_t end_column;
 };
 
-// Makes land undefined in `step_rows` rows, and adds them to `mask`. Returns whether any value is
-// so large that smoothing may overflow.
-bool mask_land(const Lines& lines, Land land, LandMask* mask);
+// What a band holds in any of its groups.
+struct BandSummary {
+  bool has_sea = false;
+  bool has_huge_value = false;  // so large that smoothing may overflow
+};
 
-// One pass of step 1 of census.md over `step_rows` + 2 rows. It writes each of the inner rows over
-// the row to its south. The stretches go from west to east, and those that are not near land must
-// hold no huge value.
-void smooth_lines(const Lines& lines, std::span<const Stretch> stretches,
+// Makes land undefined in a band, and shifts the band into the mask of each group.
+BandSummary mask_land(const Lines& lines, Land land, LandMask* masks);
+
+// Advances `passes` passes of step 1 of census.md by `step_rows` rows. Pass 0 reads `step_rows` + 2
+// rows from `lines.u` on, and each later one starts two rows earlier. A pass writes each of its
+// inner rows over the row to its south. Groups that are not near land must hold no huge value.
+// `seams` is aligned room for `passes` * `step_rows` * `lanes` values.
+void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes, float* seams,
                   PrefetchQueue::Cursor& ahead);
 
 }  // namespace census
