@@ -44,8 +44,16 @@ HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, Floats before) {
 #endif
 }
 
-// The eastern neighbors of the `cells` that lie `at` an aligned address. An unaligned vector of
-// AVX-512 always spans two cache lines, which costs more than a shift.
+// The neighbors of the `cells` that lie `at` an aligned address. An unaligned vector of AVX-512
+// always spans two cache lines, which costs more than a shift.
+HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, const float* at) {
+#if HWY_TARGET == HWY_AVX3
+  return west_of(cells, hn::Load(floats, at - vector_lanes));
+#else
+  return hn::LoadU(floats, at - 1);
+#endif
+}
+
 HWY_INLINE Floats east_of([[maybe_unused]] Floats cells, const float* at) {
 #if HWY_TARGET == HWY_AVX3
   return {_mm512_castsi512_ps(_mm512_alignr_epi32(_mm512_load_si512(at + vector_lanes),
@@ -67,26 +75,30 @@ HWY_INLINE void store_up_to(std::int64_t count, Floats values, float* out) {
 
 // A bit for each lane.
 HWY_INLINE std::uint32_t bits_of(Mask mask) {
+#if HWY_TARGET == HWY_AVX3
+  return mask.raw;
+#else
   std::array<std::uint8_t, 8> bytes{};
   hn::StoreMaskBits(floats, mask, bytes.data());
-  return bytes[0] | bytes[1] << 8;
+  return bytes[0];
+#endif
 }
 
 // Moves the lanes whose bits are set to the front of a vector. The other lanes may hold anything.
 // Highway has this as Compress, but without AVX-512 its version 1.0 makes GCC copy a table to the
-// stack in every call, which doubled the time of the census.
+// stack in every call, which doubled the time of the census. With AVX-512 it zeroes the other
+// lanes, and AMD's processors then wait for whatever the register held before.
 class Compressor {
  public:
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_SCALAR
-  HWY_INLINE explicit Compressor(std::uint32_t bits)
-      : bytes_{static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8)} {}
+#if HWY_TARGET == HWY_AVX3
+  HWY_INLINE explicit Compressor(std::uint32_t bits) : bits_(bits) {}
 
   HWY_INLINE Floats operator()(Floats values) const {
-    return hn::Compress(values, hn::LoadMaskBits(floats, bytes_.data()));
+    return {_mm512_mask_compress_ps(values.raw, bits_, values.raw)};
   }
 
  private:
-  std::array<std::uint8_t, 8> bytes_;
+  __mmask16 bits_;
 #else
   HWY_INLINE explicit Compressor(std::uint32_t bits) : order_(&orders[bits * vector_lanes]) {}
 

@@ -206,30 +206,34 @@ class Sweep {
         first_row_(field.bounds.lower[y_axis]),
         rows_(field.bounds.shape()[y_axis]),
         columns_(field.bounds.shape()[x_axis]) {
-    std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_.begin());
+    std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_);
     if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
   }
 
   Slice slice(std::int64_t level) {
     Slice slice{.mask = std::vector<std::uint16_t>(rows_ * groups_)};
-    std::int64_t count = 0;
     float limit = ceiling(slice.moments);
+    RowOutput out{w_, nullptr, kept_w_.get(), kept_vorticity_.get()};
+    const auto take_moments = [&] {
+      if (!criteria_.threshold) add_moments(w_, out.w - w_, slice.moments);
+      limit = ceiling(slice.moments);
+      out.w = w_;
+    };
     smoother_.sweep(level, 1, [&](std::int64_t row, const Rows& u, const Rows& v) {
-      const RowOutput out{w_.data(), limit, &slice.mask[row * groups_], &kept_w_[count],
-                          &kept_vorticity_[count]};
-      count += metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, out)
-                        : okubo_weiss_row(u, v, row_metric(row), columns_, out);
-      if (criteria_.threshold) return;
-      add_moments(w_.data(), groups_ * lanes, slice.moments);
-      if (row % rows_between_ceilings == 0) limit = ceiling(slice.moments);
+      out.mask = &slice.mask[row * groups_];
+      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, limit, out)
+               : okubo_weiss_row(u, v, row_metric(row), columns_, limit, out);
+      if (out.w - w_ >= cells_between_ceilings) take_moments();
     });
+    take_moments();
+    const std::int64_t count = out.candidate_w - kept_w_.get();
     slice.w = padded(kept_w_, count);
     slice.vorticity = padded(kept_vorticity_, count);
     return slice;
   }
 
  private:
-  static constexpr std::int64_t rows_between_ceilings = 16;
+  static constexpr std::int64_t cells_between_ceilings = 2048;
 
   // NOLINTNEXTLINE(modernize-avoid-c-arrays): it is left untouched beyond what is used.
   using Scratch = std::unique_ptr<float[]>;
@@ -240,7 +244,7 @@ class Sweep {
   }
 
   RowMetric row_metric(std::int64_t row) const {
-    return {ax_.data(), geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
+    return {ax_, geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
   }
 
   // An upper bound for the slice's threshold. It holds because the rest of the slice can only add
@@ -261,8 +265,10 @@ class Sweep {
   std::int64_t columns_;
   std::int64_t groups_ = divide_up(columns_, lanes);
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
-  std::vector<float> ax_ = std::vector<float>(groups_ * lanes, undefined);
-  std::vector<float> w_ = ax_;
+  std::vector<float> rows_of_floats_ =
+      std::vector<float>((2 * groups_ + 1) * lanes + cells_between_ceilings, undefined);
+  float* ax_ = aligned(rows_of_floats_.data());
+  float* w_ = ax_ + groups_ * lanes;  // what has not yet been added to the moments
   Scratch kept_w_{new float[rows_ * columns_ + lanes]};
   Scratch kept_vorticity_{new float[rows_ * columns_ + lanes]};
 };

@@ -25,11 +25,12 @@ struct Gradient {
 };
 
 HWY_INLINE Floats along(Rows rows, std::int64_t i) {
-  return hn::LoadU(floats, rows.center + i + 1) - hn::LoadU(floats, rows.center + i - 1);
+  const Floats center = hn::Load(floats, rows.center + i);
+  return east_of(center, rows.center + i) - west_of(center, rows.center + i);
 }
 
 HWY_INLINE Floats across(Rows rows, std::int64_t i) {
-  return hn::LoadU(floats, rows.north + i) - hn::LoadU(floats, rows.south + i);
+  return hn::Load(floats, rows.north + i) - hn::Load(floats, rows.south + i);
 }
 
 struct Rectilinear {
@@ -61,17 +62,22 @@ struct Curvilinear {
 };
 
 template <class Grid>
-HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, RowOutput out) {
+HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
+                         RowOutput& output) {
+  RowOutput out = output;
   std::int64_t kept = 0;
   for (std::int64_t first = 0; first < count; first += lanes) {
+    Mask any_sea = hn::FirstN(floats, 0);
+    for (int lane = 0; lane < lanes; lane += vector_lanes)
+      any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
+    if (hn::AllFalse(floats, any_sea)) {
+      *out.mask++ = 0;
+      continue;
+    }
     std::uint32_t bits = 0;
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::int64_t i = first + lane;
-      const Mask is_sea = is_defined(hn::LoadU(floats, u.center + i));
-      if (hn::AllFalse(floats, is_sea)) {
-        hn::StoreU(hn::Set(floats, undefined), floats, out.w + i);
-        continue;
-      }
+      const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
       const Gradient du = grid.gradient(u, i);
       const Gradient dv = grid.gradient(v, i);
       const Floats normal_strain = du.x - dv.y;
@@ -80,8 +86,8 @@ HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, 
       Floats w =
           (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
       w = undefined_unless(grid.allows(w, i, is_sea), w);
-      hn::StoreU(w, floats, out.w + i);
-      const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, out.ceiling)));
+      hn::StoreU(w, floats, out.w + lane);
+      const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, ceiling)));
       const Compressor compress(candidates);
       hn::StoreU(compress(w), floats, out.candidate_w + kept);
       hn::StoreU(compress(vorticity), floats, out.candidate_vorticity + kept);
@@ -89,19 +95,19 @@ HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, 
       bits |= candidates << lane;
     }
     *out.mask++ = bits;
+    out.w += lanes;
   }
-  return kept;
+  output = {out.w, out.mask, out.candidate_w + kept, out.candidate_vorticity + kept};
 }
 
-std::int64_t rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric,
-                             std::int64_t count, const RowOutput& out) {
-  return scan_row(u, v, Rectilinear{metric}, count, out);
+void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
+                     float ceiling, RowOutput& out) {
+  scan_row(u, v, Rectilinear{metric}, count, ceiling, out);
 }
 
-std::int64_t curvilinear_row(const Rows& u, const Rows& v,
-                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
-                             const RowOutput& out) {
-  return scan_row(u, v, Curvilinear{metrics.gradient, count}, count, out);
+void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
+                     std::int64_t count, float ceiling, RowOutput& out) {
+  scan_row(u, v, Curvilinear{metrics.gradient, count}, count, ceiling, out);
 }
 
 constexpr hn::CappedTag<double, lanes> doubles;
@@ -155,15 +161,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-std::int64_t okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric,
-                             std::int64_t count, const RowOutput& out) {
-  return CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, out);
+void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
+                     float ceiling, RowOutput& out) {
+  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, out);
 }
 
-std::int64_t okubo_weiss_row(const Rows& u, const Rows& v,
-                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
-                             const RowOutput& out) {
-  return CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, out);
+void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
+                     std::int64_t count, float ceiling, RowOutput& out) {
+  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, out);
 }
 
 void add_moments(const float* w, std::int64_t count, Moments& moments) {
