@@ -26,35 +26,55 @@ template <class T, bool Swapped>
   }
 }
 
+// Calls `visit` for each index, and for some of the last ones twice. That spares the compiler's
+// vector loop a tail of single cells, which takes as long as all the rest of a short row.
+[[gnu::always_inline]] inline void for_each_index(std::int64_t count, const auto& visit) {
+  constexpr std::int64_t group = 32;
+  if (count < group) {
+    for (std::int64_t i = 0; i < count; ++i) visit(i);
+    return;
+  }
+  for (std::int64_t next = 0; next < count; next += group) {
+    const std::int64_t first = std::min(next, count - group);
+    for (std::int64_t i = 0; i < group; ++i) visit(first + i);
+  }
+}
+
 template <class T, bool Swapped, class Real>
 BW_KERNEL void unpack_as(std::span<const T> missing, std::optional<std::pair<T, T>> valid,
                          double scale, double offset, const std::byte* __restrict stored,
                          std::int64_t count, Real* __restrict values) {
-  if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
-    for (std::int64_t i = 0; i < count; ++i) {
-      values[i] = static_cast<Real>(load<T, Swapped>(stored, i));
-    }
-  } else {
-    for (std::int64_t i = 0; i < count; ++i) {
-      const auto value = static_cast<double>(load<T, Swapped>(stored, i));
-      values[i] = static_cast<Real>(value * scale + offset);
-    }
-  }
   constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
-  if (valid) {
-    const auto [least, greatest] = *valid;
-    for (std::int64_t i = 0; i < count; ++i) {
-      const T value = load<T, Swapped>(stored, i);
-      values[i] = ((value < least) | (value > greatest)) ? nan : values[i];
-    }
+  // Most variables have one missing value, so the first is tested for as the cells are converted.
+  const bool has_fill = !missing.empty();
+  const T fill = has_fill ? missing[0] : T{};
+  const auto convert_with = [&](auto convert) __attribute__((always_inline)) {
+    for_each_index(
+        count, [&](std::int64_t i) __attribute__((always_inline)) {
+          const T value = load<T, Swapped>(stored, i);
+          const Real converted = static_cast<Real>(convert(value));
+          values[i] = (has_fill & (value == fill)) ? nan : converted;
+        });
+  };
+  if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
+    convert_with([](T value) { return value; });
+  } else {
+    convert_with([=](T value) { return static_cast<double>(value) * scale + offset; });
   }
-  for (const T absent : missing) {
-    if (std::isnan(absent)) continue;  // it equals no cell, and stays what it is
+  const auto mark_if = [&](auto is_missing) __attribute__((always_inline)) {
+    for_each_index(
+        count, [&](std::int64_t i) __attribute__((always_inline)) {
+          values[i] = is_missing(load<T, Swapped>(stored, i)) ? nan : values[i];
+        });
+  };
+  if (valid) {
+    mark_if([range = *valid](T value) { return (value < range.first) | (value > range.second); });
+  }
+  for (const T absent : missing.subspan(has_fill ? 1 : 0)) {
+    if (std::isnan(absent) || absent == fill) continue;  // NaN equals no cell, and stays what it is
     // A fill value mostly lies outside the range, so a range costs no further pass.
     if (valid && (absent < valid->first || absent > valid->second)) continue;
-    for (std::int64_t i = 0; i < count; ++i) {
-      values[i] = load<T, Swapped>(stored, i) == absent ? nan : values[i];
-    }
+    mark_if([absent](T value) { return value == absent; });
   }
 }
 

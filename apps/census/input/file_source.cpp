@@ -36,6 +36,17 @@ class PlainReader : public Reader {
     return band;
   }
 
+  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
+    for (const std::vector<bw::ChunkView>& views : views_) {
+      for (const bw::ChunkView& view : views) {
+        const Rect rect = Rect::of(view.box);
+        if (!rect.has_row(row)) continue;
+        queue.add(view.first + (row - rect.first_row) * view.strides[y_axis],
+                  rect.columns * view.strides[x_axis]);
+      }
+    }
+  }
+
   void note(int component, std::int64_t level, const float* values, std::int64_t count) override {
     watch_.note(component, level, values, count);
   }

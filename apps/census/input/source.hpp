@@ -99,7 +99,7 @@ class Reader {
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
     return false;
   }
-  // Adds the memory that make_row() will soon read for this row of the same level, if it has any.
+  // Adds the memory that will soon be read for this row of the same level, if it has any.
   virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
 
   // Whoever unpacks what read() gave shows the reader the result, before any land is marked in it.

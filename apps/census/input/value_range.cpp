@@ -40,30 +40,33 @@ struct Bounds {
   hn::Vec<Tag> greatest;
 };
 
-// The last vector overlaps the one before it.
+// Each cell is compared with one neighbor. The last vector overlaps the one before it.
 template <class Tag>
 HWY_INLINE void widen_by(Tag tag, const float* values, std::int64_t count,
                          ValueRange::Lanes& all_lanes, ValueRange::Lanes& flat_lanes) {
   Bounds<Tag> all(all_lanes);
   Bounds<Tag> flat(flat_lanes);
-  const std::int64_t width = hn::MaxLanes(tag);
-  const std::int64_t last = std::max<std::int64_t>(count - 1 - width, 0);
-  const float* const beside = values + (count > 1 ? 1 : 0);
-  for (std::int64_t next = 0; next < last + width; next += width) {
-    const std::int64_t i = std::min(next, last);
+  constexpr std::int64_t width = hn::MaxLanes(Tag());
+  const auto add = [&](std::int64_t i) HWY_ATTR {
     const auto own = hn::LoadU(tag, values + i);
+    auto beside = own;
+    if constexpr (width > 1) {
+      beside = hn::Reverse2(tag, own);
+    } else {
+      beside = hn::LoadU(tag, values + (i + 1 < count ? i + 1 : std::max<std::int64_t>(i - 1, 0)));
+    }
     all.widen(own);
-    flat.widen(
-        hn::IfThenElse(hn::Eq(own, hn::LoadU(tag, beside + i)), own, hn::Set(tag, undefined)));
-  }
-  all.widen(hn::LoadU(tag, beside + last));
+    flat.widen(hn::IfThenElse(hn::Eq(own, beside), own, hn::Set(tag, undefined)));
+  };
+  for (std::int64_t i = 0; i + width < count; i += width) add(i);
+  add(count - width);
   all.store(all_lanes);
   flat.store(flat_lanes);
 }
 
 void widen(const float* values, std::int64_t count, ValueRange::Lanes& all,
            ValueRange::Lanes& flat) {
-  count > vector_lanes ? widen_by(floats, values, count, all, flat)
+  count >= vector_lanes ? widen_by(floats, values, count, all, flat)
                        : widen_by(hn::CappedTag<float, 1>(), values, count, all, flat);
 }
 

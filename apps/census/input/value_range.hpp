@@ -24,7 +24,7 @@ class ValueRange {
 
   // Minus infinity if there are no values.
   float height(int side) const { return height_of(all_, side); }
-  // The same, of the values that equal the one beside them, or were added with none beside them.
+  // The same, of some values that include each one that equals all of those added beside it.
   float flat_height(int side) const { return height_of(flat_, side); }
 
  private:
