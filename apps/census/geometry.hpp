@@ -30,6 +30,13 @@ using Components = std::array<T, 2>;
 // The `source` attribute of the files that `blockwork synth` writes.
 inline constexpr const char* synth_source = "blockwork synth";
 
+// What scales the differences in a row of a rectilinear grid.
+struct RowMetric {
+  const float* ax;  // It is read up to a whole vector past the row's end.
+  float ay;
+  float cy;
+};
+
 // What the coordinates imply for each column, row and level, in the words of census.md.
 struct Geometry {
   explicit Geometry(Axes coordinates);

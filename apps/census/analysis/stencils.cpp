@@ -13,16 +13,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/gradient_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
-
-struct Gradient {
-  Floats x;
-  Floats y;
-};
 
 HWY_INLINE Floats along(Rows rows, std::int64_t i) {
   const Floats center = hn::Load(floats, rows.center + i);
@@ -33,33 +28,14 @@ HWY_INLINE Floats across(Rows rows, std::int64_t i) {
   return hn::Load(floats, rows.north + i) - hn::Load(floats, rows.south + i);
 }
 
-struct Rectilinear {
-  RowMetric metric;
-
-  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
-    return {(along(rows, i) * hn::LoadU(floats, metric.ax + i)) * hn::Set(floats, metric.cy),
-            across(rows, i) * hn::Set(floats, metric.ay)};
-  }
-  HWY_INLINE static Mask allows(Floats /*w*/, std::int64_t /*i*/, Mask is_sea) { return is_sea; }
-};
-
-struct Curvilinear {
-  static_assert(lanes <= bw::CurvilinearGrid::padding);
-
-  std::array<const float*, 4> d;
-  std::int64_t count;
-
-  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
-    const Floats a = along(rows, i);
-    const Floats b = across(rows, i);
-    return {hn::LoadU(floats, d[0] + i) * a + hn::LoadU(floats, d[1] + i) * b,
-            hn::LoadU(floats, d[2] + i) * a + hn::LoadU(floats, d[3] + i) * b};
-  }
-  HWY_INLINE Mask allows(Floats w, std::int64_t i, Mask is_sea) const {
-    const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count - i, 0, lanes));
-    return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
-  }
-};
+// Which cells of the sea have a W, when `count` cells of the row are left.
+HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats /*w*/, std::int64_t /*count*/, Mask is_sea) {
+  return is_sea;
+}
+HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask is_sea) {
+  const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
+  return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+}
 
 template <class Grid>
 HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
@@ -78,14 +54,14 @@ HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ce
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::int64_t i = first + lane;
       const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
-      const Gradient du = grid.gradient(u, i);
-      const Gradient dv = grid.gradient(v, i);
+      const Gradient du = grid.gradient(along(u, i), across(u, i), i);
+      const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
       const Floats normal_strain = du.x - dv.y;
       const Floats shear_strain = dv.x + du.y;
       const Floats vorticity = dv.x - du.y;
       Floats w =
           (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-      w = undefined_unless(grid.allows(w, i, is_sea), w);
+      w = undefined_unless(has_w(grid, w, count - i, is_sea), w);
       hn::StoreU(w, floats, out.w + lane);
       const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, ceiling)));
       const Compressor compress(candidates);
@@ -107,7 +83,7 @@ void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std:
 
 void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
                      std::int64_t count, float ceiling, RowOutput& out) {
-  scan_row(u, v, Curvilinear{metrics.gradient, count}, count, ceiling, out);
+  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, out);
 }
 
 constexpr hn::CappedTag<double, lanes> doubles;

@@ -5,6 +5,7 @@
 #include <blockwork/grids/curvilinear.hpp>
 
 #include "census/analysis/slice.hpp"
+#include "census/geometry.hpp"
 
 namespace census {
 
@@ -14,13 +15,6 @@ struct Rows {
   const float* south;
   const float* center;
   const float* north;
-};
-
-// `ax` is undefined from the row's end to a multiple of `lanes`.
-struct RowMetric {
-  const float* ax;
-  float ay;
-  float cy;
 };
 
 // Where the results of the next row go.
@@ -33,7 +27,7 @@ struct RowOutput {
 };
 
 // Computes W in a row of `count` cells, and moves `out` past its results. A cell with W below
-// `ceiling` is a candidate.
+// `ceiling` is a candidate. The metric's `ax` must be undefined past the row's end.
 void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
                      float ceiling, RowOutput& out);
 void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,

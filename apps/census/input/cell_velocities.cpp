@@ -10,7 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/gradient_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
@@ -77,6 +77,34 @@ void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int6
   }
 }
 
+template <class Grid>
+HWY_INLINE void balance_row(HeightRow heights, Grid grid, const auto& factor_at, float* east,
+                            float* north) {
+  for (std::int64_t i = 0; i < heights.columns; i += vector_lanes) {
+    const float* const at = heights.first + i;
+    const Gradient slope = grid.gradient(
+        hn::LoadU(floats, at + 1) - hn::LoadU(floats, at - 1),
+        hn::LoadU(floats, at + heights.stride) - hn::LoadU(floats, at - heights.stride), i);
+    const Floats factor = factor_at(i);
+    const Floats u = undefined_unless(is_defined(hn::LoadU(floats, at)), hn::Neg(factor * slope.y));
+    store_up_to(heights.columns - i, u, east + i);
+    store_up_to(heights.columns - i, factor * slope.x, north + i);
+  }
+}
+
+void rectilinear_balance(const HeightRow& heights, const RowMetric& metric, float factor,
+                         float* east, float* north) {
+  const auto factor_at = [factor](std::int64_t) HWY_ATTR { return hn::Set(floats, factor); };
+  balance_row(heights, Rectilinear{metric}, factor_at, east, north);
+}
+
+void curvilinear_balance(const HeightRow& heights, const std::array<const float*, 4>& gradient,
+                         const float* factors, float* east, float* north) {
+  const auto factor_at = [factors](std::int64_t i)
+                             HWY_ATTR { return hn::LoadU(floats, factors + i); };
+  balance_row(heights, Curvilinear{gradient}, factor_at, east, north);
+}
+
 }  // namespace
 }  // namespace census::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -87,6 +115,16 @@ namespace census {
 void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
                      float* east, float* north) {
   CENSUS_DISPATCH(cell_velocities)(stored, row, columns, east, north);
+}
+
+void geostrophic_velocities(const HeightRow& heights, const RowMetric& metric, float factor,
+                            float* east, float* north) {
+  CENSUS_DISPATCH(rectilinear_balance)(heights, metric, factor, east, north);
+}
+
+void geostrophic_velocities(const HeightRow& heights, const std::array<const float*, 4>& gradient,
+                            const float* factors, float* east, float* north) {
+  CENSUS_DISPATCH(curvilinear_balance)(heights, gradient, factors, east, north);
 }
 
 }  // namespace census

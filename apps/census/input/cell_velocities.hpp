@@ -26,4 +26,18 @@ struct StoredVelocities {
 void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
                      float* east, float* north);
 
+// A row of heights with a cell on each side, which may be read a whole vector further.
+struct HeightRow {
+  const float* first;
+  std::int64_t stride;  // to the row on its north
+  std::int64_t columns;
+};
+
+// The geostrophic flow in a row. A factor is gravity over the Coriolis parameter. The second form
+// is for a curvilinear grid, and has a factor for each cell.
+void geostrophic_velocities(const HeightRow& heights, const RowMetric& metric, float factor,
+                            float* east, float* north);
+void geostrophic_velocities(const HeightRow& heights, const std::array<const float*, 4>& gradient,
+                            const float* factors, float* east, float* north);
+
 }  // namespace census

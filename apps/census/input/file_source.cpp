@@ -190,7 +190,7 @@ class FileSource : public Source {
   }
 
   ModelGrid model_;
-  std::optional<Geometry> geometry_;  // for the slope of a height
+  std::optional<HeightGeometry> geometry_;  // for the slope of a height
   // By the first snapshot that has them. All but a plain grid's readers give plain floats.
   std::map<std::int64_t, Components<Encoding>> encodings_{{0, {}}};
 };

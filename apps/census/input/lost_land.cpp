@@ -38,10 +38,6 @@ BW_KERNEL std::int64_t count_equal(const float* values, std::int64_t count, floa
   return equal;
 }
 
-Rect widened(const Rect& rect, std::int64_t by) {
-  return {rect.first_row - by, rect.first_column - by, rect.rows + 2 * by, rect.columns + 2 * by};
-}
-
 // Whether `holds` for a cell and its eight neighbors.
 bool all_around(const auto& cells, std::int64_t j, std::int64_t i, const auto& holds) {
   for (const int dj : {0, -1, 1}) {
@@ -159,7 +155,7 @@ class Level {
     const bw::Array<float> values = read<float>(own().values, rect, snapshot_, level_);
     const bw::Array<float> other = read<float>(
         model_.fields[model_.fields.size() - 1 - field_].values, rect, snapshot_, level_);
-    const bw::Array<double> mask = read_sea(widened(rect, 1));
+    const bw::Array<double> mask = read_sea(rect.widened(1));
     const std::int64_t across = model_.stagger == bw::Stagger::after ? 1 : -1;
     const auto is_used = [&](std::int64_t j, std::int64_t i) {
       if (!is_staggered()) return mask(j, i) >= 0.01 && std::isfinite(other(j, i));
@@ -186,9 +182,9 @@ class Level {
 
   // Water that is clipped, or flows evenly, joins the rest by steps like those beyond.
   void count_shapes(const Rect& rect, float value, Extreme& found) const {
-    bw::Array<float> values = read<float>(own().values, widened(rect, 3), snapshot_, level_);
-    if (!is_staggered()) apply_mask(read_sea(widened(rect, 3)), values.values().data());
-    const bw::Array<double> mask = read_mask(widened(rect, 1));
+    bw::Array<float> values = read<float>(own().values, rect.widened(3), snapshot_, level_);
+    if (!is_staggered()) apply_mask(read_sea(rect.widened(3)), values.values().data());
+    const bw::Array<double> mask = read_mask(rect.widened(1));
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
       for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
         if (!all_around(values, j, i, [&](float one) { return one == value; })) continue;

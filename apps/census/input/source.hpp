@@ -34,6 +34,9 @@ struct Rect {
   Rect first_rows(std::int64_t count) const {
     return {first_row, first_column, std::min(count, rows), columns};
   }
+  Rect widened(std::int64_t by) const {
+    return {first_row - by, first_column - by, rows + 2 * by, columns + 2 * by};
+  }
   Rect intersect(const Rect& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
 };
