@@ -25,8 +25,12 @@ class Plane {
     first_row = row ? std::min(*row, field.rows() - rows) : (field.rows() - rows) / 2;
     box.lower[field.rank() - 2] = first_row;
     box.upper[field.rank() - 2] = box.lower[field.rank() - 2] + rows;
-    std::ranges::copy(all.sample<double>(box).values(), std::back_inserter(values_));
+    cells_ = all.sample<double>(box);
+    values_ = cells_.values();
   }
+
+  Plane(const Plane&) = delete;
+  Plane& operator=(const Plane&) = delete;
 
   bool has_less_than(double value) const {
     return std::ranges::any_of(values_, [&](double one) { return one < value; });
@@ -44,7 +48,8 @@ class Plane {
   std::int64_t first_row;
 
  private:
-  std::vector<double> values_;
+  Array<double> cells_;
+  std::span<const double> values_;
 };
 
 // On the same points u and v have the same land. On a C-grid each is dry wherever one of the two
@@ -100,7 +105,6 @@ bool is_merged_nemo(const FileVariable& u, const FileVariable& v, const Coordina
 // Water that flows evenly joins the rest smoothly.
 std::optional<double> value_of_land(const Plane& field) {
   std::map<double, std::int64_t> flat;
-  std::vector<double> steps;
   const auto for_each_pair = [&](auto visit) {
     for (std::int64_t j = 0; j + 1 < field.rows; ++j) {
       for (std::int64_t i = 0; i + 1 < field.columns; ++i) {
@@ -112,12 +116,13 @@ std::optional<double> value_of_land(const Plane& field) {
   };
   for_each_pair([&](double a, double b, bool is_like_diagonal) {
     if (a == b && is_like_diagonal && a != 0) ++flat[a];
-    if (a != b && std::isfinite(a - b)) steps.push_back(std::abs(a - b));
   });
   const auto commonest = std::ranges::max_element(flat, {}, [](auto& one) { return one.second; });
   if (flat.empty() || commonest->second < 2 * min_telling_cells) return std::nullopt;
+  std::vector<double> steps;
   std::vector<double> jumps;
   for_each_pair([&, land = commonest->first](double a, double b, bool) {
+    if (a != b && std::isfinite(a - b)) steps.push_back(std::abs(a - b));
     if ((a == land) != (b == land) && std::isfinite(a - b)) jumps.push_back(std::abs(a - b));
   });
   const auto median = [](std::vector<double>& values) {
