@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstring>
+
+#include "census/analysis/ghosts.hpp"
+
+namespace census {
+
+// Some levels of one snapshot of a block, with ghosts as far as the grid goes.
+struct Field {
+  bw::Box bounds;
+  Reader& own;
+  std::span<const Patch> ghosts;
+  const Components<Encoding>& encodings;
+  std::int64_t ghost_width = 0;
+  // The cells are plain floats, undefined on land. Any other value, even infinite or 0, is sea.
+  bool unpacked = false;
+  std::int64_t first_ghost_level = bounds.lower[depth_axis];
+};
+
+// Unpacks rows of a field with their ghosts, one level after another and from south to north.
+class Feed {
+ public:
+  explicit Feed(const Field& field)
+      : field_(field), own_(Rect::of(field.bounds)), west_(own_.first_column - field.ghost_width) {}
+
+  // Most patches have short rows, so they are unpacked whole.
+  void start_level(std::int64_t level) {
+    level_ = level;
+    bands_.clear();
+    rows_in_hand_ = {};
+    for (std::size_t i = 0; i < ghosts_.size(); ++i) {
+      const Patch& patch = field_.ghosts[i];
+      const std::int64_t before = (level - field_.first_ghost_level) * patch.rect.cells();
+      for (const int c : {0, 1}) {
+        Ghosts& ghosts = ghosts_[i][c];
+        ghosts.floats = patch.cells[c].data() + before * cell_bytes_[c];
+        if (field_.unpacked) continue;
+        ghosts.buffer.resize(patch.rect.cells());
+        field_.encodings[c].unpack(ghosts.floats, patch.rect.cells(), ghosts.buffer.data());
+        ghosts.floats = reinterpret_cast<const std::byte*>(ghosts.buffer.data());
+      }
+    }
+  }
+
+  // `out` starts at the westmost ghost. What lies outside the grid is left as it is.
+  void unpack(std::int64_t row, Components<float*> out) {
+    for (std::size_t i = 0; i < ghosts_.size(); ++i) {
+      const Rect& rect = field_.ghosts[i].rect;
+      if (!rect.has_row(row)) continue;
+      for (const int c : {0, 1}) {
+        const std::size_t row_bytes = rect.columns * sizeof(float);
+        std::memcpy(out[c] + (rect.first_column - west_),
+                    ghosts_[i][c].floats + (row - rect.first_row) * row_bytes, row_bytes);
+      }
+    }
+    if (!own_.has_row(row)) return;
+    if (!rows_in_hand_.has_row(row)) {
+      const std::int64_t margin = own_.first_column - west_;
+      if (field_.own.make_row(level_, row, out[0] + margin, out[1] + margin)) return;
+      read_bands(row);
+    }
+    for (const auto& [rect, planes] : bands_) {
+      for (const int c : {0, 1}) {
+        float* const cells = out[c] + (rect.first_column - west_);
+        field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns, cells);
+        field_.own.note(c, level_, cells, rect.columns);
+      }
+    }
+  }
+
+  void expect(std::int64_t row, PrefetchQueue& queue) const {
+    if (!rows_in_hand_.has_row(row)) return field_.own.expect_row(row, queue);
+    for (const auto& [rect, planes] : bands_) {
+      for (const int c : {0, 1})
+        queue.add(planes[c].row(row - rect.first_row), rect.columns * cell_bytes_[c]);
+    }
+  }
+
+ private:
+  // One level of a patch.
+  struct Ghosts {
+    const std::byte* floats = nullptr;
+    std::vector<float> buffer;
+  };
+
+  struct Band {
+    Rect rect;
+    Components<Plane> planes;
+  };
+
+  // Reads the bands that lie side by side across this row. A band is a rectangle of cells that the
+  // reader has in one piece, and may go on for some more rows.
+  void read_bands(std::int64_t row) {
+    bands_.clear();
+    Rect rest{row, own_.first_column, own_.first_row + own_.rows - row, own_.columns};
+    while (rest.columns > 0) {
+      const Rect rect = field_.own.band(level_, rest);
+      bands_.push_back({rect, field_.own.read(level_, rect)});
+      rest = {row, rest.first_column + rect.columns, rect.rows, rest.columns - rect.columns};
+    }
+    rows_in_hand_ = {row, own_.first_column, rest.rows, own_.columns};
+  }
+
+  const Field& field_;
+  Rect own_;
+  std::int64_t west_;
+  Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
+                                       field_.encodings[1].cell_bytes()};
+  std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
+  std::int64_t level_ = 0;
+  std::vector<Band> bands_;
+  Rect rows_in_hand_;
+};
+
+}  // namespace census

@@ -1,0 +1,69 @@
+#include "census/analysis/smoother.hpp"
+
+namespace census {
+
+Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t passes,
+                   std::int64_t lead, bool zero_is_land)
+    : field_(field),
+      grid_rows_(std::ssize(geometry.ay)),
+      passes_(passes),
+      reach_(passes + lead),
+      land_(field.unpacked ? Land::marked : zero_is_land ? Land::also_zero : Land::not_finite) {
+  if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
+}
+
+void Smoother::start(std::int64_t level, Share share) {
+  feed_.start_level(level);
+  lines_.restart();
+  share_ = share;
+  first_ = -reach_;
+}
+
+void Smoother::unpack() {
+  const std::int64_t end = std::min(own_.first_row + own_.rows + reach_, grid_rows_);
+  lines_.advance();
+  for (int i = 0; i < step_rows; ++i) {
+    const std::int64_t row = own_.first_row + first_ + i;
+    const Components<float*> out = lines_.newest(i);
+    if (row >= 0 && row < end) {
+      // Columns outside the grid are undefined from the start, and smoothing keeps them so.
+      feed_.unpack(row, out);
+    } else {
+      for (float* cells : out) std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
+    }
+    if ((i + 1) % band_rows == 0) lines_.mask_land(i + 1 - band_rows, land_);
+  }
+}
+
+void Smoother::smooth() {
+  queue_.clear();
+  for (int i = 0; i < step_rows; ++i) feed_.expect(own_.first_row + first_ + step_rows + i, queue_);
+  expect_metrics();
+  PrefetchQueue::Cursor ahead = queue_.begin();
+  // A pass starts once the passes before it have left it three rows.
+  lines_.smooth(std::min(passes_, (first_ + reach_ + step_rows - 1) / 2), ahead);
+  ahead.take_all();
+}
+
+// A curvilinear grid has eight planes of metrics, which are too many for the processor's cache to
+// keep from one level to the next. They are needed only at sea, and the next step's sea lies mostly
+// where this one's does.
+void Smoother::expect_metrics() {
+  if (!metrics_) return;
+  const bw::CurvilinearGrid::Metrics& metrics = *metrics_;
+  constexpr std::int64_t float_bytes = sizeof(float);
+  lines_.for_each_stretch([&](std::int64_t west, std::int64_t east) {
+    west = std::max<std::int64_t>(west, 0);
+    const auto expect = [&](const std::array<const float*, 4>& planes, std::int64_t row) {
+      if (row < 0 || row >= own_.rows) return;
+      for (const float* plane : planes)
+        queue_.add(plane + row * metrics.row_bytes / float_bytes + west, (east - west) * float_bytes);
+    };
+    for (std::int64_t i = share_.index; i < step_rows; i += share_.count) {
+      expect(metrics.turn, first_ + step_rows + i);
+      expect(metrics.gradient, first_ + step_rows + i - reach_);
+    }
+  });
+}
+
+}  // namespace census

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "census/analysis/feed.hpp"
+#include "census/analysis/line_buffer.hpp"
+
+namespace census {
+
+// Goes through a level of a field from south to north. Each step unpacks a few rows and advances
+// every smoothing pass by that many, so the rows in use always fit in the processor's cache.
+class Smoother {
+ public:
+  // Of the smoothers that go in step, each prefetches its share of the metrics.
+  struct Share {
+    std::int64_t index = 0;
+    std::int64_t count = 1;
+  };
+
+  // It smooths `lead` rows beyond the one that it visits.
+  Smoother(const Field& field, const Geometry& geometry, std::int64_t passes, std::int64_t lead,
+           bool zero_is_land);
+
+  void start(std::int64_t level, Share share);
+  bool is_done() const { return first_ >= own_.rows + reach_; }
+
+  // Calls `visit(row, u, v)` for each of a few more of the block's rows that may have sea, counting
+  // from 0. `u` and `v` each hold three smoothed rows, of which the northern one is `row` + `lead`.
+  void step(const auto& visit) {
+    unpack();
+    smooth();
+    for (int i = 0; i < step_rows; ++i) {
+      const std::int64_t row = first_ + i - reach_;
+      if (row < 0 || row >= own_.rows || !lines_.has_sea(i - reach_)) continue;
+      visit(row, lines_.smoothed(i, 0, field_.ghost_width),
+            lines_.smoothed(i, 1, field_.ghost_width));
+    }
+    first_ += step_rows;
+  }
+
+ private:
+  void unpack();
+  void smooth();
+  void expect_metrics();
+
+  const Field& field_;
+  Rect own_ = Rect::of(field_.bounds);
+  std::int64_t grid_rows_;
+  std::int64_t passes_;
+  std::int64_t reach_;
+  Land land_;
+  std::optional<bw::CurvilinearGrid::Metrics> metrics_;
+  Feed feed_{field_};
+  PrefetchQueue queue_;
+  LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};
+  Share share_;
+  std::int64_t first_ = 0;  // the first row of the next step, counted from the block's own first
+};
+
+}  // namespace census
