@@ -141,8 +141,8 @@ bw::Bytes sweep_an_ocean() {
   const bw::Box box{{0, 0, 0, 0}, {1, 2, 150, 333}};
   const std::unique_ptr<Reader> reader = ocean->open(box, 0);
   const Criteria criteria{.smooth = 3};
-  const Field field{box, *reader, {}, ocean->encodings(0), 4};
-  const std::vector<Slice> slices = okubo_weiss({&field, 1}, Geometry(ocean->axes()), criteria);
+  const std::vector<Slice> slices =
+      okubo_weiss({box, *reader, {}, ocean->encodings(0), 4}, Geometry(ocean->axes()), criteria);
   std::vector<float> runs;
   for (const Slice& slice : slices) {
     RowCores cores(slice, 333, slice.moments.threshold(criteria.sigma));

@@ -6,7 +6,7 @@
 
 namespace census {
 
-// Some levels of one snapshot of a block, with ghosts as far as the grid goes.
+// One snapshot of a block, with ghosts as far as the grid goes.
 struct Field {
   bw::Box bounds;
   Reader& own;
@@ -15,7 +15,6 @@ struct Field {
   std::int64_t ghost_width = 0;
   // The cells are plain floats, undefined on land. Any other value, even infinite or 0, is sea.
   bool unpacked = false;
-  std::int64_t first_ghost_level = bounds.lower[depth_axis];
 };
 
 // Unpacks rows of a field with their ghosts, one level after another and from south to north.
@@ -31,7 +30,7 @@ class Feed {
     rows_in_hand_ = {};
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Patch& patch = field_.ghosts[i];
-      const std::int64_t before = (level - field_.first_ghost_level) * patch.rect.cells();
+      const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.rect.cells();
       for (const int c : {0, 1}) {
         Ghosts& ghosts = ghosts_[i][c];
         ghosts.floats = patch.cells[c].data() + before * cell_bytes_[c];

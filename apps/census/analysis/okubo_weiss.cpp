@@ -3,7 +3,6 @@
 #include "census/analysis/okubo_weiss.hpp"
 
 #include <cmath>
-#include <deque>
 #include <memory>
 
 #include "census/analysis/smoother.hpp"
@@ -26,30 +25,26 @@ class Sweep {
     if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
   }
 
-  void start(std::int64_t level, Smoother::Share share) {
-    smoother_.start(level, share);
-    slice_ = {.mask = std::vector<std::uint16_t>(rows_ * groups_)};
-    ceiling_ = ceiling(slice_.moments);
-    out_ = {w_, nullptr, kept_w_.get(), kept_vorticity_.get()};
-  }
-
-  bool is_done() const { return smoother_.is_done(); }
-
-  void step() {
-    smoother_.step([this](std::int64_t row, const Rows& u, const Rows& v) {
-      out_.mask = &slice_.mask[row * groups_];
-      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, ceiling_, out_)
-               : okubo_weiss_row(u, v, row_metric(row), columns_, ceiling_, out_);
-      if (out_.w - w_ >= cells_between_ceilings) take_moments();
+  Slice slice(std::int64_t level) {
+    Slice slice{.mask = std::vector<std::uint16_t>(rows_ * groups_)};
+    float limit = ceiling(slice.moments);
+    RowOutput out{w_, nullptr, kept_w_.get(), kept_vorticity_.get()};
+    const auto take_moments = [&] {
+      if (!criteria_.threshold) add_moments(w_, out.w - w_, slice.moments);
+      limit = ceiling(slice.moments);
+      out.w = w_;
+    };
+    smoother_.sweep(level, [&](std::int64_t row, const Rows& u, const Rows& v) {
+      out.mask = &slice.mask[row * groups_];
+      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, limit, out)
+               : okubo_weiss_row(u, v, row_metric(row), columns_, limit, out);
+      if (out.w - w_ >= cells_between_ceilings) take_moments();
     });
-  }
-
-  Slice finish() {
     take_moments();
-    const std::int64_t count = out_.candidate_w - kept_w_.get();
-    slice_.w = padded(kept_w_, count);
-    slice_.vorticity = padded(kept_vorticity_, count);
-    return std::move(slice_);
+    const std::int64_t count = out.candidate_w - kept_w_.get();
+    slice.w = padded(kept_w_, count);
+    slice.vorticity = padded(kept_vorticity_, count);
+    return slice;
   }
 
  private:
@@ -61,12 +56,6 @@ class Sweep {
   static std::vector<float> padded(Scratch& values, std::int64_t count) {
     std::fill_n(&values[count], lanes, 0);
     return {values.get(), values.get() + count + lanes};
-  }
-
-  void take_moments() {
-    if (!criteria_.threshold) add_moments(w_, out_.w - w_, slice_.moments);
-    ceiling_ = ceiling(slice_.moments);
-    out_.w = w_;
   }
 
   RowMetric row_metric(std::int64_t row) const {
@@ -97,9 +86,6 @@ class Sweep {
   float* w_ = ax_ + groups_ * lanes;  // what has not yet been added to the moments
   Scratch kept_w_{new float[rows_ * columns_ + lanes]};
   Scratch kept_vorticity_{new float[rows_ * columns_ + lanes]};
-  Slice slice_;
-  float ceiling_ = 0;
-  RowOutput out_{};
 };
 
 }  // namespace
@@ -112,32 +98,18 @@ void smooth_only(const Field& field, const Geometry& geometry, const Components<
       std::copy_n(u.north, own.columns, out[0] + (k * own.rows + row) * own.columns);
       std::copy_n(v.north, own.columns, out[1] + (k * own.rows + row) * own.columns);
     };
-    smoother.start(field.bounds.lower[depth_axis] + k, {});
-    while (!smoother.is_done()) smoother.step(keep);
+    smoother.sweep(field.bounds.lower[depth_axis] + k, keep);
   }
 }
 
-std::vector<Slice> okubo_weiss(std::span<const Field> fields, const Geometry& geometry,
+std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
                                const Criteria& criteria) {
-  std::deque<Sweep> sweeps;
-  for (const Field& field : fields) sweeps.emplace_back(field, geometry, criteria);
-  std::vector<std::vector<Slice>> slices(fields.size());
-  for (std::int64_t k = 0;; ++k) {
-    std::vector<std::size_t> active;
-    for (std::size_t f = 0; f < fields.size(); ++f) {
-      if (k < fields[f].bounds.shape()[depth_axis]) active.push_back(f);
-    }
-    if (active.empty()) break;
-    for (std::int64_t index = 0; const std::size_t f : active)
-      sweeps[f].start(fields[f].bounds.lower[depth_axis] + k, {index++, std::ssize(active)});
-    while (!sweeps[active[0]].is_done()) {
-      for (const std::size_t f : active) sweeps[f].step();
-    }
-    for (const std::size_t f : active) slices[f].push_back(sweeps[f].finish());
+  Sweep sweep(field, geometry, criteria);
+  std::vector<Slice> slices;
+  for (std::int64_t k = field.bounds.lower[depth_axis]; k < field.bounds.upper[depth_axis]; ++k) {
+    slices.push_back(sweep.slice(k));
   }
-  std::vector<Slice> all;
-  for (std::vector<Slice>& own : slices) std::ranges::move(own, std::back_inserter(all));
-  return all;
+  return slices;
 }
 
 }  // namespace census

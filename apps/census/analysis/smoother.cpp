@@ -8,15 +8,10 @@ Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t pa
       grid_rows_(std::ssize(geometry.ay)),
       passes_(passes),
       reach_(passes + lead),
-      land_(field.unpacked ? Land::marked : zero_is_land ? Land::also_zero : Land::not_finite) {
+      land_(field.unpacked ? Land::marked
+            : zero_is_land ? Land::also_zero
+                           : Land::not_finite) {
   if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
-}
-
-void Smoother::start(std::int64_t level, Share share) {
-  feed_.start_level(level);
-  lines_.restart();
-  share_ = share;
-  first_ = -reach_;
 }
 
 void Smoother::unpack() {
@@ -57,9 +52,10 @@ void Smoother::expect_metrics() {
     const auto expect = [&](const std::array<const float*, 4>& planes, std::int64_t row) {
       if (row < 0 || row >= own_.rows) return;
       for (const float* plane : planes)
-        queue_.add(plane + row * metrics.row_bytes / float_bytes + west, (east - west) * float_bytes);
+        queue_.add(plane + row * metrics.row_bytes / float_bytes + west,
+                   (east - west) * float_bytes);
     };
-    for (std::int64_t i = share_.index; i < step_rows; i += share_.count) {
+    for (std::int64_t i = 0; i < step_rows; ++i) {
       expect(metrics.turn, first_ + step_rows + i);
       expect(metrics.gradient, first_ + step_rows + i - reach_);
     }

@@ -9,31 +9,25 @@ namespace census {
 // every smoothing pass by that many, so the rows in use always fit in the processor's cache.
 class Smoother {
  public:
-  // Of the smoothers that go in step, each prefetches its share of the metrics.
-  struct Share {
-    std::int64_t index = 0;
-    std::int64_t count = 1;
-  };
-
   // It smooths `lead` rows beyond the one that it visits.
   Smoother(const Field& field, const Geometry& geometry, std::int64_t passes, std::int64_t lead,
            bool zero_is_land);
 
-  void start(std::int64_t level, Share share);
-  bool is_done() const { return first_ >= own_.rows + reach_; }
-
-  // Calls `visit(row, u, v)` for each of a few more of the block's rows that may have sea, counting
-  // from 0. `u` and `v` each hold three smoothed rows, of which the northern one is `row` + `lead`.
-  void step(const auto& visit) {
-    unpack();
-    smooth();
-    for (int i = 0; i < step_rows; ++i) {
-      const std::int64_t row = first_ + i - reach_;
-      if (row < 0 || row >= own_.rows || !lines_.has_sea(i - reach_)) continue;
-      visit(row, lines_.smoothed(i, 0, field_.ghost_width),
-            lines_.smoothed(i, 1, field_.ghost_width));
+  // Calls `visit(row, u, v)` for each of the block's rows that may have sea, counting from 0. `u`
+  // and `v` each hold three smoothed rows, of which the northern one is `row` + `lead`.
+  void sweep(std::int64_t level, const auto& visit) {
+    feed_.start_level(level);
+    lines_.restart();
+    for (first_ = -reach_; first_ < own_.rows + reach_; first_ += step_rows) {
+      unpack();
+      smooth();
+      for (int i = 0; i < step_rows; ++i) {
+        const std::int64_t row = first_ + i - reach_;
+        if (row < 0 || row >= own_.rows || !lines_.has_sea(i - reach_)) continue;
+        visit(row, lines_.smoothed(i, 0, field_.ghost_width),
+              lines_.smoothed(i, 1, field_.ghost_width));
+      }
     }
-    first_ += step_rows;
   }
 
  private:
@@ -51,8 +45,7 @@ class Smoother {
   Feed feed_{field_};
   PrefetchQueue queue_;
   LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};
-  Share share_;
-  std::int64_t first_ = 0;  // the first row of the next step, counted from the block's own first
+  std::int64_t first_ = 0;  // the first row of the step, counted from the block's own first
 };
 
 }  // namespace census

@@ -105,7 +105,7 @@ std::vector<std::vector<Slice>> Batch::finish(std::span<const Patch> ghosts, con
   BatchReader reader(box_, values_);
   const Field field{box_, reader, ghosts, plain_floats, stages.ghost_width, true};
   std::vector<std::vector<Slice>> snapshots;
-  for (Slice& slice : okubo_weiss({&field, 1}, geometry, rest)) {
+  for (Slice& slice : okubo_weiss(field, geometry, rest)) {
     if (snapshots.empty() || std::ssize(snapshots.back()) == levels_) snapshots.emplace_back();
     snapshots.back().push_back(std::move(slice));
   }
