@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <optional>
 
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
@@ -29,29 +28,35 @@ struct Group {
   std::uint32_t land = 0;  // a bit for each column that has any
 };
 
-// Most groups are open sea, or land that is undefined already. That takes few comparisons to see,
-// since as integers the magnitudes of floats are in order, with NaN above infinity.
-HWY_INLINE std::optional<Group> plain_group(const Lines& lines, std::int64_t first, Land land) {
-  auto highest = hn::Zero(ints);
-  auto lowest = hn::Set(ints, INT32_MAX);
+// The greatest or least magnitudes in a group, as integers. Those are in order, with NaN above
+// infinity.
+template <bool Greatest>
+HWY_INLINE auto extreme_magnitudes(const Lines& lines, std::int64_t first) {
+  const auto pick = [](auto a, auto b)
+                        HWY_ATTR { return Greatest ? hn::Max(a, b) : hn::Min(a, b); };
+  auto extreme = hn::Set(ints, Greatest ? 0 : INT32_MAX);
   for (std::int64_t i = first; i < first + lanes; i += vector_lanes) {
     for (int row = 0; row < band_rows; ++row) {
       const auto u = hn::BitCast(ints, hn::Abs(hn::Load(floats, lines.u[row] + i)));
       const auto v =
           hn::BitCast(ints, hn::Abs(hn::Load(floats, lines.u[row] + lines.v_offset + i)));
-      highest = hn::Max(highest, hn::Max(u, v));
-      lowest = hn::Min(lowest, hn::Min(u, v));
+      extreme = pick(extreme, pick(u, v));
     }
   }
-  if (hn::AllFalse(
-          ints, hn::Gt(highest, hn::Set(ints, std::bit_cast<std::int32_t>(safe_from_overflow))))) {
-    const bool may_be_land =
-        land == Land::also_zero && !hn::AllFalse(ints, hn::Eq(lowest, hn::Zero(ints)));
-    return may_be_land ? std::nullopt : std::optional(Group{.has_sea = true});
-  }
-  const bool is_all_undefined =
-      hn::AllTrue(ints, hn::Gt(lowest, hn::Set(ints, std::bit_cast<std::int32_t>(INFINITY))));
-  return is_all_undefined ? std::optional(Group{.land = (1 << lanes) - 1}) : std::nullopt;
+  return extreme;
+}
+
+// Most groups are open sea, or land that is undefined already. That takes few comparisons to see.
+HWY_INLINE bool is_open_sea(const Lines& lines, std::int64_t first, Land land) {
+  const auto limit = hn::Set(ints, std::bit_cast<std::int32_t>(safe_from_overflow));
+  return hn::AllFalse(ints, hn::Gt(extreme_magnitudes<true>(lines, first), limit)) &&
+         (land != Land::also_zero ||
+          hn::AllFalse(ints, hn::Eq(extreme_magnitudes<false>(lines, first), hn::Zero(ints))));
+}
+
+HWY_INLINE bool is_all_undefined(const Lines& lines, std::int64_t first) {
+  const auto infinity = hn::Set(ints, std::bit_cast<std::int32_t>(INFINITY));
+  return hn::AllTrue(ints, hn::Gt(extreme_magnitudes<false>(lines, first), infinity));
 }
 
 HWY_INLINE Group mixed_group(const Lines& lines, std::int64_t first, Land land) {
@@ -88,11 +93,12 @@ HWY_INLINE Group mixed_group(const Lines& lines, std::int64_t first, Land land) 
 }
 
 HWY_INLINE Group mask_group(const Lines& lines, std::int64_t first, Land land) {
+  if (is_open_sea(lines, first, land)) return {.has_sea = true};
   const std::int64_t begin = std::max<std::int64_t>(lines.first_column - first, 0);
   const std::int64_t end = std::min(lines.end_column - first, lanes);
   if (begin >= end) return {};
-  const std::optional<Group> plain = plain_group(lines, first, land);
-  Group group = plain ? *plain : mixed_group(lines, first, land);
+  Group group = is_all_undefined(lines, first) ? Group{.land = (1 << lanes) - 1}
+                                               : mixed_group(lines, first, land);
   group.land &= (1U << end) - (1U << begin);
   return group;
 }
