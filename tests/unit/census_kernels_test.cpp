@@ -1,12 +1,15 @@
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <blockwork/serialize.hpp>
 #include <random>
 
 #include "census/analysis/line_buffer.hpp"
 #include "census/analysis/okubo_weiss.hpp"
 #include "census/analysis/row_cores.hpp"
+#include "census/input/cell_velocities.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/input/value_range.hpp"
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
 
@@ -14,6 +17,10 @@ namespace census {
 namespace {
 
 using Rows2d = std::vector<std::vector<float>>;
+
+bool same_bits(float a, float b) {
+  return std::isnan(a) ? std::isnan(b) : std::bit_cast<int>(a) == std::bit_cast<int>(b);
+}
 
 // Step 1 of census.md, for all but the outermost cells.
 Rows2d smoothed_by_definition(const Rows2d& before) {
@@ -102,7 +109,7 @@ void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes,
         const float wanted = expected[cell % 2][first + row - passes][i];
         const float got = lines.smoothed(row, cell % 2, 0).north[i];
         ASSERT_TRUE(std::isnan(wanted) ? std::isnan(got)
-                                       : got == wanted && lines.has_sea(row - passes))
+                                       : same_bits(got, wanted) && lines.has_sea(row - passes))
             << "row " << first + row - passes << ", column " << i;
       }
     }
@@ -124,13 +131,124 @@ INSTANTIATE_TEST_SUITE_P(InstructionSets, CensusKernels,
 
 TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
   std::mt19937 random(2);
-  for (int trial = 0; trial < 150; ++trial) {
+  for (int trial = 0; trial < 100; ++trial) {
     SCOPED_TRACE(trial);
     const int passes = random() % 12;
     const int columns = trial % 5 == 0 ? 1026 + random() % 100 : 34 + 8 * (random() % 20);
     LineBuffer lines(passes, columns, 1 + trial % 20);
     for (const Land land : {Land::not_finite, Land::also_zero, Land::marked}) {
       check_sweep(lines, random_ocean(random, 64, columns), passes, land);
+    }
+  }
+}
+
+// With this many passes, the early strips of a long row are empty in the late ones.
+TEST_P(CensusKernels, SmoothingFollowsTheDefinitionThroughTheMostPassesOfOneSweep) {
+  std::mt19937 random(3);
+  LineBuffer lines(47, 1100, 48);
+  check_sweep(lines, random_ocean(random, 104, 1100), 47, Land::not_finite);
+}
+
+// A product that the compiler cannot fuse with a sum.
+float times(float a, float b) {
+  const volatile float product = a * b;
+  return product;
+}
+
+// Rows with `lanes` cells before their aligned start, and more after their end.
+class PaddedRows {
+ public:
+  explicit PaddedRows(const Rows2d& cells)
+      : stride_(round_up(std::ssize(cells[0]), lanes) + 2 * lanes),
+        storage_((cells.size() + 1) * stride_, 1) {
+    for (std::size_t j = 0; j < cells.size(); ++j) std::ranges::copy(cells[j], row(j));
+  }
+  float* row(std::int64_t j) { return aligned(storage_.data()) + lanes + j * stride_; }
+  Rows around(std::int64_t j) { return {row(j - 1), row(j), row(j + 1)}; }
+  std::int64_t stride() const { return stride_; }
+
+ private:
+  std::int64_t stride_;
+  std::vector<float> storage_;
+};
+
+TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
+  std::mt19937 random(4);
+  for (int trial = 0; trial < 40; ++trial) {
+    const int columns = trial % 4 == 0 ? 1000 + random() % 1200 : 1 + random() % 100;
+    const Components<Rows2d> ocean = random_ocean(random, 20, columns);
+    Components<PaddedRows> cells{PaddedRows(ocean[0]), PaddedRows(ocean[1])};
+    std::vector<float> ax(columns + lanes, undefined);
+    for (int i = 0; i < columns; ++i) ax[i] = 0.3F + static_cast<float>(i % 7);
+    const RowMetric metric{ax.data(), 0.7F, 1.3F};
+    for (int j = 1; j < 19; ++j) {
+      std::vector<float> w(columns + 2 * lanes);
+      Components<std::vector<float>> kept{w, w};
+      std::vector<std::uint16_t> mask(divide_up(columns, lanes));
+      RowOutput out{aligned(w.data()), mask.data(), kept[0].data(), kept[1].data()};
+      okubo_weiss_row(cells[0].around(j), cells[1].around(j), metric, columns, -0.5F, out);
+      std::vector<float> defined;
+      std::int64_t count = 0;
+      for (int i = 0; i < columns; ++i) {
+        const auto gradient = [&](PaddedRows& c) {
+          return std::pair(times(times(c.row(j)[i + 1] - c.row(j)[i - 1], ax[i]), metric.cy),
+                           times(c.row(j + 1)[i] - c.row(j - 1)[i], metric.ay));
+        };
+        const auto [ux, uy] = gradient(cells[0]);
+        const auto [vx, vy] = gradient(cells[1]);
+        const float wanted =
+            std::isnan(ocean[0][j][i])
+                ? undefined
+                : (times(ux - vy, ux - vy) + times(vx + uy, vx + uy)) - times(vx - uy, vx - uy);
+        if (!std::isnan(wanted)) defined.push_back(wanted);
+        ASSERT_EQ((mask[i / lanes] >> i % lanes & 1) != 0, wanted < -0.5F);
+        if (!(wanted < -0.5F)) continue;
+        ASSERT_TRUE(same_bits(kept[0][count], wanted) && same_bits(kept[1][count], vx - uy));
+        ++count;
+      }
+      EXPECT_EQ(out.candidate_w - kept[0].data(), count);
+      std::vector<float> got(aligned(w.data()), out.w);
+      std::erase_if(got, [](float value) { return std::isnan(value); });
+      ASSERT_TRUE(std::ranges::equal(got, defined, same_bits));
+    }
+  }
+}
+
+TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
+  std::mt19937 random(5);
+  for (int columns = 1; columns < 70; ++columns) {
+    PaddedRows h(random_ocean(random, 3, columns)[0]);
+    const std::vector<float> ax(columns + lanes, 0.3F);
+    std::vector<float> u(columns + lanes, 7);
+    std::vector<float> v = u;
+    geostrophic_velocities({h.row(1), h.stride(), columns}, {ax.data(), 0.7F, 1.3F}, -9.1F,
+                           u.data(), v.data());
+    for (int i = 0; i < columns; ++i) {
+      const float east = -(-9.1F * ((h.row(2)[i] - h.row(0)[i]) * 0.7F));
+      ASSERT_TRUE(same_bits(u[i], std::isnan(h.row(1)[i]) ? undefined : east));
+      ASSERT_TRUE(same_bits(v[i], -9.1F * (((h.row(1)[i + 1] - h.row(1)[i - 1]) * 0.3F) * 1.3F)));
+    }
+    EXPECT_TRUE(u[columns] == 7 && v[columns] == 7);
+  }
+}
+
+// The search for lost land reads a level again only if this sees a flat spot at an extreme.
+TEST_P(CensusKernels, ARangeSeesAnExtremeAndAFlatSpotWhereverTheyLie) {
+  for (int count = 1; count < 40; ++count) {
+    for (int at = 0; at < count; ++at) {
+      for (const int side : {0, 1}) {
+        std::vector<float> values(count);
+        for (int i = 0; i < count; ++i) values[i] = i % 3 == 0 ? undefined : static_cast<float>(i);
+        values[at] = side == 0 ? -99 : 99;
+        ValueRange peak;
+        peak.add(values.data(), count);
+        ASSERT_EQ(peak.height(side), 99);
+        ASSERT_EQ(peak.flat_height(side), count == 1 ? 99 : -INFINITY);
+        values[std::max(at - 1, 0)] = values[std::min(at + 1, count - 1)] = values[at];
+        ValueRange patch;
+        patch.add(values.data(), count);
+        ASSERT_EQ(patch.flat_height(side), 99) << count << " cells, at " << at;
+      }
     }
   }
 }

@@ -37,43 +37,82 @@ HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask i
   return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
 }
 
+// The groups of a piece of a row that have sea. Their W is in RowOutput::w.
+struct SeaGroups {
+  static constexpr std::int64_t most = 64;
+
+  alignas(64) std::array<float, most * lanes> vorticity;
+  std::array<std::uint16_t, most> candidates;
+  std::int64_t count = 0;
+};
+
+// Computes W and the vorticity of one group, and returns the bits of its candidates.
+template <class Grid>
+HWY_INLINE std::uint32_t scan_group(Rows u, Rows v, Grid grid, std::int64_t first, std::int64_t end,
+                                    float ceiling, float* ws, float* vorticities) {
+  std::uint32_t bits = 0;
+  for (int lane = 0; lane < lanes; lane += vector_lanes) {
+    const std::int64_t i = first + lane;
+    const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
+    const Gradient du = grid.gradient(along(u, i), across(u, i), i);
+    const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
+    const Floats normal_strain = du.x - dv.y;
+    const Floats shear_strain = dv.x + du.y;
+    const Floats vorticity = dv.x - du.y;
+    Floats w =
+        (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
+    w = undefined_unless(has_w(grid, w, end - i, is_sea), w);
+    hn::Store(w, floats, ws + lane);
+    hn::Store(vorticity, floats, vorticities + lane);
+    bits |= bits_of(hn::Lt(w, hn::Set(floats, ceiling))) << lane;
+  }
+  return bits;
+}
+
+// This is a loop of its own, which is quicker than one long chain from the loads to the stores.
+HWY_INLINE void keep_candidates(const SeaGroups& sea, RowOutput& out) {
+  std::int64_t kept = 0;
+  for (std::int64_t group = 0; group < sea.count; ++group) {
+    for (int lane = 0; lane < lanes; lane += vector_lanes) {
+      const std::int64_t i = group * lanes + lane;
+      const std::uint32_t bits = sea.candidates[group] >> lane & ((1U << vector_lanes) - 1);
+      const Compressor compress(bits);
+      const Floats w = compress(hn::Load(floats, out.w + i));
+      const Floats vorticity = compress(hn::Load(floats, &sea.vorticity[i]));
+      hn::StoreU(w, floats, out.candidate_w + kept);
+      hn::StoreU(vorticity, floats, out.candidate_vorticity + kept);
+      kept += std::popcount(bits);
+    }
+  }
+  out = {out.w + sea.count * lanes, out.mask, out.candidate_w + kept,
+         out.candidate_vorticity + kept};
+}
+
 template <class Grid>
 HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
                          RowOutput& output) {
   RowOutput out = output;
-  std::int64_t kept = 0;
-  for (std::int64_t first = 0; first < count; first += lanes) {
-    Mask any_sea = hn::FirstN(floats, 0);
-    for (int lane = 0; lane < lanes; lane += vector_lanes)
-      any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
-    if (hn::AllFalse(floats, any_sea)) {
-      *out.mask++ = 0;
-      continue;
+  for (std::int64_t first = 0; first < count;) {
+    SeaGroups sea;
+    std::int64_t groups = 0;
+    for (const std::int64_t end = std::min(count, first + SeaGroups::most * lanes); first < end;
+         first += lanes) {
+      Mask any_sea = hn::FirstN(floats, 0);
+      for (int lane = 0; lane < lanes; lane += vector_lanes)
+        any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
+      if (hn::AllFalse(floats, any_sea)) {
+        *out.mask++ = 0;
+        continue;
+      }
+      *out.mask++ = sea.candidates[groups] =
+          scan_group(u, v, grid, first, count, ceiling, out.w + groups * lanes,
+                     &sea.vorticity[groups * lanes]);
+      ++groups;
     }
-    std::uint32_t bits = 0;
-    for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const std::int64_t i = first + lane;
-      const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
-      const Gradient du = grid.gradient(along(u, i), across(u, i), i);
-      const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
-      const Floats normal_strain = du.x - dv.y;
-      const Floats shear_strain = dv.x + du.y;
-      const Floats vorticity = dv.x - du.y;
-      Floats w =
-          (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-      w = undefined_unless(has_w(grid, w, count - i, is_sea), w);
-      hn::StoreU(w, floats, out.w + lane);
-      const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, ceiling)));
-      const Compressor compress(candidates);
-      hn::StoreU(compress(w), floats, out.candidate_w + kept);
-      hn::StoreU(compress(vorticity), floats, out.candidate_vorticity + kept);
-      kept += std::popcount(candidates);
-      bits |= candidates << lane;
-    }
-    *out.mask++ = bits;
-    out.w += lanes;
+    sea.count = groups;
+    keep_candidates(sea, out);
   }
-  output = {out.w, out.mask, out.candidate_w + kept, out.candidate_vorticity + kept};
+  output = out;
 }
 
 void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,

@@ -19,7 +19,7 @@ struct Rows {
 
 // Where the results of the next row go.
 struct RowOutput {
-  float* w;  // of each group of `lanes` cells that has sea; undefined past the row's end
+  float* w;  // aligned; of each group of `lanes` cells that has sea; undefined past the row's end
   // These are as in a Slice. The last two need room for `lanes` values past the last candidate.
   std::uint16_t* mask;
   float* candidate_w;
