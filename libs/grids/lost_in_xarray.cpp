@@ -105,25 +105,29 @@ bool is_merged_nemo(const FileVariable& u, const FileVariable& v, const Coordina
 // Water that flows evenly joins the rest smoothly.
 std::optional<double> value_of_land(const Plane& field) {
   std::map<double, std::int64_t> flat;
-  const auto for_each_pair = [&](auto visit) {
+  const auto for_each_cell = [&](auto visit) {
     for (std::int64_t j = 0; j + 1 < field.rows; ++j) {
-      for (std::int64_t i = 0; i + 1 < field.columns; ++i) {
-        const double here = field.at(j, i);
-        visit(here, field.at(j, i + 1), here == field.at(j + 1, i + 1));
-        visit(here, field.at(j + 1, i), here == field.at(j + 1, i + 1));
-      }
+      for (std::int64_t i = 0; i + 1 < field.columns; ++i) visit(j, i, field.at(j, i));
     }
   };
-  for_each_pair([&](double a, double b, bool is_like_diagonal) {
-    if (a == b && is_like_diagonal && a != 0) ++flat[a];
+  auto latest = flat.end();
+  for_each_cell([&](std::int64_t j, std::int64_t i, double here) {
+    if (here != field.at(j + 1, i + 1) || here == 0) return;
+    const int equal = (here == field.at(j, i + 1) ? 1 : 0) + (here == field.at(j + 1, i) ? 1 : 0);
+    if (equal == 0) return;
+    if (latest == flat.end() || latest->first != here) latest = flat.try_emplace(here).first;
+    latest->second += equal;
   });
   const auto commonest = std::ranges::max_element(flat, {}, [](auto& one) { return one.second; });
   if (flat.empty() || commonest->second < 2 * min_telling_cells) return std::nullopt;
   std::vector<double> steps;
   std::vector<double> jumps;
-  for_each_pair([&, land = commonest->first](double a, double b, bool) {
-    if (a != b && std::isfinite(a - b)) steps.push_back(std::abs(a - b));
-    if ((a == land) != (b == land) && std::isfinite(a - b)) jumps.push_back(std::abs(a - b));
+  for_each_cell([&, land = commonest->first](std::int64_t j, std::int64_t i, double a) {
+    for (const double b : {field.at(j, i + 1), field.at(j + 1, i)}) {
+      if (a == b || !std::isfinite(a - b)) continue;
+      steps.push_back(std::abs(a - b));
+      if (a == land || b == land) jumps.push_back(std::abs(a - b));
+    }
   });
   const auto median = [](std::vector<double>& values) {
     std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);

@@ -46,14 +46,16 @@ BW_KERNEL void unpack_as(std::span<const T> missing, std::optional<std::pair<T, 
                          std::int64_t count, Real* __restrict values) {
   constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
   // Most variables have one missing value, so the first is tested for as the cells are converted.
+  // If there is none, the test puts in the place of 1 what was there.
   const bool has_fill = !missing.empty();
-  const T fill = has_fill ? missing[0] : T{};
+  const T fill = has_fill ? missing[0] : T{1};
   const auto convert_with = [&](auto convert) __attribute__((always_inline)) {
+    const Real for_fill = has_fill ? nan : static_cast<Real>(convert(fill));
     for_each_index(
         count, [&](std::int64_t i) __attribute__((always_inline)) {
           const T value = load<T, Swapped>(stored, i);
           const Real converted = static_cast<Real>(convert(value));
-          values[i] = (has_fill & (value == fill)) ? nan : converted;
+          values[i] = value == fill ? for_fill : converted;
         });
   };
   if (scale == 1 && offset == 0 && sizeof(T) <= sizeof(Real)) {
