@@ -30,7 +30,7 @@ ConvertingReader::ConvertingReader(const ModelGrid& model, const bw::Box& box,
 
 bool ConvertingReader::make_row(std::int64_t level, std::int64_t row, float* u, float* v) {
   const Rect own = Rect::of(box_);
-  if (level != level_ || !band_.has_row(row) || band_.columns != own.columns) {
+  if (level != level_ || !in_hand_.has_row(row) || in_hand_.columns != own.columns) {
     const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
     start_band(level, rest.first_rows(rows_at_once));
   }
@@ -71,7 +71,7 @@ void ConvertingReader::start_band(std::int64_t level, const Rect& rect) {
       mask_rows_->select(slice_of(cells, 0, model_.mask->shape()[depth_axis] > 1 ? level : 0));
     }
   }
-  band_ = rect;
+  in_hand_ = rect;
   unpack();
 }
 

@@ -22,13 +22,13 @@ class ConvertingReader : public Reader {
 
   // Holds the chunks that the box needs in one level of one snapshot.
   virtual void select(const bw::Box& slice) = 0;
-  // Unpacks what the cells of band() need, and gives it to note_stored().
+  // Unpacks what the cells of in_hand() need, and gives it to note_stored().
   virtual void unpack() = 0;
-  // Makes one row of band(). A vector's worth of cells past its end may be written back.
+  // Makes one row of in_hand(). A vector's worth of cells past its end may be written back.
   virtual void convert(std::int64_t row, float* u, float* v) = 0;
 
   const ModelGrid& model() const { return model_; }
-  const Rect& band() const { return band_; }
+  const Rect& in_hand() const { return in_hand_; }  // the cells of the present band
   void note_stored(std::size_t field, const float* values, std::int64_t count) {
     watch_.note(field, level_, values, count);
   }
@@ -48,7 +48,7 @@ class ConvertingReader : public Reader {
   std::optional<Metrics> metrics_;
   LostLandWatch watch_{model_, box_, snapshot_};
   std::int64_t level_ = -1;
-  Rect band_;
+  Rect in_hand_;
   std::optional<ModelRows> mask_rows_;
   std::vector<double> mask_;
   Components<std::vector<float>> canvas_;  // for read(), in rows of whole vectors

@@ -40,7 +40,7 @@ class GeostrophicReader : public ConvertingReader {
   void select(const bw::Box& slice) override { rows_.select(model().cells_read(0, slice)); }
 
   void unpack() override {
-    const Rect wide = band().widened(1);
+    const Rect wide = in_hand().widened(1);
     heights_.resize(std::max<std::size_t>(heights_.size(), wide.cells() + lanes));
     rows_.unpack(wide, heights_.data());
     note_stored(0, heights_.data(), wide.cells());
@@ -50,12 +50,13 @@ class GeostrophicReader : public ConvertingReader {
     const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
     if (!grid) return;
     mark_unusable_cells(*grid, wide);
-    factors_.resize(std::max<std::size_t>(factors_.size(), band().cells() + lanes));
-    find_factors(grid->positions(band().box()).values().data(), band().cells(), factors_.data());
+    factors_.resize(std::max<std::size_t>(factors_.size(), in_hand().cells() + lanes));
+    find_factors(grid->positions(in_hand().box()).values().data(), in_hand().cells(),
+                 factors_.data());
   }
 
   void convert(std::int64_t row, float* u, float* v) override {
-    const auto [south, west, rows, columns] = band();
+    const auto [south, west, rows, columns] = in_hand();
     const HeightRow heights{&heights_[(row - south + 1) * (columns + 2) + 1], columns + 2, columns};
     if (model().axes.curvilinear) {
       const float* const factors = &factors_[(row - south) * columns];

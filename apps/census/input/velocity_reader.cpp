@@ -29,7 +29,7 @@ class VelocityReader : public ConvertingReader {
   }
 
   void unpack() override {
-    const auto [row, west, rows, columns] = band();
+    const auto [row, west, rows, columns] = in_hand();
     const std::int64_t extra = staggered_ ? 1 : 0;
     for (std::vector<float>* faces : {&u_, &v_}) {
       faces->resize(std::max<std::size_t>(faces->size(), (rows + 1) * (columns + 1) + lanes));
@@ -46,9 +46,10 @@ class VelocityReader : public ConvertingReader {
   }
 
   void convert(std::int64_t row, float* u, float* v) override {
-    const Rect rect{row, band().first_column, 1, band().columns};
-    if (turned_ && rect.columns <= 2 * lanes) prefetch_turn(row - band().first_row + rows_at_once);
-    cell_velocities(stored_, row - band().first_row, rect.columns, u, v);
+    const Rect rect{row, in_hand().first_column, 1, in_hand().columns};
+    if (turned_ && rect.columns <= 2 * lanes)
+      prefetch_turn(row - in_hand().first_row + rows_at_once);
+    cell_velocities(stored_, row - in_hand().first_row, rect.columns, u, v);
     apply_mask(row, rect, u);
     if (model().axes.curvilinear && !turned_)
       mark_unusable(metrics_at(row, rect.first_column).usable, rect.columns, u);
