@@ -93,6 +93,10 @@ Picking the candidates in a loop of their own took W from 0.35 to 0.28. The mome
 and not over each row. That changes the order of float64 additions, but the order still depends only on the blocks, and not on the
 instruction set. No catalog that we compared changed. We did not check the digest of the largest synthetic ocean.
 
+### Other processors
+The kernels' tests compare bits with the definition on every instruction set of x86. We also built them for NEON with GCC 12, and they
+passed under QEMU. GCC could not compile an array of NEON vectors that had no initializer, so those now have braces.
+
 ## What failed, and wrong guesses
 - **Sweeping several levels of a curvilinear grid in step** (04ecb47c) was to read its 32 bytes of metrics for a cell once for all
   of them. We expected a fifth. With `--batch 8`, two levels gained 2 to 7% in wide blocks and nothing in narrow ones, where four

@@ -214,6 +214,16 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
   }
 }
 
+TEST_P(CensusKernels, MomentsLeaveOutWhatIsUndefinedAndDoNotCancel) {
+  std::vector<float> w(6 * lanes);
+  for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{undefined, 1e7F, 1e7F + 2}[i % 3];
+  Moments moments;
+  for (int batch = 0; batch < 2; ++batch) add_moments(w.data(), std::ssize(w), moments);
+  EXPECT_EQ(moments.count, 8 * lanes);
+  EXPECT_EQ(moments.mean, 1e7 + 1);
+  EXPECT_EQ(moments.threshold(1), -1);
+}
+
 TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
   std::mt19937 random(5);
   for (int columns = 1; columns < 70; ++columns) {

@@ -168,7 +168,7 @@ HWY_NOINLINE void smooth_strip(float* const* given_rows, std::int64_t offset, co
                                std::uint32_t bands, std::int64_t first, std::int64_t end,
                                float* seam, PrefetchQueue::Cursor& queue) {
   StepRows rows;
-  Column before;
+  Column before{};  // Without the braces, GCC cannot compile this for NEON.
 #pragma GCC unroll 16
   for (int row = 0; row < step_rows + 2; ++row) rows[row] = given_rows[row];
 #pragma GCC unroll step_rows

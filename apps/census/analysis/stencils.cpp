@@ -147,8 +147,8 @@ HWY_INLINE double total_of(const LaneSums& sums) {
 // width of vector.
 Moments moments_around(float origin, const float* w, std::int64_t count) {
   constexpr hn::Rebind<float, decltype(doubles)> narrow;
-  LaneSums sums;
-  sums.fill(hn::Zero(doubles));
+  LaneSums sums{};
+  for (Doubles& sum : sums) sum = hn::Zero(doubles);  // On NEON, braces leave a vector unset.
   LaneSums squares = sums;
   std::int64_t defined = 0;
   for (std::int64_t first = 0; first < count; first += lanes) {
