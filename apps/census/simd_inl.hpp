@@ -7,6 +7,8 @@
 #define CENSUS_SIMD_INL
 #endif
 
+#include <blockwork/detail/compressor_inl.hpp>
+
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 
@@ -36,38 +38,10 @@ HWY_INLINE void store_up_to(std::int64_t count, Floats values, float* out) {
 
 // A bit for each lane.
 HWY_INLINE std::uint32_t bits_of(Mask mask) {
-  std::array<std::uint8_t, 8> bytes{};
-  hn::StoreMaskBits(floats, mask, bytes.data());
-  return bytes[0] | bytes[1] << 8;
+  return bw::detail::HWY_NAMESPACE::bits_of(floats, mask);
 }
 
-// Moves the lanes whose bits are set to the front of a vector. The other lanes may hold anything.
-// Highway has this as Compress, but without AVX-512 its version 1.0 makes GCC copy a table to the
-// stack in every call, which doubled the time of the census.
-class Compressor {
- public:
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_SCALAR
-  HWY_INLINE explicit Compressor(std::uint32_t bits)
-      : bytes_{static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8)} {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return hn::Compress(values, hn::LoadMaskBits(floats, bytes_.data()));
-  }
-
- private:
-  std::array<std::uint8_t, 8> bytes_;
-#else
-  HWY_INLINE explicit Compressor(std::uint32_t bits) : order_(&orders[bits * vector_lanes]) {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return hn::TableLookupLanes(values, hn::SetTableIndices(floats, order_));
-  }
-
- private:
-  alignas(64) static constexpr std::array orders = lane_orders<vector_lanes>();
-  const std::int32_t* order_;
-#endif
-};
+using Compressor = bw::detail::HWY_NAMESPACE::Compressor<hn::CappedTag<float, lanes>>;
 
 }  // namespace census::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

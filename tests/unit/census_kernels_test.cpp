@@ -3,9 +3,9 @@
 #include <blockwork/serialize.hpp>
 #include <random>
 
+#include "census/analysis/cores.hpp"
 #include "census/analysis/line_buffer.hpp"
 #include "census/analysis/okubo_weiss.hpp"
-#include "census/analysis/row_cores.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
@@ -143,20 +143,12 @@ bw::Bytes sweep_an_ocean() {
   const Criteria criteria{.smooth = 3};
   const std::vector<Slice> slices =
       okubo_weiss({box, *reader, {}, ocean->encodings(0), 4}, Geometry(ocean->axes()), criteria);
-  std::vector<float> runs;
+  Cores cores;
   for (const Slice& slice : slices) {
-    RowCores cores(slice, 333, slice.moments.threshold(criteria.sigma));
-    for (int row = 0; row < 150; ++row) {
-      for (std::size_t i = 0, count = cores.next_row(); i < count; ++i) {
-        const RowCores::Run run = cores.run(i);
-        runs.push_back(static_cast<float>(run.first_column) * (run.is_positive ? 1.0F : -1.0F));
-        runs.insert(runs.end(), run.w.begin(), run.w.end());
-        runs.insert(runs.end(), run.vorticity.begin(), run.vorticity.end());
-      }
-    }
+    add_cores(cores, slice, slice.moments.threshold(criteria.sigma), box, Geometry(ocean->axes()));
   }
-  EXPECT_GT(runs.size(), 10'000);
-  return bw::to_bytes(std::pair(slices, runs));
+  EXPECT_GT(cores.runs.size(), 500);
+  return bw::to_bytes(std::pair(slices, cores));
 }
 
 // Replay compares messages by their hashes, so unlike machines must agree to the last bit.

@@ -1,64 +1,98 @@
 #include "census/analysis/cores.hpp"
 
-#include "census/analysis/row_cores.hpp"
+#include <numeric>
+
+#include "census/analysis/core_runs.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 
 namespace {
 
+using Run = CoreRuns::Run;
+
 // Each of these two is given the cells of a run in turn, and then stores their sums.
 struct RectilinearSums {
   const double* widths;
   double vorticity = 0;
 
-  void add(std::uint32_t column, float value) { vorticity += widths[column] * value; }
-  void store(Cores& cores, std::size_t run, std::uint32_t /*column*/) const {
-    cores.vorticity[run] = vorticity;
-  }
+  void add(std::size_t cell, float value) { vorticity += widths[cell] * value; }
+  void store(Cores& cores, std::size_t run) const { cores.vorticity[run] = vorticity; }
 };
 
 struct CurvilinearSums {
   const bw::CurvilinearGrid::AreaMoments* cells;
-  const bw::CurvilinearGrid::AreaMoments* later_row;
   double vorticity = 0;
   std::array<double, 4> moments{};
 
-  void add(std::uint32_t column, float value) {
-    vorticity += static_cast<double>(cells[column][0]) * value;
-    for (int k = 0; k < 4; ++k) moments[k] += cells[column][k];
+  void add(std::size_t cell, float value) {
+    vorticity += static_cast<double>(cells[cell][0]) * value;
+    for (int k = 0; k < 4; ++k) moments[k] += cells[cell][k];
   }
-  void store(Cores& cores, std::size_t run, std::uint32_t column) const {
-    // The eddy continues in the next rows, which lie too far away in memory for the processor to
-    // prefetch by itself.
-    prefetch(reinterpret_cast<const std::byte*>(later_row + column), 192);
+  void store(Cores& cores, std::size_t run) const {
     cores.vorticity[run] = vorticity;
     for (int k = 0; k < 4; ++k) cores.moments[run][k] = static_cast<float>(moments[k]);
   }
 };
 
-template <class Sums>
-void add_runs(RowCores& row, std::uint32_t row_begin, const Sums& zero, Cores& cores) {
-  const std::size_t count = row.next_row();
-  const std::size_t before = cores.runs.size();
-  cores.runs.resize(before + count);
-  cores.min_w.resize(before + count);
-  cores.vorticity.resize(before + count);
-  if (std::is_same_v<Sums, CurvilinearSums>) cores.moments.resize(before + count);
-  for (std::size_t index = 0; index < count; ++index) {
-    const RowCores::Run run = row.run(index);
-    float min_w = 0;
-    Sums sums = zero;
-    for (std::size_t i = 0; i < run.w.size(); ++i) {
-      min_w = std::min(min_w, run.w[i]);
-      sums.add(run.first_column + i, run.vorticity[i]);
-    }
-    const std::uint32_t begin = row_begin + run.first_column;
-    cores.runs[before + index] = {begin, begin + static_cast<std::uint32_t>(run.w.size()),
-                                  run.is_positive};
-    cores.min_w[before + index] = min_w;
-    sums.store(cores, before + index, run.first_column);
+// The indices of runs, grouped by their lengths. Group 0 has those that are too long for the
+// others.
+struct ByLength {
+  static constexpr std::uint32_t groups = 17;
+
+  explicit ByLength(std::span<const Run> runs) : indices(runs.size()) {
+    const auto group_of = [](const Run& run) { return run.cells < groups ? run.cells : 0; };
+    for (const Run& run : runs) ++starts[group_of(run)];
+    std::partial_sum(starts.begin(), starts.end(), starts.begin());
+    for (std::uint32_t i = runs.size(); i-- > 0;) indices[--starts[group_of(runs[i])]] = i;
   }
+
+  std::array<std::uint32_t, groups + 1> starts{};
+  std::vector<std::uint32_t> indices;
+};
+
+// Stores the sums of the runs from the index `first` on. It takes one length after another, each
+// with its own unrolled loop, so that no branch waits for the end of a run.
+template <std::uint32_t Group = 0>
+[[gnu::always_inline]] inline void sum_runs(std::span<const Run> runs, const ByLength& sorted,
+                                            const Slice& slice, const auto& zero_for,
+                                            std::size_t first, Cores& cores) {
+  for (std::uint32_t i = sorted.starts[Group]; i < sorted.starts[Group + 1]; ++i) {
+    const std::uint32_t index = sorted.indices[i];
+    const Run& run = runs[index];
+    const float* const w = &slice.w[run.candidate];
+    const float* const vorticity = &slice.vorticity[run.candidate];
+    float min_w = 0;
+    auto sums = zero_for(run);
+    for (std::size_t cell = 0; cell < (Group > 0 ? Group : run.cells); ++cell) {
+      min_w = std::min(w[cell], min_w);
+      sums.add(cell, vorticity[cell]);
+    }
+    cores.min_w[first + index] = min_w;
+    sums.store(cores, first + index);
+  }
+  if constexpr (Group + 1 < ByLength::groups) {
+    sum_runs<Group + 1>(runs, sorted, slice, zero_for, first, cores);
+  }
+}
+
+BW_KERNEL void sum_rectilinear(std::span<const Run> runs, const Slice& slice, const double* widths,
+                               std::size_t first, Cores& cores) {
+  const auto zero_for = [&](const Run& run) { return RectilinearSums{widths + run.column}; };
+  sum_runs(runs, ByLength(runs), slice, zero_for, first, cores);
+}
+
+BW_KERNEL void sum_curvilinear(std::span<const Run> runs, const Slice& slice,
+                               const bw::CurvilinearGrid::Metrics& metrics, std::size_t first,
+                               Cores& cores) {
+  const auto zero_for = [&](const Run& run) {
+    return CurvilinearSums{metrics.at(run.row, run.column).moments};
+  };
+  for (const Run& run : runs) {
+    prefetch(reinterpret_cast<const std::byte*>(zero_for(run).cells), 192);
+  }
+  cores.moments.resize(first + runs.size());
+  sum_runs(runs, ByLength(runs), slice, zero_for, first, cores);
 }
 
 // Growing by doubling would copy the runs several times, and leave a third of the memory unused.
@@ -84,15 +118,22 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
   bw::Box snapshot = bounds;
   snapshot.upper[time_axis] = snapshot.lower[time_axis] + 1;
   const bw::RunLayout layout(snapshot);
-  RowCores row_cores(slice, shape[x_axis], threshold);
-  for (std::int64_t row = 0; row < shape[y_axis]; ++row) {
-    const std::uint32_t begin =
-        cores.levels * layout.stride(depth_axis) + row * layout.stride(y_axis);
+  const std::uint32_t level_begin = cores.levels * layout.stride(depth_axis);
+  const std::uint32_t row_stride = layout.stride(y_axis);
+  for (CoreRuns bands(slice, shape[x_axis], threshold); !bands.is_done();) {
+    const std::span<const Run> runs = bands.next_band();
+    const std::size_t first = cores.runs.size();
+    cores.runs.resize(first + runs.size());
+    std::ranges::transform(runs, cores.runs.data() + first, [&](const Run& run) {
+      const std::uint32_t begin = level_begin + run.row * row_stride + run.column;
+      return bw::LabelRun{begin, begin + run.cells, slice.vorticity[run.candidate] > 0};
+    });
+    cores.min_w.resize(cores.runs.size());
+    cores.vorticity.resize(cores.runs.size());
     if (metrics) {
-      const CurvilinearSums zero{metrics->at(row, 0).moments, metrics->at(row + 2, 0).moments};
-      add_runs(row_cores, begin, zero, cores);
+      sum_curvilinear(runs, slice, *metrics, first, cores);
     } else {
-      add_runs(row_cores, begin, RectilinearSums{&geometry.width_x[bounds.lower[x_axis]]}, cores);
+      sum_rectilinear(runs, slice, &geometry.width_x[bounds.lower[x_axis]], first, cores);
     }
   }
   ++cores.levels;

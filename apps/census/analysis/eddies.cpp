@@ -1,5 +1,6 @@
 #include "census/analysis/eddies.hpp"
 
+#include <blockwork/detail/divisor.hpp>
 #include <cmath>
 #include <numbers>
 
@@ -34,10 +35,10 @@ struct RunSums {
   EddySums::Weighted weighted;
 };
 
-// The sums of the run with this index, which has `cells` cells from `first` on.
-RunSums sums_of(const Cores& cores, std::size_t run, const bw::Coords& first, std::uint32_t cells,
-                const Geometry& geometry) {
-  const double thickness = geometry.width_depth[first[depth_axis]];
+// The sums of the run with this index, which has `cells` cells from the column `i` of row `j` on.
+[[gnu::always_inline]] inline RunSums sums_of(const Cores& cores, std::size_t run, std::int64_t j,
+                                              std::int64_t i, std::uint32_t cells, double thickness,
+                                              const Geometry& geometry) {
   if (geometry.axes.curvilinear) {
     const auto [area, p0, p1, p2] = cores.moments[run];
     const auto [x, cos, y] =
@@ -46,14 +47,49 @@ RunSums sums_of(const Cores& cores, std::size_t run, const bw::Coords& first, st
             {thickness * area, thickness * x, thickness * cos, thickness * y,
              thickness * cores.vorticity[run]}};
   }
-  const std::int64_t j = first[y_axis];
-  const Geometry::Columns* west = &geometry.before_column[first[x_axis]];
+  const Geometry::Columns* west = &geometry.before_column[i];
   const Geometry::Columns* east = west + cells;
   const double width = east->width - west->width;
   const double section = geometry.width_y[j] * thickness;
   return {width * geometry.width_y[j],
           {section * width, section * (east->x - west->x), section * (east->cos - west->cos),
            section * width * geometry.axes.y.values[j], section * cores.vorticity[run]}};
+}
+
+// Adds each run to the sums of its component. Runs come level by level.
+BW_KERNEL void add_runs(std::span<const bw::LabelRun> runs, const Cores& cores,
+                        const bw::RunLayout& layout, const Geometry& geometry,
+                        std::span<EddySums> all) {
+  const bw::Box box = layout.box();
+  const std::uint32_t level_stride = layout.stride(depth_axis);
+  const std::uint32_t row_stride = layout.stride(y_axis);
+  const bw::detail::Divisor rows(row_stride);
+  for (std::size_t index = 0; index < runs.size();) {
+    const std::uint32_t level_begin = runs[index].begin / level_stride * level_stride;
+    const auto level =
+        static_cast<std::int32_t>(box.lower[depth_axis] + level_begin / level_stride);
+    const double thickness = geometry.width_depth[level];
+    for (; index < runs.size() && runs[index].begin - level_begin < level_stride; ++index) {
+      const bw::LabelRun& run = runs[index];
+      if (run.component == bw::LabelRun::no_component) continue;
+      EddySums& sums = all[run.component];
+      // A component skips no level.
+      if (sums.areas.empty()) {
+        sums.rotation = run.kind == 1 ? 1 : -1;
+        sums.first_level = level;
+        sums.areas.reserve(box.upper[depth_axis] - level);
+      }
+      if (level - sums.first_level == std::ssize(sums.areas)) sums.areas.push_back(0);
+      const std::uint32_t row = rows.quotient(run.begin - level_begin);
+      const std::uint32_t column = run.begin - level_begin - row * row_stride;
+      const auto [area, weighted] =
+          sums_of(cores, index, box.lower[y_axis] + row, box.lower[x_axis] + column, run.cells(),
+                  thickness, geometry);
+      sums.areas.back() += area;
+      sums.weighted.add(weighted);
+      sums.min_w = std::min(sums.min_w, cores.min_w[index]);
+    }
+  }
 }
 
 // The weighted mean position. On 1-D axes, the longitude is given within 180 degrees of the axis's
@@ -110,23 +146,7 @@ void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geome
                  const bw::Labeller& labeller, bw::Labelling& labelling, const bw::Block& block) {
   const auto measure = [&](std::span<const bw::LabelRun> runs, std::uint32_t components) {
     std::vector<EddySums> all(components);
-    layout.for_each_run(runs, [&](std::size_t index, const bw::Coords& first) {
-      const bw::LabelRun& run = runs[index];
-      if (run.component == bw::LabelRun::no_component) return;
-      EddySums& sums = all[run.component];
-      const auto level = static_cast<std::int32_t>(first[depth_axis]);
-      if (sums.areas.empty()) {
-        sums.rotation = run.kind == 1 ? 1 : -1;
-        sums.first_level = level;
-        sums.areas.reserve(layout.box().upper[depth_axis] - level);
-      }
-      // Levels come in order, and a component skips none.
-      if (level - sums.first_level == std::ssize(sums.areas)) sums.areas.push_back(0);
-      const auto [area, weighted] = sums_of(cores, index, first, run.cells(), geometry);
-      sums.areas.back() += area;
-      sums.weighted.add(weighted);
-      sums.min_w = std::min(sums.min_w, cores.min_w[index]);
-    });
+    add_runs(runs, cores, layout, geometry, all);
     return bw::to_bytes(all);
   };
   labeller.add_snapshot(labelling, block, std::move(cores.runs), measure);

@@ -21,6 +21,15 @@ class DisjointSets {
     parents_[std::max(a, b)] = std::min(a, b);
   }
 
+  // The same, where `earlier` is below `later`. It is quicker if `later` is usually still alone.
+  void attach(std::uint32_t later, std::uint32_t earlier) {
+    if (parents_[later] != later) return join(later, earlier);
+    parents_[later] = parents_[earlier];
+  }
+
+  // A quick test that is true only for members of one set, and for most that were just joined.
+  bool are_siblings(std::uint32_t a, std::uint32_t b) const { return parents_[a] == parents_[b]; }
+
   // The lowest member of the set.
   std::uint32_t root(std::uint32_t member) {
     while (parents_[member] != member) member = parents_[member] = parents_[parents_[member]];

@@ -1,7 +1,9 @@
 #include "algorithms/components/local.hpp"
 
 #include <blockwork/algorithms/disjoint_sets.hpp>
+#include <blockwork/detail/divisor.hpp>
 
+#include "algorithms/components/overlaps.hpp"
 #include "algorithms/components/zones.hpp"
 
 namespace bw::components {
@@ -11,28 +13,44 @@ namespace {
 // be noticeable.
 constexpr std::size_t usual_count = 16;
 
-// Calls `join(i, j)` for the runs that are neighbors.
-void for_each_pair(Runs runs, const RunLayout& layout, int connectivity, const auto& join) {
+// A patch is a set of runs that are connected through the nearest rows alone, such as the part of a
+// component in one level. There are far fewer patches than runs, so the rest of the work is theirs.
+// Sets each run's `component` to its patch. A patch's `id` is the offset of its first cell.
+std::vector<Component> find_patches(std::span<LabelRun> runs, const RowShifts& shifts,
+                                    const Zones& zones) {
+  for (std::uint32_t i = 0; i < runs.size(); ++i) runs[i].component = i;
+  const std::vector<std::uint32_t> zone_of = zones.of_components(runs, runs.size());
+  DisjointSets sets(runs.size());
   for (std::size_t i = 1; i < runs.size(); ++i) {
     if (runs[i].begin > runs[i - 1].end) continue;
     if (runs[i].begin < runs[i - 1].end) throw std::logic_error("runs must rise, and not overlap");
-    if (runs[i].kind == runs[i - 1].kind) join(i - 1, i);
+    if (runs[i].kind != runs[i - 1].kind) continue;
+    if (zone_of.empty() || zone_of[i] == zone_of[i - 1]) sets.join(i - 1, i);
   }
-  for (const RowShift& shift : RowShifts(layout, connectivity)) {
-    if (shift.offset > 0) for_each_neighbor(runs, shift, runs, join);
+  if (const RowShift* nearest = shifts.nearest()) {
+    for_each_neighbor(runs, *nearest, runs, [&](std::uint32_t earlier, std::uint32_t later) {
+      if (zone_of.empty() || zone_of[earlier] == zone_of[later]) sets.attach(later, earlier);
+    });
   }
+  const DisjointSets::Numbering numbering = std::move(sets).number();
+  std::vector<Component> patches(numbering.sets);
+  for (std::size_t i = runs.size(); i-- > 0;) {  // backward, so that the first run sets the id last
+    Component& patch = patches[runs[i].component = numbering.set_of[i]];
+    patch.id = runs[i].begin;
+    patch.cells += runs[i].cells();
+  }
+  return patches;
 }
 
-DisjointSets::Numbering connect(Runs runs, const RunLayout& layout, const Settings& settings) {
-  DisjointSets sets(runs.size());
-  const int connectivity = settings.options.connectivity;
-  if (const Zones zones(layout, settings); zones.is_single()) {
-    for_each_pair(runs, layout, connectivity,
-                  [&](std::size_t i, std::size_t j) { sets.join(i, j); });
-  } else {
-    const std::vector<std::uint32_t> zone_of = zones.of(runs);
-    for_each_pair(runs, layout, connectivity, [&](std::size_t i, std::size_t j) {
-      if (zone_of[i] == zone_of[j]) sets.join(i, j);
+DisjointSets::Numbering join_patches(Runs runs, std::size_t patches, const RowShifts& shifts,
+                                     const Zones& zones) {
+  const std::vector<std::uint32_t> zone_of = zones.of_components(runs, patches);
+  DisjointSets sets(patches);
+  for (const RowShift& shift : shifts) {
+    if (shift.offset <= 0 || &shift == shifts.nearest()) continue;
+    for_each_neighbor(runs, shift, runs, [&](std::uint32_t a, std::uint32_t b) {
+      if (sets.are_siblings(a, b)) return;
+      if (zone_of.empty() || zone_of[a] == zone_of[b]) sets.join(a, b);
     });
   }
   return std::move(sets).number();
@@ -64,20 +82,29 @@ class SideFinder {
     }
   }
 
-  // Returns whether the run, which starts at `cell`, lies on any border.
-  bool add(const LabelRun& run, const Coords& cell) {
-    const Box& box = layout_.box();
-    unsigned faces = 0;
-    for (int axis = 0; axis < cell.size(); ++axis) {
-      const std::int64_t end = cell[axis] + (axis == layout_.row_axis() ? run.cells() : 1);
-      faces |= (cell[axis] == box.lower[axis] ? face_bit(axis, false) : 0) |
-               (end == box.upper[axis] ? face_bit(axis, true) : 0);
+  // Adds the runs that lie on a border, and marks their sets. `set_of` has the set of each run's
+  // `component`. Few runs lie there, so it rules out most without finding their coordinates.
+  void add(Runs runs, std::span<const std::uint32_t> set_of, std::vector<bool>& on_border) {
+    if (faces_ == 0) return;
+    const int row_axis = layout_.row_axis();
+    const unsigned row_ends = faces_ & (face_bit(row_axis, false) | face_bit(row_axis, true));
+    const detail::Divisor row_stride(layout_.row_cells() + 1);
+    std::uint32_t inner_rows_end = 0;  // no row from the last run's up to this offset is on a face
+    for (const LabelRun& run : runs) {
+      if (run.begin < inner_rows_end &&
+          !(row_ends != 0 && (row_stride.divides(run.begin) || row_stride.divides(run.end + 1)))) {
+        continue;
+      }
+      const Coords cell = layout_.cell_at(run.begin);
+      const unsigned faces = faces_of(run, cell) & faces_;
+      inner_rows_end = (faces & ~row_ends) == 0 ? last_row_after(cell) : 0;
+      if (faces == 0) continue;
+      const LabelRun in_set{run.begin, run.end, run.kind, set_of[run.component]};
+      for (Target& target : targets_) {
+        if ((faces & target.faces) == target.faces) add_to(target, in_set, cell);
+      }
+      on_border[in_set.component] = true;
     }
-    if ((faces & faces_) == 0) return false;
-    for (Target& target : targets_) {
-      if ((faces & target.faces) == target.faces) add_to(target, run, cell);
-    }
-    return true;
   }
 
   // Numbers the ports. `component_of` takes the runs' present numbers to their final ones.
@@ -109,6 +136,29 @@ class SideFinder {
     RunLayout layout;
     Side side;
   };
+
+  unsigned faces_of(const LabelRun& run, const Coords& cell) const {
+    const Box& box = layout_.box();
+    unsigned faces = 0;
+    for (int axis = 0; axis < cell.size(); ++axis) {
+      const std::int64_t end = cell[axis] + (axis == layout_.row_axis() ? run.cells() : 1);
+      faces |= (cell[axis] == box.lower[axis] ? face_bit(axis, false) : 0) |
+               (end == box.upper[axis] ? face_bit(axis, true) : 0);
+    }
+    return faces;
+  }
+
+  // The offset of the last row in the cell's plane.
+  std::uint32_t last_row_after(Coords cell) const {
+    const Box& box = layout_.box();
+    cell[layout_.row_axis()] = box.lower[layout_.row_axis()];
+    for (int axis = layout_.row_axis() - 1; axis >= 0; --axis) {
+      if (box.upper[axis] - box.lower[axis] == 1) continue;
+      cell[axis] = box.upper[axis] - 1;
+      return layout_.offset(cell);
+    }
+    return UINT32_MAX;  // the box is one row
+  }
 
   void add_to(Target& target, const LabelRun& run, Coords cell) const {
     const int axis = layout_.row_axis();
@@ -146,26 +196,33 @@ Box border_box(Box box, const Step& step, int sign) {
 LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, BlockId block,
                            const Settings& settings) {
   if (runs.empty()) return {};
-  const DisjointSets::Numbering sets = connect(runs, layout, settings);
-  std::vector<Component> all(sets.sets);
+  const RowShifts shifts(layout, settings.options.connectivity);
+  const Zones zones(layout, settings);
+  std::vector<Component> all = find_patches(runs, shifts, zones);
+  DisjointSets::Numbering sets = join_patches(runs, all.size(), shifts, zones);
+  // Sets are numbered in the order of their first patches, so they can take their places.
+  for (std::uint32_t patch = 0, begun = 0; patch < all.size(); ++patch) {
+    if (sets.set_of[patch] == begun) {
+      all[begun++] = all[patch];
+    } else {
+      all[sets.set_of[patch]].cells += all[patch].cells;
+    }
+  }
   std::vector<bool> on_border(sets.sets);
   SideFinder sides(layout, block, settings);
-  layout.for_each_run(runs, [&](std::size_t i, const Coords& cell) {
-    const std::uint32_t set = runs[i].component = sets.set_of[i];
-    if (all[set].cells == 0) all[set].id = settings.index_of(cell);
-    all[set].cells += runs[i].cells();
-    if (sides.add(runs[i], cell)) on_border[set] = true;
-  });
+  sides.add(runs, sets.set_of, on_border);
 
   std::vector<std::uint32_t> component_of(sets.sets, none);
   std::uint32_t kept = 0;
   for (std::uint32_t set = 0; set < sets.sets; ++set) {
     if (all[set].cells < settings.options.min_cells && !on_border[set]) continue;
     component_of[set] = kept;
-    all[kept++] = all[set];
+    all[kept++] = {settings.index_of(layout.cell_at(all[set].id)), all[set].cells};
   }
   all.resize(kept);
-  for (LabelRun& run : runs) run.component = component_of[run.component];
+  all.shrink_to_fit();
+  for (std::uint32_t& set : sets.set_of) set = component_of[set];
+  for (LabelRun& run : runs) run.component = sets.set_of[run.component];
   LocalComponents result{.part = {.components = std::move(all)}};
   sides.finish(component_of, result);
   return result;
@@ -175,25 +232,25 @@ std::vector<Entry::Contact> find_contacts(Runs theirs, std::uint32_t their_ports
                                           const Box& snapshot_box, const Settings& settings) {
   const Step& step = settings.directions[ours.border.direction];
   const RunLayout layout(border_box(snapshot_box, step, -1));
+  const Zones zones(layout, settings);
+  const std::vector their_zones = zones.of_components(theirs, their_ports);
+  const std::vector our_zones = zones.of_components(ours.runs, ours.components.size());
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
+  pairs.reserve(ours.runs.size());
+  for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
+    for_each_neighbor(theirs, shift, ours.runs, [&](std::uint32_t their, std::uint32_t our) {
+      if (!zones.is_single() && their_zones[their] != our_zones[our]) return;
+      if (pairs.empty() || pairs.back() != std::pair(their, our)) pairs.emplace_back(their, our);
+    });
+  }
+  std::ranges::sort(pairs);  // so that every processor lists the same contacts
   std::vector<Entry::Contact> contacts;
   contacts.reserve(usual_count);
-  const Zones zones(layout, settings);
-  std::vector<std::uint32_t> their_zones;
-  std::vector<std::uint32_t> our_zones;
-  if (!zones.is_single()) {
-    their_zones = zones.of(theirs);
-    our_zones = zones.of(ours.runs);
-  }
   DisjointSets ports(their_ports + ours.components.size());
-  for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
-    for_each_neighbor(theirs, shift, ours.runs, [&](std::size_t i, std::size_t j) {
-      if (!zones.is_single() && their_zones[i] != our_zones[j]) return;
-      const std::uint32_t their_port = theirs[i].component;
-      const std::uint32_t our_port = ours.runs[j].component;
-      if (ports.root(their_port) == ports.root(their_ports + our_port)) return;
-      ports.join(their_port, their_ports + our_port);
-      contacts.push_back({their_port, ours.components[our_port]});
-    });
+  for (const auto& [their_port, our_port] : pairs) {
+    if (ports.root(their_port) == ports.root(their_ports + our_port)) continue;
+    ports.join(their_port, their_ports + our_port);
+    contacts.push_back({their_port, ours.components[our_port]});
   }
   return contacts;
 }

@@ -31,14 +31,17 @@ void Zones::split(std::vector<LabelRun>& runs) const {
   runs = std::move(pieces);
 }
 
-std::vector<std::uint32_t> Zones::of(Runs runs) const {
-  std::vector<std::uint32_t> zones(runs.size());
+std::vector<std::uint32_t> Zones::of_components(Runs runs, std::size_t count) const {
+  if (is_single_) return {};
+  std::vector<std::uint32_t> zones(count);
   layout_.for_each_run(runs, [&](std::size_t index, const Coords& first) {
+    std::uint32_t zone = 0;
     for (int axis = 0; axis < first.size(); ++axis) {
       const std::span<const std::int64_t> breaks = breaks_[axis];
       const auto passed = std::ranges::upper_bound(breaks, first[axis]) - breaks.begin();
-      zones[index] = zones[index] * (breaks.size() + 1) + passed;
+      zone = zone * (breaks.size() + 1) + passed;
     }
+    zones[runs[index].component] = zone;
   });
   return zones;
 }

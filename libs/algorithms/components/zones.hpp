@@ -18,8 +18,9 @@ class Zones {
   // Splits the runs that cross a break.
   void split(std::vector<LabelRun>& runs) const;
 
-  // The zone of each run. None of them may cross a break.
-  std::vector<std::uint32_t> of(Runs runs) const;
+  // The zone of each of the `count` components that the runs belong to, or nothing if there is only
+  // one zone. No component may cross a break.
+  std::vector<std::uint32_t> of_components(Runs runs, std::size_t count) const;
 
  private:
   RunLayout layout_;
