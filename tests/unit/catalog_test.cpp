@@ -49,9 +49,7 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const bw::Coords shape = geometry.axes.shape();
   const bw::Decomposition decomposition(
       {.cells = shape, .blocks = {2, 2, 2, 2}, .boundaries = {{1023}, {41}, {2399}, {3599}}});
-  const auto add = [](EddySums& sums, const EddySums& more) { sums.add(more); };
-  const bw::Labeller labeller(decomposition, {.track_axis = time_axis},
-                              bw::regroup_by<EddySums>(add));
+  const bw::Labeller labeller(decomposition, {.track_axis = time_axis}, regroup_eddies);
   bw::LabellingRig rig(decomposition);
   rig.each([&](bw::Labelling& labelling, const bw::Block& block) {
     for (const bw::RunLayout& layout : labeller.snapshots_of(block)) {

@@ -8,26 +8,6 @@
 
 namespace census {
 
-void EddySums::Weighted::add(const Weighted& other) {
-  weight += other.weight;
-  x += other.x;
-  cos += other.cos;
-  y += other.y;
-  vorticity += other.vorticity;
-}
-
-void EddySums::add(const EddySums& other) {
-  weighted.add(other.weighted);
-  min_w = std::min(min_w, other.min_w);
-  if (other.first_level < first_level) {
-    areas.insert(areas.begin(), first_level - other.first_level, 0);
-    first_level = other.first_level;
-  }
-  const std::size_t offset = other.first_level - first_level;
-  areas.resize(std::max(areas.size(), offset + other.areas.size()));
-  for (std::size_t k = 0; k < other.areas.size(); ++k) areas[offset + k] += other.areas[k];
-}
-
 namespace {
 
 struct RunSums {
@@ -35,61 +15,91 @@ struct RunSums {
   EddySums::Weighted weighted;
 };
 
-// The sums of the run with this index, which has `cells` cells from the column `i` of row `j` on.
-[[gnu::always_inline]] inline RunSums sums_of(const Cores& cores, std::size_t run, std::int64_t j,
-                                              std::int64_t i, std::uint32_t cells, double thickness,
-                                              const Geometry& geometry) {
-  if (geometry.axes.curvilinear) {
-    const auto [area, p0, p1, p2] = cores.moments[run];
-    const auto [x, cos, y] =
-        geometry.axes.spherical ? std::array{p1, p0, p2} : std::array{p0, 0.0F, p1};
+// Each of these two gives the sums of the run with an index, which has `cells` cells from a row and
+// a column of the block on. They copy what they need, so that it can stay in registers.
+struct RectilinearRuns {
+  const double* vorticity;
+  const double* width_y;
+  const double* y;
+  const Geometry::Columns* before_column;
+
+  RunSums operator()(std::size_t run, std::size_t row, std::size_t column, std::size_t cells,
+                     double thickness) const {
+    const Geometry::Columns& west = before_column[column];
+    const Geometry::Columns& east = before_column[column + cells];
+    const double width = east.width - west.width;
+    const double section = width_y[row] * thickness;
+    return {width * width_y[row],
+            {section * width, section * (east.x - west.x), section * (east.cos - west.cos),
+             section * width * y[row], section * vorticity[run]}};
+  }
+};
+
+struct CurvilinearRuns {
+  const double* vorticity;
+  const bw::CurvilinearGrid::AreaMoments* moments;
+  bool spherical;
+
+  RunSums operator()(std::size_t run, std::size_t /*row*/, std::size_t /*column*/,
+                     std::size_t /*cells*/, double thickness) const {
+    const auto [area, p0, p1, p2] = moments[run];
+    const auto [x, cos, y] = spherical ? std::array{p1, p0, p2} : std::array{p0, 0.0F, p1};
     return {area,
             {thickness * area, thickness * x, thickness * cos, thickness * y,
-             thickness * cores.vorticity[run]}};
+             thickness * vorticity[run]}};
   }
-  const Geometry::Columns* west = &geometry.before_column[i];
-  const Geometry::Columns* east = west + cells;
-  const double width = east->width - west->width;
-  const double section = geometry.width_y[j] * thickness;
-  return {width * geometry.width_y[j],
-          {section * width, section * (east->x - west->x), section * (east->cos - west->cos),
-           section * width * geometry.axes.y.values[j], section * cores.vorticity[run]}};
-}
+};
 
 // Adds each run to the sums of its component. Runs come level by level.
-BW_KERNEL void add_runs(std::span<const bw::LabelRun> runs, const Cores& cores,
-                        const bw::RunLayout& layout, const Geometry& geometry,
-                        std::span<EddySums> all) {
-  const bw::Box box = layout.box();
+template <class SumsOf>
+BW_KERNEL EddyTable sum_components(std::span<const bw::LabelRun> runs, std::uint32_t components,
+                                   const bw::RunLayout& layout, const float* min_w,
+                                   const double* thicknesses, SumsOf sums_of) {
   const std::uint32_t level_stride = layout.stride(depth_axis);
   const std::uint32_t row_stride = layout.stride(y_axis);
   const bw::detail::Divisor rows(row_stride);
+  EddyTable table{std::vector<EddySums>(components)};
+  struct Area {
+    std::uint32_t component;
+    std::int32_t level;
+    double area;
+  };
+  std::vector<Area> areas;
+  std::vector<double> level_areas(components);
+  std::vector<std::uint32_t> in_level(components + 1);  // each one's first run in the level
   for (std::size_t index = 0; index < runs.size();) {
     const std::uint32_t level_begin = runs[index].begin / level_stride * level_stride;
     const auto level =
-        static_cast<std::int32_t>(box.lower[depth_axis] + level_begin / level_stride);
-    const double thickness = geometry.width_depth[level];
+        static_cast<std::int32_t>(layout.box().lower[depth_axis] + level_begin / level_stride);
+    const double thickness = thicknesses[level];
+    std::size_t count = 0;
     for (; index < runs.size() && runs[index].begin - level_begin < level_stride; ++index) {
-      const bw::LabelRun& run = runs[index];
+      const bw::LabelRun run = runs[index];
       if (run.component == bw::LabelRun::no_component) continue;
-      EddySums& sums = all[run.component];
-      // A component skips no level.
-      if (sums.areas.empty()) {
-        sums.rotation = run.kind == 1 ? 1 : -1;
-        sums.first_level = level;
-        sums.areas.reserve(box.upper[depth_axis] - level);
-      }
-      if (level - sums.first_level == std::ssize(sums.areas)) sums.areas.push_back(0);
+      EddySums& sums = table.sums[run.component];
+      in_level[count] = index;
+      count += std::exchange(sums.end_level, level + 1) <= level ? 1 : 0;
       const std::uint32_t row = rows.quotient(run.begin - level_begin);
       const std::uint32_t column = run.begin - level_begin - row * row_stride;
-      const auto [area, weighted] =
-          sums_of(cores, index, box.lower[y_axis] + row, box.lower[x_axis] + column, run.cells(),
-                  thickness, geometry);
-      sums.areas.back() += area;
+      const auto [area, weighted] = sums_of(index, row, column, run.cells(), thickness);
+      level_areas[run.component] += area;
       sums.weighted.add(weighted);
-      sums.min_w = std::min(sums.min_w, cores.min_w[index]);
+      sums.min_w = std::min(sums.min_w, min_w[index]);
+    }
+    for (const std::uint32_t first : std::span(in_level).first(count)) {
+      const bw::LabelRun& run = runs[first];
+      areas.push_back({run.component, level, std::exchange(level_areas[run.component], 0)});
+      if (EddySums& sums = table.sums[run.component]; sums.rotation == 0) {
+        sums.rotation = run.kind == 1 ? 1 : -1;
+        sums.first_level = level;
+      }
     }
   }
+  const std::vector<std::size_t> starts = table.make_room_for_areas();
+  for (const auto& [component, level, area] : areas) {
+    table.areas[starts[component] + level - table.sums[component].first_level] = area;
+  }
+  return table;
 }
 
 // The weighted mean position. On 1-D axes, the longitude is given within 180 degrees of the axis's
@@ -113,15 +123,16 @@ std::array<double, 2> mean_position(const EddySums::Weighted& whole, const Axes&
   return {is_ring ? undefined : degrees + 360 * std::round((middle - degrees) / 360), y};
 }
 
-Eddy describe(const EddySums& sums, std::int64_t cells, const Geometry& geometry) {
+Eddy describe(const EddySums& sums, std::span<const double> areas, std::int64_t cells,
+              const Geometry& geometry) {
   const Axes& axes = geometry.axes;
   const std::vector<double>& depths = axes.depth.values;
   const auto first = depths.begin() + sums.first_level;
-  const auto [top, bottom] = std::minmax_element(first, first + std::ssize(sums.areas));
+  const auto [top, bottom] = std::minmax_element(first, first + std::ssize(areas));
   double weight = 0;
   double depth = 0;
   double widest = 0;
-  for (int k = sums.first_level; const double area : sums.areas) {
+  for (int k = sums.first_level; const double area : areas) {
     weight += area * geometry.width_depth[k];
     depth += area * geometry.width_depth[k] * depths[k];
     widest = std::max(widest, area);
@@ -145,19 +156,31 @@ Eddy describe(const EddySums& sums, std::int64_t cells, const Geometry& geometry
 void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geometry,
                  const bw::Labeller& labeller, bw::Labelling& labelling, const bw::Block& block) {
   const auto measure = [&](std::span<const bw::LabelRun> runs, std::uint32_t components) {
-    std::vector<EddySums> all(components);
-    add_runs(runs, cores, layout, geometry, all);
-    return bw::to_bytes(all);
+    const auto table_by = [&](auto sums_of) {
+      return bw::to_bytes(sum_components(runs, components, layout, cores.min_w.data(),
+                                         geometry.width_depth.data(), sums_of));
+    };
+    const Axes& axes = geometry.axes;
+    if (axes.curvilinear) {
+      return table_by(
+          CurvilinearRuns{cores.vorticity.data(), cores.moments.data(), axes.spherical});
+    }
+    const bw::Coords& first = layout.box().lower;
+    return table_by(RectilinearRuns{cores.vorticity.data(), &geometry.width_y[first[y_axis]],
+                                    &axes.y.values[first[y_axis]],
+                                    &geometry.before_column[first[x_axis]]});
   };
   labeller.add_snapshot(labelling, block, std::move(cores.runs), measure);
 }
 
 void add_rows(const bw::RegionTable& eddies, const Geometry& geometry, std::vector<Row>& rows) {
-  const auto sums = bw::from_bytes<std::vector<EddySums>>(eddies.measures);
+  const auto [sums, all_areas] = bw::from_bytes<EddyTable>(eddies.measures);
   if (rows.empty()) rows.reserve(sums.size());
-  for (std::size_t i = 0; i < sums.size(); ++i) {
+  for (std::size_t i = 0, area = 0; i < sums.size(); area += sums[i++].levels()) {
+    const std::span areas(&all_areas[area], sums[i].levels());
     const auto [id, cells] = eddies.regions[i];
-    rows.push_back({id, eddies.tracks[i], eddies.snapshot, describe(sums[i], cells, geometry)});
+    rows.push_back(
+        {id, eddies.tracks[i], eddies.snapshot, describe(sums[i], areas, cells, geometry)});
   }
 }
 
