@@ -8,6 +8,7 @@
 #include <map>
 #include <random>
 
+#include "algorithms/components/packed_runs.hpp"
 #include "algorithms/components/tracks.hpp"
 #include "labelling_rig.hpp"
 #include "layout/axis.hpp"
@@ -246,6 +247,38 @@ TEST(Labelling, OverlapsCountCellsOfTheSameKindOnly) {
       {5, 12, 0, 0}, {19, 22, 0, 0}, {25, 26, 1, 1}, {4'000'000'008, 4'000'000'020, 1, 1}};
   const std::vector<Overlap> overlaps = overlaps_between(unpack_runs(pack_runs(earlier)), later, 2);
   EXPECT_EQ(to_bytes(overlaps), to_bytes(std::vector<Overlap>{{1, 0, 7}, {2, 1, 1}}));
+}
+
+TEST(Labelling, RunsComeBackAsTheyWerePackedWhateverTheirRows) {
+  using namespace components;
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 3000; ++trial) {
+    const std::uint32_t scale = trial % 3 == 0 ? 50 : 4;
+    std::vector<LabelRun> runs;
+    for (std::uint32_t end = trial % 2 == 0 ? 0 : UINT32_MAX - 20'000;
+         runs.size() < trial % 200U;) {
+      const auto draw = [&](std::uint32_t count) -> std::uint32_t { return random() % count; };
+      const std::uint32_t begin = end + draw(scale);
+      end = begin + 1 + draw(scale);
+      runs.push_back({begin, end, draw(9) == 0 ? UINT32_MAX : 0, draw(2) * 1000});
+    }
+    const Bytes packed = pack_runs(runs, random() % (5 * scale));
+    ASSERT_EQ(to_bytes(unpack_runs(packed)), to_bytes(runs));
+    const std::string_view shorter = packed.text().substr(0, random() % packed.size());
+    ASSERT_THROW(unpack_runs(Bytes::copy_of(shorter)), Malformed);
+  }
+}
+
+TEST(Labelling, ARunThatIsLikeOneInTheRowBeforeTakesOneByte) {
+  constexpr std::uint32_t stride = 451;
+  std::vector<LabelRun> runs;
+  for (std::uint32_t row = 0; row < 1000; ++row) {
+    for (std::uint32_t disc = 0; disc < 5; ++disc) {
+      const std::uint32_t middle = row * stride + 40 + 80 * disc;
+      runs.push_back({middle - 5 - row % 3, middle + 5 + row % 4, disc % 2, 200 * disc});
+    }
+  }
+  EXPECT_LT(components::pack_runs(runs, stride).size(), runs.size() + 30);
 }
 
 TEST(Labelling, RefusesOptionsThatMakeNoSense) {
