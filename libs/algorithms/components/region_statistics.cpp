@@ -3,6 +3,7 @@
 // two; see Summary.
 
 #include <blockwork/algorithms/label.hpp>
+#include <blockwork/detail/divisor.hpp>
 #include <cmath>
 
 #include "algorithms/components/strides.hpp"
@@ -87,10 +88,52 @@ void add_cells(const T* cells, std::int64_t stride, std::uint32_t count, double*
     least = value < least ? value : least;
     greatest = value > greatest ? value : greatest;
   }
-  const auto [min, min_remainder] = exact(least);
-  const auto [max, max_remainder] = exact(greatest);
-  RowFormat::add_summary(totals, {sum, min, max, min_remainder, max_remainder});
+  if constexpr (Limits::digits <= std::numeric_limits<double>::digits) {  // so no remainders
+    totals[0] += sum;
+    RowFormat::widen(totals + 1, least, greatest);
+  } else {
+    const auto [min, min_remainder] = exact(least);
+    const auto [max, max_remainder] = exact(greatest);
+    RowFormat::add_summary(totals, {sum, min, max, min_remainder, max_remainder});
+  }
 }
+
+// Finds where runs lie, in the grid and in an array, without a branch on where their rows end.
+class RunPlaces {
+ public:
+  RunPlaces(const RunLayout& layout, const Box& array)
+      : layout_(layout), origin_(Values::offset_in(array, layout.box().lower)) {
+    const Coords shape = layout.box().shape();
+    for (std::int64_t axis = shape.size() - 1, stride = 1; axis >= 0; --axis) {
+      divisors_[axis] = detail::Divisor(layout.stride(axis));
+      array_strides_[axis] = stride;
+      stride *= array.upper[axis] - array.lower[axis];
+    }
+  }
+
+  // Returns the index in the array of the run's first cell. Widens `ranges`, which has a first and
+  // a last position for each axis, to hold the run.
+  std::int64_t locate(const LabelRun& run, double* ranges) const {
+    const Coords& lower = layout_.box().lower;
+    std::int64_t index = origin_;
+    std::uint32_t rest = run.begin;
+    for (int axis = 0; axis < lower.size(); ++axis) {
+      const std::uint32_t steps = divisors_[axis].quotient(rest);
+      rest -= steps * layout_.stride(axis);
+      index += steps * array_strides_[axis];
+      const std::int64_t first = lower[axis] + steps;
+      const std::int64_t last = first + (axis == layout_.row_axis() ? run.cells() - 1 : 0);
+      RowFormat::widen(ranges + 2 * axis, static_cast<double>(first), static_cast<double>(last));
+    }
+    return index;
+  }
+
+ private:
+  const RunLayout& layout_;
+  std::int64_t origin_;
+  std::array<detail::Divisor, max_axes> divisors_;
+  std::array<std::int64_t, max_axes> array_strides_{};
+};
 
 struct RowPlace {
   std::int64_t id;
@@ -132,21 +175,26 @@ Bytes RegionStatistics::measure(const RunLayout& layout, std::span<const LabelRu
   Bytes table = format.new_table(components);
   double* const rows = RowFormat::rows_of(table);
   for (std::size_t field = 0; field < fields_; ++field) {
-    const Box& box = fields[field].box();
     const std::int64_t stride = components::row_stride(fields[field], layout);
+    const RunPlaces places(layout, fields[field].box());
     fields[field].visit([&](auto cells) {
-      layout.for_each_run(runs, [&](std::size_t index, const Coords& first) {
-        const LabelRun& run = runs[index];
-        if (run.component == LabelRun::no_component) return;
-        double* row = rows + run.component * format.width();
-        add_cells(&cells[Values::offset_in(box, first)], stride, run.cells(),
-                  row + format.field(field));
-        for (int axis = 0; field == 0 && axis < axes_; ++axis) {
-          const std::int64_t last = first[axis] + (axis == layout.row_axis() ? run.cells() - 1 : 0);
-          RowFormat::widen(row + 2 * axis, static_cast<double>(first[axis]),
-                           static_cast<double>(last));
+      // The cells have usually left the cache, so it asks for those of many runs before it adds
+      // any.
+      std::array<std::int64_t, 32> firsts;
+      for (std::size_t done = 0; done < runs.size(); done += firsts.size()) {
+        const auto batch = runs.subspan(done, std::min(firsts.size(), runs.size() - done));
+        for (std::size_t i = 0; i < batch.size(); ++i) {
+          if (batch[i].component == LabelRun::no_component) continue;
+          firsts[i] = places.locate(batch[i], rows + batch[i].component * format.width());
+          __builtin_prefetch(&cells[firsts[i]]);
+          __builtin_prefetch(&cells[firsts[i] + (batch[i].cells() - 1) * stride]);
         }
-      });
+        for (std::size_t i = 0; i < batch.size(); ++i) {
+          if (batch[i].component == LabelRun::no_component) continue;
+          add_cells(&cells[firsts[i]], stride, batch[i].cells(),
+                    rows + batch[i].component * format.width() + format.field(field));
+        }
+      }
     });
   }
   return table;
