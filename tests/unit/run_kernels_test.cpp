@@ -27,11 +27,13 @@ class RunKernels : public testing::TestWithParam<InstructionSet> {
   std::uint32_t below(std::uint32_t count) { return random_() % count; }
 
   // Each run is its own component.
-  std::vector<LabelRun> random_runs(std::uint32_t begin, std::uint32_t end) {
+  std::vector<LabelRun> random_runs(std::uint32_t begin, std::uint32_t end,
+                                    std::uint32_t least_gap) {
     const std::uint32_t longest = 1 << below(9);
     const std::uint32_t widest_gap = 1 << below(9);
     std::vector<LabelRun> runs;
-    for (std::uint64_t at = begin + below(widest_gap); at < end; at += below(widest_gap)) {
+    for (std::uint64_t at = begin + below(widest_gap); at < end;
+         at += least_gap + below(widest_gap)) {
       const auto from = static_cast<std::uint32_t>(at);
       at = std::min<std::uint64_t>(at + 1 + below(longest), end);
       runs.push_back({from, static_cast<std::uint32_t>(at), below(4) == 0 ? UINT32_MAX : 0,
@@ -56,20 +58,20 @@ TEST_P(RunKernels, FindEachOverlapOnce) {
     const std::int64_t shift = std::int64_t{below(41)} - 20;
     const auto top = static_cast<std::uint32_t>(UINT32_MAX - length - std::abs(shift));
     const std::uint32_t begin = std::array{0U, (1U << 31) - length / 2, top}[trial % 3];
-    const std::vector<LabelRun> a = random_runs(begin, begin + length);
-    const std::vector<LabelRun> b = random_runs(begin, begin + length);
-    const std::int32_t max_cells = below(4) == 0 ? 1 : INT32_MAX;
+    const std::uint32_t extra = below(2);
+    const std::vector<LabelRun> a = random_runs(begin, begin + length - extra, extra);
+    const std::vector<LabelRun> b = random_runs(begin, begin + length - extra, extra);
     Found expected;
     for (const LabelRun& one : a) {
       for (const LabelRun& other : b) {
-        const std::int64_t cells = std::min<std::int64_t>(one.end + shift, other.end) -
+        const std::int64_t cells = std::min<std::int64_t>(one.end + shift, other.end) + extra -
                                    std::max<std::int64_t>(one.begin + shift, other.begin);
-        if (cells <= 0 || cells > max_cells || one.kind != other.kind) continue;
+        if (cells <= 0 || one.kind != other.kind) continue;
         expected.push_back({one.component, other.component, cells});
       }
     }
     Found found;
-    components::for_each_overlap({a, shift, b, max_cells}, [&](auto in_a, auto in_b, auto cells) {
+    components::for_each_overlap({a, shift, b, extra}, [&](auto in_a, auto in_b, auto cells) {
       found.push_back({in_a, in_b, cells});
     });
     std::ranges::sort(found);

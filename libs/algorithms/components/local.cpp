@@ -13,48 +13,71 @@ namespace {
 // be noticeable.
 constexpr std::size_t usual_count = 16;
 
-// A patch is a set of runs that are connected through the nearest rows alone, such as the part of a
-// component in one level. There are far fewer patches than runs, so the rest of the work is theirs.
-// Sets each run's `component` to its patch. A patch's `id` is the offset of its first cell.
-std::vector<Component> find_patches(std::span<LabelRun> runs, const RowShifts& shifts,
-                                    const Zones& zones) {
-  for (std::uint32_t i = 0; i < runs.size(); ++i) runs[i].component = i;
-  const std::vector<std::uint32_t> zone_of = zones.of_components(runs, runs.size());
-  DisjointSets sets(runs.size());
-  for (std::size_t i = 1; i < runs.size(); ++i) {
-    if (runs[i].begin > runs[i - 1].end) continue;
-    if (runs[i].begin < runs[i - 1].end) throw std::logic_error("runs must rise, and not overlap");
-    if (runs[i].kind != runs[i - 1].kind) continue;
-    if (zone_of.empty() || zone_of[i] == zone_of[i - 1]) sets.join(i - 1, i);
-  }
-  if (const RowShift* nearest = shifts.nearest()) {
-    for_each_neighbor(runs, *nearest, runs, [&](std::uint32_t earlier, std::uint32_t later) {
-      if (zone_of.empty() || zone_of[earlier] == zone_of[later]) sets.attach(later, earlier);
-    });
-  }
-  const DisjointSets::Numbering numbering = std::move(sets).number();
-  std::vector<Component> patches(numbering.sets);
-  for (std::size_t i = runs.size(); i-- > 0;) {  // backward, so that the first run sets the id last
-    Component& patch = patches[runs[i].component = numbering.set_of[i]];
-    patch.id = runs[i].begin;
-    patch.cells += runs[i].cells();
-  }
-  return patches;
-}
+// Connects the runs of a box in two steps. A patch is a set of runs that are connected through the
+// nearest rows alone, such as the part of a component in one level. There are usually far fewer
+// patches than runs.
+class Connector {
+ public:
+  Connector(std::span<LabelRun> runs, const RunLayout& layout, const Settings& settings)
+      : runs_(runs), shifts_(layout, settings.options.connectivity), zones_(layout, settings) {}
 
-DisjointSets::Numbering join_patches(Runs runs, std::size_t patches, const RowShifts& shifts,
-                                     const Zones& zones) {
-  const std::vector<std::uint32_t> zone_of = zones.of_components(runs, patches);
-  DisjointSets sets(patches);
-  for (const RowShift& shift : shifts) {
-    if (shift.offset <= 0 || &shift == shifts.nearest()) continue;
-    for_each_neighbor(runs, shift, runs, [&](std::uint32_t a, std::uint32_t b) {
-      if (sets.are_siblings(a, b)) return;
-      if (zone_of.empty() || zone_of[a] == zone_of[b]) sets.join(a, b);
-    });
+  // Sets each run's `component` to its patch. A patch's `id` is the offset of its first cell.
+  std::vector<Component> find_patches() {
+    const DisjointSets::Numbering numbering = join_runs().number();
+    std::vector<Component> patches(numbering.sets);
+    for (std::size_t i = runs_.size(); i-- > 0;) {  // backward, so the first run sets the id last
+      runs_[i].component = numbering.set_of[i];
+      Component& patch = patches[runs_[i].component];
+      patch.id = runs_[i].begin;
+      patch.cells += runs_[i].cells();
+    }
+    return patches;
   }
-  return std::move(sets).number();
-}
+
+  DisjointSets::Numbering join_patches(std::size_t patches) const {
+    const std::vector<std::uint32_t> zone_of = zones_.of_components(runs_, patches);
+    DisjointSets sets(patches);
+    for (const RowShift& shift : shifts_) {
+      if (shift.offset <= 0 || &shift == shifts_.nearest()) continue;
+      for_each_neighbor(runs_, shift, runs_, are_apart_, [&](std::uint32_t a, std::uint32_t b) {
+        if (sets.are_siblings(a, b)) return;
+        if (zone_of.empty() || zone_of[a] == zone_of[b]) sets.join(a, b);
+      });
+    }
+    return std::move(sets).number();
+  }
+
+ private:
+  DisjointSets join_runs() {
+    const std::span<LabelRun> runs = runs_;
+    runs[0].component = 0;
+    for (std::uint32_t i = 1; i < runs.size(); ++i) {
+      runs[i].component = i;
+      if (runs[i].begin > runs[i - 1].end) continue;
+      if (runs[i].begin < runs[i - 1].end) {
+        throw std::logic_error("runs must rise, and not overlap");
+      }
+      are_apart_ = false;
+    }
+    const std::vector<std::uint32_t> zone_of = zones_.of_components(runs, runs.size());
+    DisjointSets sets(runs.size());
+    const auto join = [&](std::uint32_t earlier, std::uint32_t later) {
+      if (zone_of.empty() || zone_of[earlier] == zone_of[later]) sets.attach(later, earlier);
+    };
+    for (std::uint32_t i = 1; !are_apart_ && i < runs.size(); ++i) {
+      if (runs[i].begin == runs[i - 1].end && runs[i].kind == runs[i - 1].kind) join(i - 1, i);
+    }
+    if (const RowShift* nearest = shifts_.nearest()) {
+      for_each_neighbor(runs, *nearest, runs, are_apart_, join);
+    }
+    return sets;
+  }
+
+  std::span<LabelRun> runs_;
+  RowShifts shifts_;
+  Zones zones_;
+  bool are_apart_ = true;  // no run begins where another ends
+};
 
 // A bit for each of the two faces of a box along each axis.
 constexpr unsigned face_bit(int axis, bool upper) { return 1U << (2 * axis + (upper ? 1 : 0)); }
@@ -196,10 +219,9 @@ Box border_box(Box box, const Step& step, int sign) {
 LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, BlockId block,
                            const Settings& settings) {
   if (runs.empty()) return {};
-  const RowShifts shifts(layout, settings.options.connectivity);
-  const Zones zones(layout, settings);
-  std::vector<Component> all = find_patches(runs, shifts, zones);
-  DisjointSets::Numbering sets = join_patches(runs, all.size(), shifts, zones);
+  Connector connector(runs, layout, settings);
+  std::vector<Component> all = connector.find_patches();
+  DisjointSets::Numbering sets = connector.join_patches(all.size());
   // Sets are numbered in the order of their first patches, so they can take their places.
   for (std::uint32_t patch = 0, begun = 0; patch < all.size(); ++patch) {
     if (sets.set_of[patch] == begun) {
@@ -238,7 +260,7 @@ std::vector<Entry::Contact> find_contacts(Runs theirs, std::uint32_t their_ports
   std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
   pairs.reserve(ours.runs.size());
   for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
-    for_each_neighbor(theirs, shift, ours.runs, [&](std::uint32_t their, std::uint32_t our) {
+    for_each_neighbor(theirs, shift, ours.runs, false, [&](std::uint32_t their, std::uint32_t our) {
       if (!zones.is_single() && their_zones[their] != our_zones[our]) return;
       if (pairs.empty() || pairs.back() != std::pair(their, our)) pairs.emplace_back(their, our);
     });

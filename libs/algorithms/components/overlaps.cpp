@@ -38,24 +38,25 @@ struct RunVector {
 };
 
 // The first runs of a list, moved on by `shift`. Lanes past its end have no cells.
-HWY_INLINE RunVector load(Runs runs, std::uint32_t shift) {
+HWY_INLINE RunVector load(Runs runs, std::uint32_t shift, std::uint32_t extra_cells) {
   static_assert(sizeof(LabelRun) == 4 * sizeof(std::int32_t));
   RunVector loaded;
   loaded.count = std::min<std::size_t>(runs.size(), lanes);
   loaded.last_end = runs[loaded.count - 1].end + shift;
-  std::array<std::uint32_t, 4 * std::size_t{lanes}> padded;
+  std::array<std::array<std::uint32_t, 4>, lanes> padded;
   const void* from = runs.data();
   if (loaded.count < lanes) {
-    padded.fill(UINT32_MAX - shift);
+    padded.fill({UINT32_MAX - shift, UINT32_MAX - shift - extra_cells});
     std::memcpy(padded.data(), from, runs.size_bytes());
     from = padded.data();
   }
   hn::LoadInterleaved4(ints, static_cast<const std::int32_t*>(from), loaded.begin, loaded.end,
                        loaded.kind, loaded.component);
   const hn::RebindToUnsigned<Tag> words;
-  for (Ints* offsets : {&loaded.begin, &loaded.end}) {
-    *offsets = hn::BitCast(ints, hn::BitCast(words, *offsets) + hn::Set(words, shift + (1U << 31)));
-  }
+  const std::uint32_t move = shift + (1U << 31);
+  loaded.begin = hn::BitCast(ints, hn::BitCast(words, loaded.begin) + hn::Set(words, move));
+  loaded.end =
+      hn::BitCast(ints, hn::BitCast(words, loaded.end) + hn::Set(words, move + extra_cells));
   return loaded;
 }
 
@@ -71,7 +72,7 @@ HWY_INLINE Ints pick(Ints table, Ints indices) {
 // number. Those in which both begin at once are left out unless `WithTies`.
 template <bool WithTies>
 HWY_INLINE std::size_t store_overlaps(const RunVector& inner, const RunVector& outer,
-                                      Ints max_cells, std::uint32_t* inner_components,
+                                      std::uint32_t* inner_components,
                                       std::uint32_t* outer_components, std::uint32_t* all_cells) {
   // A binary search, in each lane, for the first outer run that ends after the inner one begins.
   Ints index = hn::Zero(ints);
@@ -86,7 +87,7 @@ HWY_INLINE std::size_t store_overlaps(const RunVector& inner, const RunVector& o
   auto found = hn::And(hn::Gt(end, inner.begin), hn::Eq(pick(outer.kind, index), inner.kind));
   found = WithTies ? hn::AndNot(hn::Gt(begin, inner.begin), found)
                    : hn::And(hn::Gt(inner.begin, begin), found);
-  const std::uint32_t bits = simd::bits_of(ints, hn::AndNot(hn::Gt(cells, max_cells), found));
+  const std::uint32_t bits = simd::bits_of(ints, found);
   const simd::Compressor<Tag> compress(bits);
   hn::StoreU(hn::BitCast(words, compress(inner.component)), words, inner_components);
   hn::StoreU(hn::BitCast(words, compress(pick(outer.component, index))), words, outer_components);
@@ -100,21 +101,21 @@ std::size_t find_overlaps(OverlapSearch& search, OverlapSearch::Batch& batch) {
   // RunLayout leaves room to move any run on to the next row, level and column at once.
   const std::uint32_t shift_a = std::max<std::int64_t>(search.shift, 0);
   const std::uint32_t shift_b = std::max<std::int64_t>(-search.shift, 0);
-  const Ints max_cells = hn::Set(ints, search.max_cells);
-  RunVector in_a = load(a, shift_a);
-  RunVector in_b = load(b, shift_b);
+  const std::uint32_t extra_cells = search.extra_cells;
+  RunVector in_a = load(a, shift_a, extra_cells);
+  RunVector in_b = load(b, shift_b, extra_cells);
   std::size_t n = 0;
   while (n + lanes + lanes <= OverlapSearch::batch_size) {
-    n += store_overlaps<true>(in_a, in_b, max_cells, &batch.a[n], &batch.b[n], &batch.cells[n]);
-    n += store_overlaps<false>(in_b, in_a, max_cells, &batch.b[n], &batch.a[n], &batch.cells[n]);
+    n += store_overlaps<true>(in_a, in_b, &batch.a[n], &batch.b[n], &batch.cells[n]);
+    n += store_overlaps<false>(in_b, in_a, &batch.b[n], &batch.a[n], &batch.cells[n]);
     if (in_a.last_end <= in_b.last_end) {
       a = a.subspan(in_a.count);
       if (a.empty()) break;
-      in_a = load(a, shift_a);
+      in_a = load(a, shift_a, extra_cells);
     } else {
       b = b.subspan(in_b.count);
       if (b.empty()) break;
-      in_b = load(b, shift_b);
+      in_b = load(b, shift_b, extra_cells);
     }
   }
   search.a = a;

@@ -8,7 +8,7 @@
 namespace bw::components {
 
 // The overlaps of the runs of `a`, moved on by `shift`, with the runs of `b` that are of their
-// kind. It leaves out those of more than `max_cells` cells.
+// kind. Every run counts as `extra_cells` longer at its end, and must not then reach into the next.
 struct OverlapSearch {
   static constexpr std::size_t batch_size = 512;
 
@@ -26,7 +26,7 @@ struct OverlapSearch {
   Runs a;
   std::int64_t shift = 0;
   Runs b;
-  std::int32_t max_cells = INT32_MAX;
+  std::uint32_t extra_cells = 0;
 };
 
 // Calls `visit(component_in_a, component_in_b, cells)` for each overlap.
@@ -38,15 +38,18 @@ void for_each_overlap(OverlapSearch search, const auto& visit) {
 }
 
 // Calls `visit(component_in_a, component_in_b)` at least once wherever a run of `a` has a neighbor
-// in `b`, in the row that `shift` leads to.
-void for_each_neighbor(Runs a, const RowShift& shift, Runs b, const auto& visit) {
-  const auto meet = [&](std::uint32_t in_a, std::uint32_t in_b, std::uint32_t /*cells*/) {
-    visit(in_a, in_b);
-  };
-  for_each_overlap({a, shift.offset, b}, meet);
-  if (shift.spare_axes == 0) return;
-  // Runs that meet only at a corner share one cell once they are moved sideways.
-  for (const int sideways : {-1, 1}) for_each_overlap({a, shift.offset + sideways, b, 1}, meet);
+// in `b`, in the row that `shift` leads to. `are_apart` promises that in neither list a run begins
+// where another ends, which makes it quicker.
+void for_each_neighbor(Runs a, const RowShift& shift, Runs b, bool are_apart, const auto& visit) {
+  // Runs that meet at a corner overlap once they are one cell longer, or are moved sideways by one.
+  const bool has_corners = shift.spare_axes > 0;
+  const int reach = has_corners && !are_apart ? 1 : 0;
+  for (int sideways = -reach; sideways <= reach; ++sideways) {
+    for_each_overlap({a, shift.offset + sideways, b, has_corners && are_apart ? 1U : 0U},
+                     [&](std::uint32_t in_a, std::uint32_t in_b, std::uint32_t /*cells*/) {
+                       visit(in_a, in_b);
+                     });
+  }
 }
 
 }  // namespace bw::components
