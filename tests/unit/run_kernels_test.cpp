@@ -32,7 +32,7 @@ class RunKernels : public testing::TestWithParam<InstructionSet> {
     const std::uint32_t longest = 1 << below(9);
     const std::uint32_t widest_gap = 1 << below(9);
     std::vector<LabelRun> runs;
-    for (std::uint64_t at = begin + below(widest_gap); at < end;
+    for (std::uint64_t at = std::uint64_t{begin} + below(widest_gap); at < end;
          at += least_gap + below(widest_gap)) {
       const auto from = static_cast<std::uint32_t>(at);
       at = std::min<std::uint64_t>(at + 1 + below(longest), end);
