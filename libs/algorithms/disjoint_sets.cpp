@@ -1,6 +1,7 @@
 #include <blockwork/algorithms/disjoint_sets.hpp>
 #include <numeric>
 #include <stdexcept>
+#include <utility>
 
 namespace bw {
 
@@ -14,7 +15,10 @@ DisjointSets::DisjointSets(std::size_t count) {
 DisjointSets::Numbering DisjointSets::number() && {
   std::uint32_t sets = 0;
   for (std::uint32_t i = 0; i < parents_.size(); ++i) {
-    parents_[i] = parents_[i] == i ? sets++ : parents_[parents_[i]];
+    // A root reads back the new number, so that no branch depends on whether it is one.
+    const std::uint32_t parent = std::exchange(parents_[i], sets);
+    parents_[i] = parents_[parent];
+    sets += parent == i ? 1 : 0;
   }
   return {std::move(parents_), sets};
 }
