@@ -13,95 +13,116 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/gradient_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
-struct Gradient {
-  Floats x;
-  Floats y;
-};
-
 HWY_INLINE Floats along(Rows rows, std::int64_t i) {
-  return hn::LoadU(floats, rows.center + i + 1) - hn::LoadU(floats, rows.center + i - 1);
+  const Floats center = hn::Load(floats, rows.center + i);
+  return east_of(center, rows.center + i) - west_of(center, rows.center + i);
 }
 
 HWY_INLINE Floats across(Rows rows, std::int64_t i) {
-  return hn::LoadU(floats, rows.north + i) - hn::LoadU(floats, rows.south + i);
+  return hn::Load(floats, rows.north + i) - hn::Load(floats, rows.south + i);
 }
 
-struct Rectilinear {
-  RowMetric metric;
+// Which cells of the sea have a W, when `count` cells of the row are left.
+HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats /*w*/, std::int64_t /*count*/, Mask is_sea) {
+  return is_sea;
+}
+HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask is_sea) {
+  const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
+  return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+}
 
-  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
-    return {(along(rows, i) * hn::LoadU(floats, metric.ax + i)) * hn::Set(floats, metric.cy),
-            across(rows, i) * hn::Set(floats, metric.ay)};
-  }
-  HWY_INLINE static Mask allows(Floats /*w*/, std::int64_t /*i*/, Mask is_sea) { return is_sea; }
+// The groups of a piece of a row that have sea. Their W is in RowOutput::w.
+struct SeaGroups {
+  static constexpr std::int64_t most = 64;
+
+  alignas(64) std::array<float, most * lanes> vorticity;
+  std::array<std::uint16_t, most> candidates;
+  std::int64_t count = 0;
 };
 
-struct Curvilinear {
-  static_assert(lanes <= bw::CurvilinearGrid::padding);
-
-  std::array<const float*, 4> d;
-  std::int64_t count;
-
-  HWY_INLINE Gradient gradient(Rows rows, std::int64_t i) const {
-    const Floats a = along(rows, i);
-    const Floats b = across(rows, i);
-    return {hn::LoadU(floats, d[0] + i) * a + hn::LoadU(floats, d[1] + i) * b,
-            hn::LoadU(floats, d[2] + i) * a + hn::LoadU(floats, d[3] + i) * b};
+// Computes W and the vorticity of one group, and returns the bits of its candidates.
+template <class Grid>
+HWY_INLINE std::uint32_t scan_group(Rows u, Rows v, Grid grid, std::int64_t first, std::int64_t end,
+                                    float ceiling, float* ws, float* vorticities) {
+  std::uint32_t bits = 0;
+  for (int lane = 0; lane < lanes; lane += vector_lanes) {
+    const std::int64_t i = first + lane;
+    const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
+    const Gradient du = grid.gradient(along(u, i), across(u, i), i);
+    const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
+    const Floats normal_strain = du.x - dv.y;
+    const Floats shear_strain = dv.x + du.y;
+    const Floats vorticity = dv.x - du.y;
+    Floats w =
+        (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
+    w = undefined_unless(has_w(grid, w, end - i, is_sea), w);
+    hn::Store(w, floats, ws + lane);
+    hn::Store(vorticity, floats, vorticities + lane);
+    bits |= bits_of(hn::Lt(w, hn::Set(floats, ceiling))) << lane;
   }
-  HWY_INLINE Mask allows(Floats w, std::int64_t i, Mask is_sea) const {
-    const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count - i, 0, lanes));
-    return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+  return bits;
+}
+
+// This is a loop of its own, which is quicker than one long chain from the loads to the stores.
+HWY_INLINE void keep_candidates(const SeaGroups& sea, RowOutput& out) {
+  std::int64_t kept = 0;
+  for (std::int64_t group = 0; group < sea.count; ++group) {
+    for (int lane = 0; lane < lanes; lane += vector_lanes) {
+      const std::int64_t i = group * lanes + lane;
+      const std::uint32_t bits = sea.candidates[group] >> lane & ((1U << vector_lanes) - 1);
+      const Compressor compress(bits);
+      const Floats w = compress(hn::Load(floats, out.w + i));
+      const Floats vorticity = compress(hn::Load(floats, &sea.vorticity[i]));
+      hn::StoreU(w, floats, out.candidate_w + kept);
+      hn::StoreU(vorticity, floats, out.candidate_vorticity + kept);
+      kept += std::popcount(bits);
+    }
   }
-};
+  out = {out.w + sea.count * lanes, out.mask, out.candidate_w + kept,
+         out.candidate_vorticity + kept};
+}
 
 template <class Grid>
-HWY_INLINE std::int64_t scan_row(Rows u, Rows v, Grid grid, std::int64_t count, RowOutput out) {
-  std::int64_t kept = 0;
-  for (std::int64_t first = 0; first < count; first += lanes) {
-    std::uint32_t bits = 0;
-    for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const std::int64_t i = first + lane;
-      const Mask is_sea = is_defined(hn::LoadU(floats, u.center + i));
-      if (hn::AllFalse(floats, is_sea)) {
-        hn::StoreU(hn::Set(floats, undefined), floats, out.w + i);
+HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
+                         RowOutput& output) {
+  RowOutput out = output;
+  for (std::int64_t first = 0; first < count;) {
+    SeaGroups sea;
+    std::int64_t groups = 0;
+    for (const std::int64_t end = std::min(count, first + SeaGroups::most * lanes); first < end;
+         first += lanes) {
+      Mask any_sea = hn::FirstN(floats, 0);
+      for (int lane = 0; lane < lanes; lane += vector_lanes)
+        any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
+      if (hn::AllFalse(floats, any_sea)) {
+        *out.mask++ = 0;
         continue;
       }
-      const Gradient du = grid.gradient(u, i);
-      const Gradient dv = grid.gradient(v, i);
-      const Floats normal_strain = du.x - dv.y;
-      const Floats shear_strain = dv.x + du.y;
-      const Floats vorticity = dv.x - du.y;
-      Floats w =
-          (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-      w = undefined_unless(grid.allows(w, i, is_sea), w);
-      hn::StoreU(w, floats, out.w + i);
-      const std::uint32_t candidates = bits_of(hn::Lt(w, hn::Set(floats, out.ceiling)));
-      const Compressor compress(candidates);
-      hn::StoreU(compress(w), floats, out.candidate_w + kept);
-      hn::StoreU(compress(vorticity), floats, out.candidate_vorticity + kept);
-      kept += std::popcount(candidates);
-      bits |= candidates << lane;
+      *out.mask++ = sea.candidates[groups] =
+          scan_group(u, v, grid, first, count, ceiling, out.w + groups * lanes,
+                     &sea.vorticity[groups * lanes]);
+      ++groups;
     }
-    *out.mask++ = bits;
+    sea.count = groups;
+    keep_candidates(sea, out);
   }
-  return kept;
+  output = out;
 }
 
-std::int64_t rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric,
-                             std::int64_t count, const RowOutput& out) {
-  return scan_row(u, v, Rectilinear{metric}, count, out);
+void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
+                     float ceiling, RowOutput& out) {
+  scan_row(u, v, Rectilinear{metric}, count, ceiling, out);
 }
 
-std::int64_t curvilinear_row(const Rows& u, const Rows& v,
-                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
-                             const RowOutput& out) {
-  return scan_row(u, v, Curvilinear{metrics.gradient, count}, count, out);
+void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
+                     std::int64_t count, float ceiling, RowOutput& out) {
+  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, out);
 }
 
 constexpr hn::CappedTag<double, lanes> doubles;
@@ -155,15 +176,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-std::int64_t okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric,
-                             std::int64_t count, const RowOutput& out) {
-  return CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, out);
+void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
+                     float ceiling, RowOutput& out) {
+  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, out);
 }
 
-std::int64_t okubo_weiss_row(const Rows& u, const Rows& v,
-                             const bw::CurvilinearGrid::Metrics& metrics, std::int64_t count,
-                             const RowOutput& out) {
-  return CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, out);
+void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
+                     std::int64_t count, float ceiling, RowOutput& out) {
+  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, out);
 }
 
 void add_moments(const float* w, std::int64_t count, Moments& moments) {
