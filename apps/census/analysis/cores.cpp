@@ -16,6 +16,7 @@ struct RectilinearSums {
   const double* widths;
   double vorticity = 0;
 
+  void prefetch(std::size_t /*count*/) const {}
   void add(std::size_t cell, float value) { vorticity += widths[cell] * value; }
   void store(Cores& cores, std::size_t run) const { cores.vorticity[run] = vorticity; }
 };
@@ -25,6 +26,12 @@ struct CurvilinearSums {
   double vorticity = 0;
   std::array<double, 4> moments{};
 
+  // The moments of a whole grid are too many for the cache.
+  [[gnu::always_inline]] void prefetch(std::size_t count) const {
+    constexpr std::size_t in_line = cache_line_bytes / sizeof *cells;
+    for (std::size_t cell = 0; cell + 1 < count; cell += in_line) __builtin_prefetch(cells + cell);
+    __builtin_prefetch(cells + count - 1);
+  }
   void add(std::size_t cell, float value) {
     vorticity += static_cast<double>(cells[cell][0]) * value;
     for (int k = 0; k < 4; ++k) moments[k] += cells[cell][k];
@@ -58,6 +65,8 @@ template <std::uint32_t Group = 0>
                                             const Slice& slice, const auto& zero_for,
                                             std::size_t first, Cores& cores) {
   for (std::uint32_t i = sorted.starts[Group]; i < sorted.starts[Group + 1]; ++i) {
+    const Run& later = runs[sorted.indices[std::min<std::size_t>(i + 8, runs.size() - 1)]];
+    zero_for(later).prefetch(Group > 0 ? Group : later.cells);
     const std::uint32_t index = sorted.indices[i];
     const Run& run = runs[index];
     const float* const w = &slice.w[run.candidate];
@@ -88,9 +97,6 @@ BW_KERNEL void sum_curvilinear(std::span<const Run> runs, const Slice& slice,
   const auto zero_for = [&](const Run& run) {
     return CurvilinearSums{metrics.at(run.row, run.column).moments};
   };
-  for (const Run& run : runs) {
-    prefetch(reinterpret_cast<const std::byte*>(zero_for(run).cells), 192);
-  }
   cores.moments.resize(first + runs.size());
   sum_runs(runs, ByLength(runs), slice, zero_for, first, cores);
 }
