@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <blockwork/algorithms/label.hpp>
 #include <blockwork/detail/divisor.hpp>
 #include <blockwork/detail/simd.hpp>
 #include <random>
@@ -79,6 +80,28 @@ TEST_P(RunKernels, FindEachOverlapOnce) {
     most = std::max(most, found.size());
   }
   EXPECT_GT(most, components::OverlapSearch::batch_size);
+}
+
+TEST_P(RunKernels, SelectTheCellsWithinAnInterval) {
+  const auto check = [&]<class T>(T odd_value) {
+    const Box whole{{0, 0}, {70, 131}};
+    Array<T> array(whole);
+    for (T& value : array.values()) value = below(20) == 0 ? odd_value : static_cast<T>(below(9));
+    // The whole array, rows of whole words, short rows, and a row that is a column.
+    for (const Box& box :
+         {whole, Box{{3, 3}, {70, 131}}, Box{{0, 9}, {5, 14}}, Box{{1, 130}, {70, 131}}}) {
+      const RunLayout layout(box);
+      std::vector<LabelRun> expected = detail::runs_of_cells(
+          layout, [&](const Coords& cell) { return array[cell] > 1 && array[cell] < 8; });
+      for (LabelRun& run : expected) run.kind = 0;
+      const std::vector found = runs_within(Values::of(array), {.above = 1, .below = 8}, layout);
+      EXPECT_TRUE(to_bytes(found) == to_bytes(expected));
+    }
+  };
+  check(NAN);
+  check(double{NAN});
+  check(std::int64_t{-4});
+  check(std::uint64_t{UINT64_MAX - 3});
 }
 
 TEST_P(RunKernels, FindAndSumTheRunsOfCores) {
