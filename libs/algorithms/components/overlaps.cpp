@@ -74,11 +74,18 @@ template <bool WithTies>
 HWY_INLINE std::size_t store_overlaps(const RunVector& inner, const RunVector& outer,
                                       std::uint32_t* inner_components,
                                       std::uint32_t* outer_components, std::uint32_t* all_cells) {
-  // A binary search, in each lane, for the first outer run that ends after the inner one begins.
+  // A search, in each lane, for the first outer run that ends after the inner one begins. It tries
+  // three places at once, since the time goes on waiting for each comparison.
   Ints index = hn::Zero(ints);
-  for (int step = lanes / 2; step > 0; step /= 2) {
-    const Ints end = pick(outer.end, index + hn::Set(ints, step - 1));
-    index = hn::IfThenElse(hn::Gt(end, inner.begin), index, index + hn::Set(ints, step));
+#pragma GCC unroll 2
+  for (int span = lanes; span > 1; span /= 4) {
+    const int step = std::max(span / 4, 1);
+    const Ints first = index;
+#pragma GCC unroll 3
+    for (int skip = step; skip < span; skip += step) {
+      const Ints end = pick(outer.end, first + hn::Set(ints, skip - 1));
+      index = hn::IfThenElse(hn::Gt(end, inner.begin), index, first + hn::Set(ints, skip));
+    }
   }
   const Ints begin = pick(outer.begin, index);
   const Ints end = hn::Min(pick(outer.end, index), inner.end);
