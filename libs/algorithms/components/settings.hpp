@@ -3,6 +3,7 @@
 // The words of this folder:
 //
 //   run         consecutive cells of one row that are to be labelled (LabelRun)
+//   patch       runs that are connected through their nearest rows alone
 //   component   connected runs, as far as one block or one group of blocks can see
 //   region      a component that is complete, since it continues in no other block
 //   snapshot    the cells at one position along the track axis, which is usually time
