@@ -55,7 +55,7 @@ The catalogs were the same to the byte. The cuts that are not given are the cens
 | 8 x 4 x 1024 x 1024, `--blocks 1,2,32,32` | 190, 181, 177 | 127, 149, 139 | 212; 213 |
 | 4 x 3 x 2000 x 3000, in one block | 107, 99, 107 | 56, 59, 87 | 7; 5 |
 
-**So the first of them went from 1.45 to 1.07 ns a cell, and misses the prototype's 0.40.** Alone on a quiet core, the timer gives 0.36 for the cores and their
+**So the first of them went from 1.45 to 1.07 ns a cell, and misses the prototype's 0.40.** At its best, the timer gives 0.36 for the cores and their
 sums, 0.17 for labels, 0.07 for the sums of components, 0.06 for overlaps, and 0.13 for packing. With AVX2 it gives 0.38, 0.17, 0.06 and 0.06.
 On a day of real altimetry these stages are 1 to 2% of the run, before and after.
 
@@ -86,7 +86,7 @@ A whole `bw.label` of those waves from memory took 6 ns a cell before, so most o
 - **AVX-512 is hardly quicker than AVX2** in the overlap kernel. It seems to wait on its chain of comparisons, but this machine has no counters to show that.
 
 ## What is left
-No stage is over a fifth of the rest. In ns a cell, on the busy host: the sums of runs 0.19, the overlap kernel 0.14, the scalar passes of labelling 0.14,
+No stage is over a fifth of the whole. In ns a cell, on the busy host: the sums of runs 0.19, the overlap kernel 0.14, the scalar passes of labelling 0.14,
 packing 0.12, the sums of components 0.10, describing runs 0.10, and reading the candidates 0.07. We would try these next.
 
 - Label each level while its runs are in the cache. Today a snapshot's runs are written to memory, and then walked about eight times.
