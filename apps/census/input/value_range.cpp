@@ -67,7 +67,7 @@ HWY_INLINE void widen_by(Tag tag, const float* values, std::int64_t count,
 void widen(const float* values, std::int64_t count, ValueRange::Lanes& all,
            ValueRange::Lanes& flat) {
   count >= vector_lanes ? widen_by(floats, values, count, all, flat)
-                        : widen_by(hn::CappedTag<float, 1>(), values, count, all, flat);
+                       : widen_by(hn::CappedTag<float, 1>(), values, count, all, flat);
 }
 
 }  // namespace
