@@ -7,6 +7,8 @@
 #define CENSUS_SIMD_INL
 #endif
 
+#include <blockwork/detail/compressor_inl.hpp>
+
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 
@@ -75,42 +77,10 @@ HWY_INLINE void store_up_to(std::int64_t count, Floats values, float* out) {
 
 // A bit for each lane.
 HWY_INLINE std::uint32_t bits_of(Mask mask) {
-#if HWY_TARGET == HWY_AVX3
-  return mask.raw;
-#else
-  std::array<std::uint8_t, 8> bytes{};
-  hn::StoreMaskBits(floats, mask, bytes.data());
-  return bytes[0];
-#endif
+  return bw::detail::HWY_NAMESPACE::bits_of(floats, mask);
 }
 
-// Moves the lanes whose bits are set to the front of a vector. The other lanes may hold anything.
-// Highway has this as Compress, but without AVX-512 its version 1.0 makes GCC copy a table to the
-// stack in every call, which doubled the time of the census. With AVX-512 it zeroes the other
-// lanes, and AMD's processors then wait for whatever the register held before.
-class Compressor {
- public:
-#if HWY_TARGET == HWY_AVX3
-  HWY_INLINE explicit Compressor(std::uint32_t bits) : bits_(bits) {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return {_mm512_mask_compress_ps(values.raw, bits_, values.raw)};
-  }
-
- private:
-  __mmask16 bits_;
-#else
-  HWY_INLINE explicit Compressor(std::uint32_t bits) : order_(&orders[bits * vector_lanes]) {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return hn::TableLookupLanes(values, hn::SetTableIndices(floats, order_));
-  }
-
- private:
-  alignas(64) static constexpr std::array orders = lane_orders<vector_lanes>();
-  const std::int32_t* order_;
-#endif
-};
+using Compressor = bw::detail::HWY_NAMESPACE::Compressor<hn::CappedTag<float, lanes>>;
 
 }  // namespace census::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
