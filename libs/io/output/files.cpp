@@ -9,7 +9,7 @@
 
 #include <random>
 
-#include "base/threads.hpp"
+#include "io/output/file_checksum.hpp"
 
 namespace bw::io {
 
@@ -61,12 +61,37 @@ DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
 }
 
 void DraftWatch::expect(std::uint64_t offset, std::string_view data) {
-  const Extent extent{offset, data.size(), XXH3_64bits(data.data(), data.size())};
+  if (data.empty()) return;
+  const Checksum checksum = checksum_of(data);
   const std::lock_guard lock(mutex_);
-  extents_.push_back(extent);
+  extents_[offset] = checksum;
 }
 
 void DraftWatch::check(const OpenFile& file) const {
+  check_for_other_writers(file);
+  for (const auto& [offset, checksum] : extents_) {
+    if (checksum_of(read_range(destination_, draft_, offset, checksum.size).text()) != checksum) {
+      fail();
+    }
+    destination_.count_progress();
+  }
+}
+
+CheckedFile DraftWatch::check_whole(const OpenFile& file, std::uint64_t size) const {
+  CheckedFile checked{{}, size_and_time(draft_)};
+  for (const auto& [offset, checksum] : extents_) {
+    BW_REQUIRE(offset == checked.checksum.size);
+    checked.checksum.append(checksum);
+  }
+  BW_REQUIRE(checked.checksum.size == size);
+  check_for_other_writers(file);
+  const auto found = checksums_of_files(destination_, std::array{FileToRead{draft_, size}});
+  destination_.check(found || errno == ENOENT);
+  if (!found || found->front() != checked.checksum || file.size() != size) fail();
+  return checked;
+}
+
+void DraftWatch::check_for_other_writers(const OpenFile& file) const {
   inotify_event event{};
   const bool is_written = events_ && ::read(events_.get(), &event, sizeof event) > 0 &&
                           (event.mask & IN_CLOSE_WRITE) != 0;
@@ -75,11 +100,6 @@ void DraftWatch::check(const OpenFile& file) const {
   const bool is_replaced = ::fstat(file.fd(), &ours) == 0 && ::lstat(draft_.c_str(), &named) == 0 &&
                            ours.st_ino != named.st_ino;
   if (is_written || is_replaced) fail();
-  in_parallel(extents_.size(), destination_.area().threads(), [&](std::size_t i) {
-    const Bytes found = read_range(destination_, draft_, extents_[i].offset, extents_[i].size);
-    if (XXH3_64bits(found.data(), found.size()) != extents_[i].checksum) fail();
-    destination_.count_progress();
-  });
 }
 
 void DraftWatch::fail() const {

@@ -2,6 +2,7 @@
 
 // The file calls that writers need. Each throws JobFailed with the name of the output.
 
+#include <map>
 #include <mutex>
 
 #include "base/fd.hpp"
@@ -42,20 +43,18 @@ class DraftWatch {
 
   // Call it before the writer closes any descriptor of its own. `file` is one of them.
   void check(const OpenFile& file) const;
+  // The same, for a file of `size` bytes, each of which has been expected once.
+  CheckedFile check_whole(const OpenFile& file, std::uint64_t size) const;
   [[noreturn]] void fail() const;
 
  private:
-  struct Extent {
-    std::uint64_t offset = 0;
-    std::uint64_t size = 0;
-    std::uint64_t checksum = 0;
-  };
+  void check_for_other_writers(const OpenFile& file) const;
 
   const Destination& destination_;
   const fs::path draft_;
   const Fd events_;
   std::mutex mutex_;
-  std::vector<Extent> extents_;  // guarded by `mutex_`
+  std::map<std::uint64_t, Checksum> extents_;  // by their offsets; guarded by `mutex_`
 };
 
 void sync_directory(const Destination& destination, const fs::path& dir);

@@ -99,7 +99,7 @@ class FolderArea final : public StagingArea {
 
   std::string output_name() const override { return target_.filename(); }
   std::size_t threads() const override { return TaskPool::threads_for_a_disk(); }
-  Hash checksum(const Bytes& bytes) const override { return hash_of(bytes); }
+  Hash checksum(const Bytes& bytes) const override { return checksum_of(bytes.text()).crcs; }
 
   std::optional<Occupant> occupant() const override {
     return occupant_of(destination_, target_, ownership_.owner);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/task_pool.hpp"
+#include "io/output/file_checksum.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_displaced.hpp"
 #include "io/output/folder_loan.hpp"
@@ -37,12 +38,6 @@ bool lies_in(const std::string& input, const struct stat& found) {
   return false;
 }
 
-std::string size_and_time(const fs::path& file) {
-  struct stat about {};
-  if (::lstat(file.c_str(), &about) != 0) return "";
-  return fmt::format("{} {}.{}", about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
-}
-
 class FolderDraft final : public Draft {
  public:
   FolderDraft(const Destination& destination, fs::path folder, fs::path target)
@@ -54,6 +49,7 @@ class FolderDraft final : public Draft {
   }
 
   const fs::path& path() override { return output_; }
+  void vouch_for(const CheckedFile& file) override { checked_[""] = file; }
 
   void put(const std::string& key, const Part& part) override {
     const fs::path place = make_place_for(key);
@@ -62,7 +58,7 @@ class FolderDraft final : public Draft {
     if (!part.file.empty() &&
         (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
-      Linked linked{place, part};
+      Linked linked{key, part};
       verify(linked);
       const std::lock_guard lock(mutex_);
       return linked_.push_back(std::move(linked));
@@ -71,9 +67,9 @@ class FolderDraft final : public Draft {
     const OpenFile file(destination_, place, O_WRONLY | O_CREAT | O_EXCL);
     file.write(0, contents.text());
     file.sync();
-    Copied copied{place, contents.size(), hash_of(contents), size_and_time(place)};
+    CheckedFile written{checksum_of(contents.text()), size_and_time(place)};
     const std::lock_guard lock(mutex_);
-    copied_.push_back(std::move(copied));
+    checked_[key] = std::move(written);
   }
 
   void seal() override {
@@ -117,49 +113,33 @@ class FolderDraft final : public Draft {
   std::string complete() {
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
-    for (const Copied& copied : copied_) pool.add([&] { verify(copied); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
     if (destination_.format() == Format::zarr) sync_directory(destination_, output_);
-    OutputListing(destination_, output_).seal();
-    return OutputListing(destination_, output_).stamp();
+    for (const Linked& linked : linked_) {
+      checked_[linked.key] = {{linked.part.size, linked.part.hash}, linked.verified};
+    }
+    return OutputListing(destination_, output_).seal(checked_);
   }
 
   // A file of the store that is also a staged file.
   struct Linked {
-    fs::path place;
+    std::string key;
     Part part;
-    std::array<std::int64_t, 3> verified{-1};  // its size and time when its hash was right
+    std::string verified{};  // its size and time when its checksum was right
   };
 
   // Reads the file only if it has been written to since the last call.
   void verify(Linked& linked) const {
-    struct stat about {};
-    destination_.check(::lstat(linked.place.c_str(), &about) == 0);
-    const std::array<std::int64_t, 3> stamp{about.st_size, about.st_mtim.tv_sec,
-                                            about.st_mtim.tv_nsec};
+    const fs::path place = output_ / linked.key;
+    const std::string now = size_and_time(place);
+    destination_.check(!now.empty());
     destination_.count_progress();
-    if (std::exchange(linked.verified, stamp) == stamp) return;
-    const Bytes found = read_range(destination_, linked.place, 0, linked.part.size + 1);
-    if (hash_of(found) == linked.part.hash) return;
+    if (std::exchange(linked.verified, now) == now) return;
+    const Bytes found = read_range(destination_, place, 0, linked.part.size + 1);
+    if (checksum_of(found.text()) == Checksum{linked.part.size, linked.part.hash}) return;
     const bool is_staged = !destination_.area().load(linked.part.file, 0, 1).empty();
     fail_for_bad_part(destination_, linked.part, is_staged ? 1 : 0);
-  }
-
-  // Any other file of the store.
-  struct Copied {
-    fs::path place;
-    std::uint64_t size = 0;
-    Hash hash;
-    std::string as_written;  // its size and time
-  };
-
-  void verify(const Copied& copied) const {
-    destination_.count_progress();
-    if (!copied.as_written.empty() && size_and_time(copied.place) == copied.as_written) return;
-    if (hash_of(read_range(destination_, copied.place, 0, copied.size + 1)) == copied.hash) return;
-    destination_.fail(copied.place.native() +
-                      " has vanished or changed; to write it again: blockwork resume");
   }
 
   // No folder is made twice: if another writer has taken the store away, this one must fail, since
@@ -243,7 +223,7 @@ class FolderDraft final : public Draft {
   bool has_root_ = false;
   std::set<fs::path> directories_;  // inside the store
   std::vector<Linked> linked_;
-  std::vector<Copied> copied_;
+  CheckedFiles checked_;
 };
 
 }  // namespace

@@ -5,13 +5,27 @@
 #include <sys/xattr.h>
 
 #include "base/threads.hpp"
+#include "io/output/file_checksum.hpp"
 #include "io/output/files.hpp"
 
 namespace bw::io {
 namespace {
 
 constexpr const char* label_attribute = "user.blockwork";
-constexpr std::uint64_t range_bytes = 4 << 20;  // that one thread hashes at a time
+
+// A seal of format 2 begins with this. One of format 1 is a plain hash.
+constexpr std::uint64_t mark_of_format_2 = 0xb10c0002;
+
+int format_of_seal(std::string_view hex) {
+  return hex.starts_with(fmt::format("{:08x}", mark_of_format_2)) ? 2 : 1;
+}
+
+Hash seal_in_format_2(const Destination& destination,
+                      const std::map<std::string, Checksum>& checksums) {
+  const Hash hash =
+      hash_of(to_bytes(destination.author(), destination.area().output_name(), checksums));
+  return {mark_of_format_2 << 32 | (hash.high & 0xffff'ffff), hash.low};
+}
 
 std::int64_t nanoseconds(const timespec& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
@@ -87,7 +101,41 @@ std::optional<std::string> OutputListing::text_of_root() const {
   return text ? std::optional<std::string>(text->text()) : std::nullopt;
 }
 
-std::optional<Hash> OutputListing::seal_of_contents() const {
+std::optional<OutputListing::Checksums> OutputListing::checksums(
+    const CheckedFiles& checked) const {
+  Checksums sums;
+  std::vector<FileToRead> unknown;
+  std::vector<Checksum*> places;
+  for (const auto& [name, about] : files_) {
+    Checksum& sum = sums[name];
+    const auto known = checked.find(name);
+    if (name == root_metadata) {
+      std::optional<std::string> root = text_of_root();
+      if (!root) return std::nullopt;
+      take_seal(*root);
+      sum = checksum_of(*root);
+    } else if (known != checked.end() && known->second.size_and_time == size_and_time(about)) {
+      sum = known->second.checksum;
+    } else {
+      unknown.push_back({path_of(name), static_cast<std::uint64_t>(about.st_size)});
+      places.push_back(&sum);
+    }
+  }
+  const auto found = is_complete_ ? checksums_of_files(destination_, unknown) : std::nullopt;
+  if (!found) return std::nullopt;
+  for (std::size_t i = 0; i < places.size(); ++i) *places[i] = (*found)[i];
+  return sums;
+}
+
+std::optional<Hash> OutputListing::seal_in_format(int format) const {
+  if (format == 1) return seal_in_format_1();
+  const std::optional<Checksums> sums = checksums();
+  return sums ? std::optional(seal_in_format_2(destination_, *sums)) : std::nullopt;
+}
+
+// Outputs of the first release have this one.
+std::optional<Hash> OutputListing::seal_in_format_1() const {
+  constexpr std::uint64_t range_bytes = 4 << 20;
   struct Range {
     const std::string* name;
     std::uint64_t offset;
@@ -134,15 +182,19 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
     const std::optional<Hash> seal = take_seal(root);
     if (!seal || !is_complete_) return false;
     const bool is_root_newest = nanoseconds(files_.at(root_metadata).st_mtim) == newest_ns_;
-    return (goes_by_times && is_root_newest) || seal_of_contents() == seal;
+    return (goes_by_times && is_root_newest) ||
+           seal_in_format(format_of_seal(in_hex(*seal))) == seal;
   }
   const std::vector<std::string> labels = labels_of(destination_, output_);
   if (labels.empty()) return false;
   const auto has_same_time = [&](auto& label) { return label.ends_with(tail_of_label()); };
   if (goes_by_times && std::ranges::any_of(labels, has_same_time)) return true;
-  const std::optional<Hash> seal = seal_of_contents();
-  return seal &&
-         std::ranges::any_of(labels, [&](auto& label) { return label.starts_with(in_hex(*seal)); });
+  std::map<int, std::optional<Hash>> seals;  // by format
+  return std::ranges::any_of(labels, [&](const std::string& label) {
+    const int format = format_of_seal(label);
+    if (!seals.contains(format)) seals[format] = seal_in_format(format);
+    return seals[format] && label.starts_with(in_hex(*seals[format]));
+  });
 }
 
 std::string OutputListing::recorded_seal() const {
@@ -155,24 +207,32 @@ std::string OutputListing::recorded_seal() const {
   return labels.size() == 1 ? labels[0].substr(0, labels[0].find('-')) : "";
 }
 
-void OutputListing::seal() const {
-  const std::optional<Hash> seal = seal_of_contents();
-  std::optional<std::string> text = text_of_root();
-  if (!seal || !text)
+std::string OutputListing::seal(const CheckedFiles& checked) {
+  const std::optional<Checksums> sums = checksums(checked);
+  for (const auto& [name, file] : checked) {
+    if (files_.contains(name) && (!sums || sums->at(name) == file.checksum)) continue;
+    destination_.fail(path_of(name).native() +
+                      " has vanished or changed; to write it again: blockwork resume");
+  }
+  if (!sums || (is_store() && !sums->contains(root_metadata))) {
     destination_.fail("it cannot be read back; to write it again: blockwork resume");
+  }
+  const Hash seal = seal_in_format_2(destination_, *sums);
   if (is_store()) {
     const OpenFile root(destination_, path_of(root_metadata), O_WRONLY | O_NOFOLLOW);
-    take_seal(*text);
-    root.write(text->size(), line_for(*seal));
-    return root.sync();
+    root.write(sums->at(root_metadata).size, line_for(seal));
+    root.sync();
+    destination_.check(::lstat(path_of(root_metadata).c_str(), &files_.at(root_metadata)) == 0);
+    return stamp();
   }
-  const std::string label = in_hex(*seal) + tail_of_label();
+  const std::string label = in_hex(seal) + tail_of_label();
   const OpenFile file(destination_, output_, O_RDONLY | O_NOFOLLOW);
   if (::fsetxattr(file.fd(), label_attribute, label.data(), label.size(), 0) != 0) {
     const fs::path beside = output_.parent_path() / (prefix_of_label_files(destination_) + label);
     OpenFile(destination_, beside, O_WRONLY | O_CREAT).sync();
   }
   file.sync();
+  return stamp();
 }
 
 std::vector<std::string> label_files_in(const Destination& destination, const fs::path& folder) {

@@ -11,6 +11,8 @@
 
 namespace bw::io {
 
+using CheckedFiles = std::map<std::string, CheckedFile>;  // by their names within the output
+
 // The files of an output or a draft, as they were at one time. It follows no link.
 class OutputListing {
  public:
@@ -26,15 +28,23 @@ class OutputListing {
   std::string recorded_seal() const;  // empty unless it has just one
 
   // Seals a draft, and syncs the seal. A label that needs a file is left beside the draft.
-  void seal() const;
+  // It fails unless the `checked` files are as they were, and reads only the others. Returns the
+  // stamp.
+  std::string seal(const CheckedFiles& checked);
 
  private:
   bool is_store() const { return !files_.contains(""); }
   fs::path path_of(const std::string& name) const {
     return name.empty() ? output_ : output_ / name;
   }
-  std::optional<std::string> text_of_root() const;  // nothing if it cannot be read
-  std::optional<Hash> seal_of_contents() const;     // nothing if a file cannot be read
+  using Checksums = std::map<std::string, Checksum>;
+
+  // These give nothing if a file cannot be read.
+  std::optional<std::string> text_of_root() const;
+  std::optional<Checksums> checksums(const CheckedFiles& checked = {}) const;
+  std::optional<Hash> seal_in_format_1() const;
+  std::optional<Hash> seal_in_format(int format) const;
+
   std::string tail_of_label() const;
 
   const Destination& destination_;

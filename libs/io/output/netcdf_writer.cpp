@@ -215,6 +215,7 @@ class NetcdfWriter final : public ArrayWriter {
 
   void write_chunk(std::size_t array, const Shape& position, const Part& part) override {
     const Bytes encoded = read_part(destination_, part);
+    const Checksum checksum = checksum_of(encoded.text());
     const Shape& chunk = description_.arrays[array].chunk;
     std::vector<hsize_t> first;
     for (std::size_t axis = 0; axis < chunk.size(); ++axis) {
@@ -230,7 +231,7 @@ class NetcdfWriter final : public ArrayWriter {
       }
       checked(H5Dwrite_chunk(arrays_[array], H5P_DEFAULT, 0, first.data(), encoded.size(),
                              encoded.data()));
-      chunks_.push_back({array, first, encoded.size(), hash_of(encoded)});
+      chunks_.push_back({array, first, checksum});
     }
     ::sync_file_range(handle_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
     handle_.keep_disk_near(handle_.size());
@@ -261,8 +262,7 @@ class NetcdfWriter final : public ArrayWriter {
   struct Chunk {
     std::size_t array = 0;
     std::vector<hsize_t> first;
-    hsize_t bytes = 0;
-    Hash hash;
+    Checksum checksum;
   };
 
   void open() {
@@ -278,7 +278,8 @@ class NetcdfWriter final : public ArrayWriter {
   bool is_in_file(const Chunk& chunk) const {
     const hid_t array = arrays_[chunk.array];
     hsize_t bytes = 0;
-    if (H5Dget_chunk_storage_size(array, chunk.first.data(), &bytes) < 0 || bytes != chunk.bytes) {
+    if (H5Dget_chunk_storage_size(array, chunk.first.data(), &bytes) < 0 ||
+        bytes != chunk.checksum.size) {
       return false;
     }
     const Bytes found(bytes);
@@ -286,7 +287,7 @@ class NetcdfWriter final : public ArrayWriter {
     destination_.count_progress();
     return H5Dread_chunk(array, H5P_DEFAULT, chunk.first.data(), &skipped_filters, found.data()) >=
                0 &&
-           skipped_filters == 0 && hash_of(found) == chunk.hash;
+           skipped_filters == 0 && checksum_of(found.text()) == chunk.checksum;
   }
 
   // After a failed write HDF5 cannot close the file, and keeps it open for good. So room is

@@ -15,7 +15,8 @@ struct Receipt {
   BlockId block;
   std::string folder;
   std::uint64_t serial = 0;  // with the folder, it makes the piece's hash unlike any other's
-  std::vector<std::pair<std::uint64_t, Hash>> parts;  // the size and the hash of each
+  std::vector<std::pair<std::uint64_t, Hash>> parts;  // the size and the checksum of each
+  Hash contents{};  // of a copy in a folder, since a checksum there cannot stand for the bytes
 };
 
 struct LoggedPiece {
@@ -72,7 +73,7 @@ Piece open_piece(const Bytes& piece) {
 std::optional<Hash> contents_of_copy(const Bytes& piece) {
   const auto logged = from_bytes<LoggedPiece>(piece);
   if (!logged.receipt || logged.use != Use::copy) return std::nullopt;
-  return hash_of(to_bytes(logged.header, logged.receipt->parts));
+  return hash_of(to_bytes(logged.header, logged.receipt->parts, logged.receipt->contents));
 }
 
 Bytes read_part(const Destination& destination, const Part& part) {
@@ -100,7 +101,10 @@ Bytes PieceStager::stage(const Destination& destination, Bytes piece, Epoch epoc
   Receipt& receipt = logged.receipt.emplace(Receipt{epoch, block, folder_, pieces_++, {}});
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
   for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));
-  if (logged.use == Use::copy) contents = {Bytes::joined(contents)};
+  if (logged.use == Use::copy) {
+    contents = {Bytes::joined(contents)};
+    if (!destination.is_in_bucket()) receipt.contents = hash_of(contents.front());
+  }
 
   Bytes for_the_log = to_bytes(logged);
   const Hash name = hash_of(for_the_log);

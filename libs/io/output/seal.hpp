@@ -2,7 +2,7 @@
 
 // A seal is a hash of an output's contents, of its name, and of what kind of program wrote it. It
 // is kept with the output, so a later job can tell whether that is still exactly what was written.
-// See journal/seals.md.
+// See journal/seals.md, and journal/seal-format.md for how it is computed.
 
 #include <map>
 

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/require.hpp"
+#include "io/output/checksum.hpp"
 
 namespace bw::io {
 
@@ -22,6 +23,12 @@ struct Part {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   Hash hash{};
+};
+
+// A file of a draft that is known to have had the right bytes.
+struct CheckedFile {
+  Checksum checksum;
+  std::string size_and_time;  // that it had then; while it keeps them, it is not read again
 };
 
 // How closely an earlier output is looked at. See may_go_by_times() in seal.hpp.
@@ -50,6 +57,8 @@ class Draft {
   // Where the writer may make the output itself. There is nothing under this name at first. The
   // writer syncs what it makes, which on NFS also settles its time.
   virtual const fs::path& path() = 0;
+  // Says that the writer has read that file back, so that it need not be read for its seal.
+  virtual void vouch_for(const CheckedFile& /*file*/) {}
 
   // Or else it hands over the output's parts, which are checked if they were staged. Threads may
   // call these at once. The first adds a file to a Zarr store. The second is for a single file in

@@ -53,7 +53,7 @@ class TailWriter final : public DraftWriter {
     watch.expect(0, contents);
     file.write(0, contents);
     file.sync();
-    watch.check(file);
+    draft_->vouch_for(watch.check_whole(file, contents.size()));
     return *draft_;
   }
 
