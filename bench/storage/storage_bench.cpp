@@ -59,7 +59,7 @@ void time_store(const Path& dir, std::size_t count, std::size_t size) {
   const Task commit = [&] {
     store = open_store(dir, at_once);
     for (std::size_t i = 0; i < count; ++i) {
-      store->put(hashes[i], all.slice(i * size, size), [](bool ok) { BW_REQUIRE(ok); });
+      store->put({hashes[i], all.slice(i * size, size)}, [](bool ok) { BW_REQUIRE(ok); });
     }
     BW_REQUIRE(await<bool>([&](auto done) { store->sync(done); }));
   };

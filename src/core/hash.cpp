@@ -3,31 +3,27 @@
 
 #include "core/hash.hpp"
 
+#include <openssl/sha.h>
+
 #include <array>
 #include <cstring>
 
-#include "core/hasher.hpp"
 #include "core/xxh3.hpp"
 
 namespace bw {
 
-Hasher::Hasher() { SHA256_Init(&state_); }
-
-void Hasher::add(const Bytes& bytes) { SHA256_Update(&state_, bytes.data(), bytes.size()); }
-
-Hash Hasher::finish() {
+// A store keeps one blob for each hash, and a block's state may hold any input. So nobody must be
+// able to make a collision, which is easy for the quicker hashes.
+Hash hash_of(const Bytes& bytes) {
+  SHA256_CTX state{};
+  SHA256_Init(&state);
+  SHA256_Update(&state, bytes.data(), bytes.size());
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256_Final(digest.data(), &state_);
+  SHA256_Final(digest.data(), &state);
   Hash hash;
   std::memcpy(&hash.high, digest.data(), sizeof hash.high);
   std::memcpy(&hash.low, digest.data() + sizeof hash.high, sizeof hash.low);
   return hash;
-}
-
-Hash hash_of(const Bytes& bytes) {
-  Hasher hasher;
-  hasher.add(bytes);
-  return hasher.finish();
 }
 
 std::uint64_t digest_of(const Bytes& bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }

@@ -47,7 +47,7 @@ enum class Event : std::uint8_t {
   store_failing,  // The disk refused a write or a sync.
   store_stalled,  // The disk does not answer.
   replica_damaged,
-  blob_damaged,  // A blob from another machine did not match its hash.
+  blob_damaged,  // A blob from another machine did not match its checksum.
   transfer_timeout,
   output_writer,   // This machine is to write the output files.
   output_damaged,  // This machine's replica of the output is incomplete.

@@ -38,7 +38,7 @@ std::size_t count_sound_blobs(std::string_view content) {
     BW_REQUIRE(extent.bytes <= content.size() - extent.offset);
     end = extent.offset + extent.bytes;
     const Bytes there = Bytes::copy_of(content.substr(extent.offset, extent.bytes));
-    const bool sound = hash_of(there) == extent.hash;
+    const bool sound = Blob{extent.hash, there}.checksum == extent.checksum;
     BW_REQUIRE(read_extent(pack, extent) == (sound ? std::optional(there) : std::nullopt));
     count += sound ? 1 : 0;
   }

@@ -11,11 +11,11 @@ namespace {
 TEST(BlobChecker, FindsDamageAnywhereInABlobOfAnySize) {
   for (const std::size_t size : {1, 8 << 20, (8 << 20) + 1, 20 << 20}) {
     const Bytes blob = Bytes::copy_of(std::string(size, 'x'));
-    const Hash hash = hash_of(blob);
+    const Blob as_made = Blob::of(blob);  // which shares the bytes
     const auto matches = [&] {
       asio::io_context io;
       std::optional<bool> kind;
-      check_blob(io, blob, hash, [&](bool found) { kind = found; });
+      check_blob(io, as_made, [&](bool found) { kind = found; });
       io.run();
       return kind;
     };
@@ -32,7 +32,7 @@ TEST(BlobChecker, LetsOtherWorkRunWhileItHashesALargeBlob) {
   asio::io_context io;
   const Bytes blob = Bytes::copy_of(std::string(20 << 20, 'x'));
   std::string order;
-  check_blob(io, blob, hash_of(blob), [&](bool) { order += "checked"; });
+  check_blob(io, Blob::of(blob), [&](bool) { order += "checked"; });
   asio::post(io, [&] { order += "heartbeat, "; });
   io.run();
   EXPECT_EQ(order, "heartbeat, checked");

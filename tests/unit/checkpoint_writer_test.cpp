@@ -73,7 +73,7 @@ TEST_F(CheckpointingEveryFifthRound, NoMoreIsSavedUntilTheNodeHasWritten) {
   writer.on_request({.stage = Stage::saving, .round = Round(5)});
   EXPECT_EQ(begin_round(1, 6), Gate::proceed);
   EXPECT_EQ(begin_round(2, 6), Gate::wait);
-  EXPECT_TRUE(sender.on_written(host.saved.at(0).blob.size()));
+  EXPECT_TRUE(sender.on_written(host.saved.at(0).blob.bytes.size()));
   EXPECT_EQ(begin_round(2, 6), Gate::proceed);
 }
 

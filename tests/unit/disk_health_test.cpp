@@ -7,10 +7,10 @@ namespace {
 
 struct ProbedDisk : RecordingNodeHost, Store {
   std::uint64_t random() override { return 1; }
-  void put(Hash, Bytes, std::function<void(bool)> done) override { done(takes_writes); }
+  void put(Blob, std::function<void(bool)> done) override { done(takes_writes); }
   void sync(std::function<void(bool)> done) override { done(takes_syncs); }
-  void get(Hash, std::function<void(std::optional<Bytes>)> done) override {
-    done(reads ? std::optional(Bytes()) : std::nullopt);
+  void get(Hash, std::function<void(std::optional<Blob>)> done) override {
+    done(reads ? std::optional(Blob()) : std::nullopt);
   }
   void lacking(std::vector<Hash>, std::function<void(std::vector<Hash>)>) override { std::abort(); }
   void set_mark(const SaveMark&) override { std::abort(); }

@@ -59,7 +59,7 @@ TEST_P(FailedSync, AFailedReadLosesNothing) {
   auto packs = open_packs();
   ASSERT_TRUE(packs->put({blob}) && packs->sync());
   with_failing(SYS_pread64, [&] { EXPECT_FALSE(packs->get(blob.hash)); });
-  EXPECT_TRUE(packs->get(blob.hash) == blob.bytes);
+  EXPECT_TRUE(packs->get(blob.hash) == blob);
   packs.reset();
   with_failing(SYS_pread64, [&] { packs = open_packs(); });
   EXPECT_TRUE(packs->lacking({blob.hash}).empty());

@@ -67,7 +67,7 @@ class Model {
 
   void check(const Blob& blob) {
     const bool present = packs_->lacking({blob.hash}).empty();
-    EXPECT_TRUE(packs_->get(blob.hash) == (present ? std::optional(blob.bytes) : std::nullopt));
+    EXPECT_TRUE(packs_->get(blob.hash) == (present ? std::optional(blob) : std::nullopt));
     EXPECT_TRUE(present || !owed_.contains(blob.hash));
     if (present) owed_.insert(blob.hash);
   }
@@ -166,8 +166,21 @@ TEST(PackSet, KeepsCraftedBlobsApart) {
     text.replace(128, 5, {'\xde', '\xd4', '\x6d', '\xe9', static_cast<char>(20 - shift)});
     const Bytes state = Bytes::copy_of(text);
     packs->put({{hash_of(state), state}});
-    EXPECT_TRUE(packs->get(hash_of(state)) == state);
+    EXPECT_TRUE(packs->get(hash_of(state)) == Blob::of(state));
   }
+}
+
+TEST(PackSet, FindsDamageThatCameBeforeTheBlobWasPut) {
+  const Scratch scratch;
+  std::vector<Blob> blobs = make_blobs(1, 3);
+  blobs[0].bytes.data()[5] ^= std::byte{1};
+  blobs[1].bytes = blobs[2].bytes;  // a sound blob under another's name
+  blobs[1].checksum = blobs[2].checksum;
+  const auto packs = open_packs(scratch / "store");
+  ASSERT_TRUE(packs->put(blobs));
+  EXPECT_FALSE(packs->get(blobs[0].hash));
+  EXPECT_FALSE(packs->get(blobs[1].hash));
+  EXPECT_TRUE(packs->get(blobs[2].hash) == blobs[2]);
 }
 
 TEST(PackSet, GivesBackTheRoomOfPacksThatAreMostlyDead) {

@@ -9,7 +9,6 @@
 namespace bw::storage_rig {
 namespace {
 
-using storage::Blob;
 using Hashes = std::vector<Hash>;
 
 Blob blob_of(std::uint64_t seed, std::size_t size) {
@@ -22,10 +21,10 @@ struct OpenStore {
   explicit OpenStore(const fs::path& dir) : store(open_store(dir, loop.post())) {}
 
   bool put(const Blob& blob) {
-    return loop.await<bool>([&](auto done) { store->put(blob.hash, blob.bytes, done); });
+    return loop.await<bool>([&](auto done) { store->put(blob, done); });
   }
-  std::optional<Bytes> get(const Blob& blob) {
-    return loop.await<std::optional<Bytes>>([&](auto done) { store->get(blob.hash, done); });
+  std::optional<Blob> get(const Blob& blob) {
+    return loop.await<std::optional<Blob>>([&](auto done) { store->get(blob.hash, done); });
   }
   Hashes lacking(const Hashes& hashes) {
     return loop.await<Hashes>([&](auto done) { store->lacking(hashes, done); });
@@ -58,7 +57,7 @@ TEST_F(StoreTest, KeepsBlobsOfEverySizeAcrossAReopening) {
     for (const Blob& blob : blobs) EXPECT_TRUE(read_one(dir, blob.hash) == blob.bytes);
   }
   OpenStore store(dir);
-  for (const Blob& blob : blobs) EXPECT_TRUE(store.get(blob) == blob.bytes);
+  for (const Blob& blob : blobs) EXPECT_TRUE(store.get(blob) == blob);
   EXPECT_FALSE(store.get(one));
   EXPECT_FALSE(read_one(dir, one.hash));
 }
@@ -70,8 +69,7 @@ TEST_F(StoreTest, CallsTakeEffectInTheOrderMade) {
     const Bytes bytes = to_bytes(i);
     const bool probe = i % 1000 == 0;
     if (probe) open.store->get(hash_of(bytes), [](auto found) { EXPECT_FALSE(found); });
-    open.store->put(hash_of(bytes), bytes,
-                    [&, i](bool ok) { EXPECT_TRUE(ok && completed++ == i); });
+    open.store->put(Blob::of(bytes), [&, i](bool ok) { EXPECT_TRUE(ok && completed++ == i); });
     if (probe) open.store->get(hash_of(bytes), [](auto found) { EXPECT_TRUE(found); });
   }
   EXPECT_TRUE(open.sync());
@@ -87,7 +85,7 @@ TEST_F(StoreTest, WritesABlobOnceUnlessItsCopyIsDamaged) {
   content.back() ^= 1;
   overwrite(pack, content);
   ASSERT_TRUE(store.put(one) && store.sync());
-  EXPECT_TRUE(store.get(one) == one.bytes);
+  EXPECT_TRUE(store.get(one) == one);
 }
 
 TEST_F(StoreTest, ASyncFailsOnceAfterTheDirectoryIsDeleted) {

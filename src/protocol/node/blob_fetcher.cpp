@@ -28,9 +28,9 @@ void BlobFetcher::want(Hash hash, std::uint64_t bytes, PiecePlace place, Source 
   lane.queue.emplace(place, Wanted{hash, bytes, std::move(source)});
 }
 
-void BlobFetcher::put(Hash hash, Bytes blob, Round round) {
+void BlobFetcher::put(Hash hash, Bytes bytes, Round round) {
   if (!make_pending(hash, round)) return;
-  replica_manager_.put_until_stored(hash, std::move(blob), guard_.guard([this, hash] {
+  replica_manager_.put_until_stored({hash, std::move(bytes)}, guard_.guard([this, hash] {
     on_stored(hash);
     on_progress_();
   }));
@@ -102,8 +102,8 @@ void BlobFetcher::on_checked(const std::vector<Wanted>& batch, const std::vector
 }
 
 Transfer& BlobFetcher::transfer_from(const Source& source) {
-  const auto store = [this](Hash hash, Bytes blob, const std::function<void()>& done) {
-    replica_manager_.put_until_stored(hash, std::move(blob), guard_.guard([this, hash, done] {
+  const auto store = [this](const bw::Blob& blob, const std::function<void()>& done) {
+    replica_manager_.put_until_stored(blob, guard_.guard([this, hash = blob.hash, done] {
       done();
       on_stored(hash);
       on_progress_();

@@ -22,7 +22,7 @@ class BlobFetcher {
         on_progress_(std::move(on_progress)) {}
 
   void want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source);
-  void put(Hash hash, Bytes blob, Round round);  // for a blob that was made on this machine
+  void put(Hash hash, Bytes bytes, Round round);  // for a blob that was made on this machine
   void set_committed_sources(std::vector<Address> sources);
   // These are asked for the maker's blobs if it does not give them.
   void set_other_sources(const Address& maker, std::vector<Address> others);

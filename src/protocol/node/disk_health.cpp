@@ -23,10 +23,10 @@ void DiskHealth::on_write_failed() {
 }
 
 void DiskHealth::on_read_failed() {
-  const Bytes blob = make_probe();
+  const Blob blob = Blob::of(make_probe());
   // They are asked for together, or a collection of garbage between them would delete the probe.
-  store_.put(hash_of(blob), blob, [](bool /*written*/) {});
-  store_.get(hash_of(blob), [this](const std::optional<Bytes>& read) {
+  store_.put(blob, [](bool /*written*/) {});
+  store_.get(blob.hash, [this](const std::optional<Blob>& read) {
     if (!read) on_write_failed();
   });
 }
@@ -52,15 +52,15 @@ void DiskHealth::tick() {
 }
 
 void DiskHealth::probe(std::function<void(bool)> done) {
-  const Bytes blob = make_probe();
+  const Blob blob = Blob::of(make_probe());
   // They are asked for together, since a job may be paused for as long as a slow disk is probed.
   const auto is_durable = std::make_shared<bool>();
-  store_.put(hash_of(blob), blob, [is_durable](bool written) { *is_durable = written; });
+  store_.put(blob, [is_durable](bool written) { *is_durable = written; });
   store_.sync([this, is_durable](bool synced) {
     on_sync(synced);
     *is_durable = *is_durable && synced;
   });
-  store_.get(hash_of(blob), [is_durable, done = std::move(done)](const std::optional<Bytes>& read) {
+  store_.get(blob.hash, [is_durable, done = std::move(done)](const std::optional<Blob>& read) {
     done(*is_durable && read);
   });
 }

@@ -21,10 +21,10 @@ bool PieceList::is_current(const Entry& entry) const {
 
 void PieceList::add(Saved saved, std::function<void()> done) {
   const auto [epoch, place, output] = std::get<Saved::Piece>(saved.what);
-  const Entry entry{epoch, saved.block, {place, output, saved.hash, saved.blob.size()}};
+  const Entry entry{epoch, saved.block, {place, output, saved.blob.hash, saved.blob.bytes.size()}};
   if (!is_current(entry)) return done();
   entries_.push_back(entry);
-  replica_manager_.put_until_stored(saved.hash, std::move(saved.blob), std::move(done));
+  replica_manager_.put_until_stored(std::move(saved.blob), std::move(done));
 }
 
 void PieceList::serve(const PiecesWanted& request) const {

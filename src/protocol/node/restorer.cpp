@@ -76,11 +76,11 @@ void Restorer::forget_workers() {
 Restorer::Restore& Restorer::restore_of(const Shard& shard) {
   Restore& restore = restores_[shard.manifest];
   if (!restore.transfer) {
-    restore.transfer.emplace(context_, [this, manifest = shard.manifest](
-                                           Hash hash, const Bytes& blob, const auto& done) {
-      on_blob(manifest, hash, blob);
-      done();
-    });
+    restore.transfer.emplace(context_,
+                             [this, manifest = shard.manifest](const Blob& blob, const auto& done) {
+                               on_blob(manifest, blob.hash, blob.bytes);
+                               done();
+                             });
     restore.transfer->want(shard.manifest, 0);
   }
   restore.transfer->set_sources(sources_among(shard.holders, *record_.view, context_.self));

@@ -63,7 +63,7 @@ void Transfer::on_blob(const BlobGiven& given) {
   }
   heard_at_ = context_.now;
   failures_in_a_row_ = 0;
-  sink_(given.hash, *given.blob, guard_.guard([this, bytes] {
+  sink_({given.hash, *given.blob, given.checksum}, guard_.guard([this, bytes] {
     bytes_in_sink_ -= bytes;
     ask();
   }));

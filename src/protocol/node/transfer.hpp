@@ -11,7 +11,7 @@ namespace bw {
 class Transfer {
  public:
   // The sink is given each blob once, and calls `done` when it has room for more.
-  using Sink = std::function<void(Hash, Bytes, std::function<void()> done)>;
+  using Sink = std::function<void(Blob, std::function<void()> done)>;
 
   Transfer(NodeContext& context, Sink sink) : context_(context), sink_(std::move(sink)) {}
 

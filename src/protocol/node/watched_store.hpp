@@ -11,10 +11,10 @@ class WatchedStore final : public Store {
  public:
   explicit WatchedStore(NodeContext& context) : context_(context) {}
 
-  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
-    context_.host.store().put(hash, std::move(blob), watch(std::move(done)));
+  void put(Blob blob, std::function<void(bool)> done) override {
+    context_.host.store().put(std::move(blob), watch(std::move(done)));
   }
-  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+  void get(Hash hash, std::function<void(std::optional<Blob>)> done) override {
     context_.host.store().get(hash, watch(std::move(done)));
   }
   void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {

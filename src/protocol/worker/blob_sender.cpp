@@ -6,8 +6,7 @@ namespace bw {
 
 void BlobSender::send(decltype(Saved::what) what, BlockId block, Bytes blob) {
   unwritten_bytes_ += blob.size();
-  const Hash hash = hash_of(blob);
-  env_.host.tell_node(Saved{what, block, hash, std::move(blob)});
+  env_.host.tell_node(Saved{what, block, Blob::of(std::move(blob))});
 }
 
 bool BlobSender::on_written(std::uint64_t bytes) {

@@ -3,16 +3,15 @@
 #include <asio/io_context.hpp>
 #include <functional>
 
-#include "core/hash.hpp"
+#include "core/blob.hpp"
 
 namespace bw {
 
-// Says whether a blob that came from another machine matches its hash. TLS protects it only on the
-// network, and would faithfully carry a blob that was damaged in the sender's memory.
+// Says whether a blob that came from another machine matches its checksum. TLS protects it only on
+// the network, and would faithfully carry a blob that was damaged in the sender's memory.
 //
 // A small blob is checked before this returns. A large one is hashed in segments, one at each turn
 // of `io`, so that the node's heartbeats go on meanwhile.
-void check_blob(asio::io_context& io, Bytes blob, Hash hash,
-                std::function<void(bool matches)> done);
+void check_blob(asio::io_context& io, Blob blob, std::function<void(bool matches)> done);
 
 }  // namespace bw

@@ -148,13 +148,14 @@ class NodeProcess final : public NodeHost {
     });
   }
 
-  // A blob that does not match its hash counts as one that the sender does not have.
+  // A blob that does not match its checksum counts as one that the sender does not have.
   void receive(NodeMessage message) {
     const auto* given = std::get_if<BlobGiven>(&message);
     if (given == nullptr || !given->blob) return node_.on_message(std::move(message));
-    check_blob(io_, *given->blob, given->hash, [this, checked = *given](bool matches) mutable {
+    Blob blob{given->hash, *given->blob, given->checksum};
+    check_blob(io_, std::move(blob), [this, checked = *given](bool matches) mutable {
       if (!matches) {
-        note(Event::blob_damaged, "a replica from another machine did not match its hash");
+        note(Event::blob_damaged, "a replica from another machine did not match its checksum");
         checked.blob.reset();
       }
       node_.on_message(std::move(checked));

@@ -46,7 +46,7 @@ bool has_exited(pid_t child) {
 FromWorker open_frame(const Bytes& body, const StagingArea& staging) {
   auto frame = from_bytes<WorkerFrame>(body);
   auto* saved = std::get_if<Saved>(&frame.message);
-  if (saved != nullptr && frame.staged) saved->blob = staging.take(*frame.staged);
+  if (saved != nullptr && frame.staged) saved->blob.bytes = staging.take(*frame.staged);
   return std::move(frame.message);
 }
 

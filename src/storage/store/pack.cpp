@@ -9,7 +9,7 @@
 namespace bw::storage {
 namespace {
 
-constexpr std::string_view magic = "\xb7\x77\x42lob1\n";
+constexpr std::string_view magic = "\xb7\x77\x42lob2\n";
 constexpr std::uint64_t scan_window_bytes = 16 << 10;
 constexpr std::uint64_t min_direct_bytes = 32 << 10;  // smaller blobs share a write
 constexpr std::uint64_t writeback_bytes = 4 << 20;
@@ -18,6 +18,7 @@ struct Header {
   std::array<char, magic.size()> mark{};
   Hash hash;
   std::uint64_t bytes = 0;
+  std::uint64_t blob_checksum = 0;
   std::uint64_t checksum = 0;
 
   // The checksum covers the header's own offset, so that a header inside some blob's content is
@@ -29,7 +30,7 @@ struct Header {
 static_assert(sizeof(Header) == pack_header_bytes);
 
 Header header_for(const Blob& blob, std::uint64_t offset) {
-  Header header{.hash = blob.hash, .bytes = blob.bytes.size()};
+  Header header{.hash = blob.hash, .bytes = blob.bytes.size(), .blob_checksum = blob.checksum};
   std::ranges::copy(magic, header.mark.begin());
   header.checksum = header.checksum_at(offset);
   return header;
@@ -47,7 +48,7 @@ std::uint64_t scan_window(std::string_view window, std::uint64_t start, std::uin
     std::memcpy(static_cast<void*>(&header), window.data() + at, sizeof header);
     const std::uint64_t content = start + at + sizeof header;
     if (header.checksum == header.checksum_at(start + at) && header.bytes <= file_bytes - content) {
-      extents.push_back({header.hash, content, header.bytes});
+      extents.push_back({header.hash, content, header.bytes, header.blob_checksum});
       at += sizeof header + header.bytes;
     } else {
       ++at;
@@ -104,7 +105,7 @@ std::vector<Extent> scan_pack(const File& pack, std::uint64_t start, bool* is_wh
 
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent) {
   auto bytes = pack.read(extent.offset, extent.bytes);
-  if (bytes && hash_of(*bytes) != extent.hash) bytes.reset();
+  if (bytes && !Blob{extent.hash, *bytes, extent.checksum}.is_intact()) bytes.reset();
   return bytes;
 }
 
@@ -115,7 +116,7 @@ std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_
   for (const Blob& blob : blobs) {
     const Header header = header_for(blob, offset + gathered.size());
     gathered.append(reinterpret_cast<const char*>(&header), sizeof header);
-    extents.push_back({blob.hash, offset + gathered.size(), blob.bytes.size()});
+    extents.push_back({blob.hash, offset + gathered.size(), blob.bytes.size(), blob.checksum});
     const bool direct = blob.bytes.size() >= min_direct_bytes;
     if (!direct) gathered.append(blob.bytes.text());
     if (direct || gathered.size() >= 8 * min_direct_bytes || &blob == &blobs.back()) {

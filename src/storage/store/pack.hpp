@@ -1,28 +1,24 @@
 #pragma once
 
-// A pack is a file of blobs, each behind a header that gives its hash and length. It has no index
-// and no trailer, so whatever part of it is intact can be read.
+// A pack is a file of blobs, each behind a header that gives its hash, length and checksum. It has
+// no index and no trailer, so whatever part of it is intact can be read.
 
 #include <span>
 
-#include "core/hash.hpp"
+#include "core/blob.hpp"
 #include "storage/file.hpp"
 
 namespace bw::storage {
 
 inline constexpr std::string_view pack_prefix = "pack-";
-inline constexpr std::uint64_t pack_header_bytes = 40;
-
-struct Blob {
-  Hash hash;
-  Bytes bytes;
-};
+inline constexpr std::uint64_t pack_header_bytes = 48;
 
 // Where a header says that a blob lies.
 struct Extent {
   Hash hash;
   std::uint64_t offset = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t checksum = 0;  // the blob's
 };
 
 // The numbers of the packs in `dir`, oldest first.
@@ -33,7 +29,7 @@ std::optional<std::vector<std::uint64_t>> try_to_list_packs(const Path& dir);  /
 // are not checked. What cannot be read is passed over, and then `is_whole` is set to false.
 std::vector<Extent> scan_pack(const File& pack, std::uint64_t start = 0, bool* is_whole = nullptr);
 
-// Reads a blob. Returns nothing unless the content matches the hash.
+// Reads a blob. Returns nothing unless the content matches the checksum.
 std::optional<Bytes> read_extent(const File& pack, const Extent& extent);
 
 // Writes at `offset`, the end of the pack, and starts the writeback. A failure may leave a partly

@@ -66,7 +66,7 @@ bool PackSet::put(std::vector<Blob> blobs) {
   return true;
 }
 
-std::optional<Bytes> PackSet::get(Hash hash) {
+std::optional<Blob> PackSet::get(Hash hash) {
   if (const auto found = index_.find(hash); found != index_.end()) notice_loss(found->second.pack);
   return read(hash);
 }
@@ -236,7 +236,7 @@ bool PackSet::holds(Hash hash) {
   return found != index_.end() && (syncs_ < found->second.trusted_before_sync || read(hash));
 }
 
-std::optional<Bytes> PackSet::read(Hash hash) {
+std::optional<Blob> PackSet::read(Hash hash) {
   const auto found = index_.find(hash);
   if (found == index_.end()) return std::nullopt;
   Place& place = found->second;
@@ -249,13 +249,15 @@ std::optional<Bytes> PackSet::read(Hash hash) {
   if (!bytes) {  // nor does this: the disk, or its server, may work again
     place.trusted_before_sync = 0;
     last_read_ = {};
-  } else if (hash_of(*bytes) == hash) {
-    place.is_vouched_for = true;
-  } else {
-    index_.erase(found);
-    bytes.reset();
+    return std::nullopt;
   }
-  return bytes;
+  Blob blob{hash, std::move(*bytes), place.extent.checksum};
+  if (!blob.is_intact()) {
+    index_.erase(found);
+    return std::nullopt;
+  }
+  place.is_vouched_for = true;
+  return blob;
 }
 
 bool PackSet::append(std::span<const Blob> blobs) {
@@ -328,8 +330,8 @@ void PackSet::compact(const std::vector<PackNumber>& sparse) {
   std::vector<Blob> blobs;
   for (const Place& place : moving) {
     const Hash hash = place.extent.hash;
-    if (auto bytes = read(hash)) {
-      blobs.push_back({hash, std::move(*bytes)});
+    if (auto blob = read(hash)) {
+      blobs.push_back(std::move(*blob));
     } else if (index_.contains(hash)) {
       return;  // not known to be damaged, so it must not go
     } else if (place.is_vouched_for) {

@@ -22,7 +22,7 @@ class PackSet {
   void load();
 
   bool put(std::vector<Blob> blobs);
-  std::optional<Bytes> get(Hash hash);
+  std::optional<Blob> get(Hash hash);
   std::vector<Hash> lacking(const std::vector<Hash>& hashes);
   bool sync();
   void keep_only(const std::vector<Hash>& hashes);
@@ -63,7 +63,7 @@ class PackSet {
   void read_some_back(const std::vector<Hash>& hashes);
 
   bool holds(Hash hash);
-  std::optional<Bytes> read(Hash hash);
+  std::optional<Blob> read(Hash hash);
   bool append(std::span<const Blob> blobs);
   bool sync_pack(PackNumber number, Pack& pack);
   bool mark_run();

@@ -12,11 +12,11 @@ struct PutBatch {
   static constexpr std::uint64_t full_bytes = 4 << 20;
 
   // Returns false once the batch is full, or its write has begun.
-  bool add(Hash hash, Bytes& blob, std::function<void(bool)>& done) {
+  bool add(Blob& blob, std::function<void(bool)>& done) {
     const std::lock_guard lock(mutex);
     if (begun || bytes >= full_bytes) return false;
-    bytes += pack_header_bytes + blob.size();
-    blobs.push_back({hash, std::move(blob)});
+    bytes += pack_header_bytes + blob.bytes.size();
+    blobs.push_back(std::move(blob));
     completions.push_back(std::move(done));
     return true;
   }
@@ -46,10 +46,10 @@ class DiskStore final : public Store {
   }
   ~DiskStore() override { guarded_post_->shut(); }
 
-  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
-    if (batch_ && batch_->add(hash, blob, done)) return;
+  void put(Blob blob, std::function<void(bool)> done) override {
+    if (batch_ && batch_->add(blob, done)) return;
     auto batch = std::make_shared<PutBatch>();
-    batch->add(hash, blob, done);
+    batch->add(blob, done);
     call<bool>([batch](PackSet& packs) { return packs.put(batch->begin()); },
                [batch](bool ok) {
                  for (const auto& each : std::exchange(batch->completions, {})) each(ok);
@@ -57,7 +57,7 @@ class DiskStore final : public Store {
     batch_ = std::move(batch);
   }
 
-  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
+  void get(Hash hash, std::function<void(std::optional<Blob>)> done) override {
     call([hash](PackSet& packs) { return packs.get(hash); }, std::move(done));
   }
 

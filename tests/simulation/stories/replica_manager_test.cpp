@@ -17,14 +17,17 @@ using Blobs = std::map<Hash, Bytes>;
 // A disk that fails only when told to, and other nodes that give what is in `elsewhere`. Nothing
 // answers until the test runs `pending`.
 struct Surroundings : NodeHost, Store {
-  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override {
+  void put(Blob blob, std::function<void(bool)> done) override {
     pending.emplace_back([=, this] {
-      disk.emplace(hash, blob);
+      disk.emplace(blob.hash, blob.bytes);
       done(true);
     });
   }
-  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override {
-    pending.emplace_back([=, this] { done(find(disk, hash)); });
+  void get(Hash hash, std::function<void(std::optional<Blob>)> done) override {
+    pending.emplace_back([=, this] {
+      const std::optional<Bytes> bytes = find(disk, hash);
+      done(bytes ? std::optional(Blob{hash, *bytes}) : std::nullopt);
+    });
   }
   void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override {
     pending.emplace_back([=, this]() mutable {
@@ -174,7 +177,7 @@ class DamagedReplica : public testing::Test {
   }
 
   void save_later_checkpoint() {
-    for (const Bytes& state : later) replica_manager.put(hash_of(state), state, [] {});
+    for (const Bytes& state : later) replica_manager.put(Blob::of(state), [] {});
     replica_manager.hold_own(manifest_of(later));
   }
 
@@ -320,7 +323,7 @@ TEST(Story, FailedTriesDoNotMultiplyTheWaitForALag) {
   const detail::Plan plan{Grid{.blocks = 2}};
   Surroundings host;
   NodeContext context{plan, {}, {.name = "m0"}, host};
-  Transfer transfer(context, [](Hash, const Bytes&, const auto&) {});
+  Transfer transfer(context, [](const Blob&, const auto&) {});
   transfer.want(Hash{1, 1}, 10);
   transfer.set_sources({{"m1"}});
   const auto time_to_ask_again = [&] {

@@ -24,7 +24,7 @@ struct Listener : WorkerHost {
   bool has_room_for_log(std::uint64_t) override { return true; }
   void tell_node(FromWorker message) override {
     if (const auto* told = std::get_if<Progress>(&message)) progress = *told;
-    if (const auto* saved = std::get_if<Saved>(&message)) saved_bytes += saved->blob.size();
+    if (const auto* saved = std::get_if<Saved>(&message)) saved_bytes += saved->blob.bytes.size();
     all_saved = all_saved || std::holds_alternative<AllSaved>(message);
   }
 

@@ -38,8 +38,10 @@ void Disk::answer(Action completion) {
   world_.timeline.after(10us, *machine_.node(), std::move(completion));
 }
 
-void Disk::put(Hash hash, Bytes blob, std::function<void(bool)> done) {
-  BW_REQUIRE(hash == hash_of(blob));
+void Disk::put(bw::Blob given, std::function<void(bool)> done) {
+  const Hash hash = given.hash;
+  const Bytes blob = given.bytes;
+  BW_REQUIRE(hash == hash_of(blob) && given.is_intact());
   world_.blobs_written.emplace(hash, blob);
   enqueue([=, this] {
     const bool ok =
@@ -64,11 +66,13 @@ Disk::Blob* Disk::find_good(Hash hash) {
   return nullptr;
 }
 
-void Disk::get(Hash hash, std::function<void(std::optional<Bytes>)> done) {
+void Disk::get(Hash hash, std::function<void(std::optional<bw::Blob>)> done) {
   enqueue([=, this] {
     if (unreadable > 0) last_refusal_ = world_.now();
     const Blob* blob = unreadable > 0 ? nullptr : find_good(hash);
-    answer([done, bytes = blob ? std::optional(blob->bytes) : std::nullopt] { done(bytes); });
+    answer([done, found = blob ? std::optional(bw::Blob{hash, blob->bytes}) : std::nullopt] {
+      done(found);
+    });
   });
 }
 

@@ -26,8 +26,8 @@ class Disk : public Store {
 
   Disk(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
-  void put(Hash hash, Bytes blob, std::function<void(bool)> done) override;
-  void get(Hash hash, std::function<void(std::optional<Bytes>)> done) override;
+  void put(bw::Blob given, std::function<void(bool)> done) override;
+  void get(Hash hash, std::function<void(std::optional<bw::Blob>)> done) override;
   void lacking(std::vector<Hash> hashes, std::function<void(std::vector<Hash>)> done) override;
   void sync(std::function<void(bool)> done) override;
   void keep_only(std::vector<Hash> hashes) override;
