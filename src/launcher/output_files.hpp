@@ -37,6 +37,9 @@ class OutputFiles {
   void publish();
   void drop_writers();
 
+  // Stops following the log, and reads a blob through the index that the writers use.
+  std::optional<Bytes> read(Hash blob);
+
   // Stops following the log, and leaves the staging areas to the caller.
   Attempts& attempts();
 
