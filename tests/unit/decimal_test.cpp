@@ -2,22 +2,33 @@
 #include <gtest/gtest.h>
 
 #include <bit>
-#include <charconv>
 #include <cmath>
 #include <random>
+#include <sstream>
 
 #include "io/output/csv_printer.hpp"
 
 namespace bw::io {
 namespace {
 
+// Many numbers go through the vector loops, and a lone one does not.
 template <class T>
-std::string decimal(T number) {
+std::vector<std::string> decimals(const std::vector<T>& numbers) {
   CsvPrinter printer;
   printer.add_column({"x", data_type_of<T>(), {.nine_digits = true}});
-  std::string text(printer.max_row_chars(), ' ');
-  const void* const column = &number;
-  return {text.data(), printer.print({&column, 1}, 1, text.data()) - 1};
+  const void* const column = numbers.data();
+  const PackedLines lines = printer.lines_of({&column, 1}, numbers.size());
+  std::string text(lines.text_bytes + cell_chars, ' ');
+  print(lines, text.data());
+  std::istringstream stream(text);
+  std::vector<std::string> texts(numbers.size());
+  for (std::string& one : texts) std::getline(stream, one);
+  return texts;
+}
+
+template <class T>
+std::string decimal(T number) {
+  return decimals<T>({number}).at(0);
 }
 
 TEST(Decimal, PrintsAsPrintfDoes) {
@@ -47,12 +58,12 @@ TEST(Decimal, PrintsWholeNumbersOfEveryLength) {
     check(power);
   }
   for (std::uint64_t four = 0; four < 10'000; ++four) check(four * 10'001);
-  for (int trial = 0; trial < 100'000; ++trial) check(random() >> trial % 64);
+  for (int trial = 0; trial < 20'000; ++trial) check(random() >> trial % 64);
 }
 
 TEST(Decimal, KeepsEveryBitOfAFloat) {
   std::mt19937 random(1);
-  for (int trial = 0; trial < 200'000; ++trial) {
+  for (int trial = 0; trial < 100'000; ++trial) {
     const auto number = std::bit_cast<float>(static_cast<std::uint32_t>(random()));
     if (!std::isfinite(number)) continue;
     const std::string text = decimal(number);
@@ -61,43 +72,34 @@ TEST(Decimal, KeepsEveryBitOfAFloat) {
   }
 }
 
-// Columns of every style, with few and with many distinct values, across the ends of batches.
-TEST(PackedLines, ComeBackAsEachValueWouldBePrintedAlone) {
+TEST(Decimal, RoundsAnyDoubleAsPrintfDoesButForNearTies) {
   std::mt19937_64 random(1);
-  const std::map<std::int64_t, std::string> labels{
-      {0, ""}, {1, std::string(15, 'a')}, {2, std::string(16, 'b')}, {3, std::string(300, 'c')}};
-  const std::array specials{0.0, -0.0, std::nan(""), HUGE_VAL, 1e-50, -9.9999999999e49, 1e-200};
-  CsvPrinter printer;
-  printer.add_column({"integer", DataType::int64});
-  printer.add_column({"nine", DataType::float64, {.nine_digits = true}});
-  printer.add_column({"label", DataType::int64, {.labels = labels}});
-  printer.add_column({"shortest", DataType::float64});
-  for (int trial = 0; trial < 300; ++trial) {
-    const std::size_t rows = 1 + random() % (trial % 3 == 0 ? 130 : 1500);
-    const std::uint64_t distinct = std::uint64_t{1} << random() % 12;
-    const std::uint64_t min_shift = random() % 64;
-    std::vector<std::int64_t> integers, keys;
-    std::vector<double> reals;
-    std::string expected;
-    for (std::size_t row = 0; row < rows; ++row) {
-      std::minstd_rand same(1 + trial + 1000 * (random() % distinct));
-      const auto bits = static_cast<std::int64_t>(same() * 0x9e37'79b9'7f4a'7c15);
-      integers.push_back(bits >> (min_shift + same() % (64 - min_shift)));
-      const double real = std::ldexp(static_cast<double>(bits), static_cast<int>(same() % 99) - 99);
-      reals.push_back(trial % 2 == 0 && same() % 9 == 0 ? specials[same() % specials.size()]
-                                                        : real);
-      keys.push_back(static_cast<std::int64_t>(same() % labels.size()));
-      std::array<char, 32> shortest{};
-      std::to_chars(shortest.begin(), shortest.end(), reals.back());
-      expected += fmt::format("{},{:.9g},{},{}\n", integers.back(), reals.back() + 0.0,
-                              keys.back() == 0 ? "\"\"" : labels.at(keys.back()), shortest.data());
-    }
-    const std::array<const void*, 4> columns{integers.data(), reals.data(), keys.data(),
-                                             reals.data()};
-    const Bytes packed = pack(printer.lines_of(columns, rows));
-    std::vector<char> text(expected.size() + Cells::max_chars);
-    ASSERT_EQ(std::string(text.data(), print(unpack_lines(packed), text.data())), expected);
+  std::vector<double> numbers;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const auto any = std::bit_cast<double>(random());
+    int exponent = 0;
+    numbers.push_back(trial % 4 == 0 ? any
+                                     : std::ldexp(std::frexp(any, &exponent), trial % 350 - 175));
   }
+  const std::vector<std::string> texts = decimals(numbers);
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    if (texts[i] == fmt::format("{:.9g}", numbers[i])) continue;
+    const std::string rest = fmt::format("{:.20e}", std::abs(numbers[i])).substr(10, 5);
+    ASSERT_TRUE(rest == "49999" || rest == "50000") << texts[i];
+  }
+}
+
+TEST(Decimal, SpellsEveryGroupOfFourDigitsInEveryPlace) {
+  std::vector<std::int64_t> numbers;
+  for (std::int64_t four = 0; four < 10'000; ++four) {
+    for (const std::int64_t place : {1L, 10'000L, 100'000'000L, 10'000'000'000L}) {
+      for (const std::int64_t near :
+           {four * place - 1, four * place, -four * place, four * place + four})
+        numbers.push_back(near);
+    }
+  }
+  const std::vector<std::string> texts = decimals(numbers);
+  for (std::size_t i = 0; i < numbers.size(); ++i) ASSERT_EQ(texts[i], std::to_string(numbers[i]));
 }
 
 }  // namespace

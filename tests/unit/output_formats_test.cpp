@@ -12,10 +12,11 @@ template <class T>
 std::string printed(const std::vector<T>& values, ColumnOptions options = {}) {
   CsvPrinter printer;
   printer.add_column({"a,b", data_type_of<T>(), std::move(options)});
-  std::string text(values.size() * printer.max_row_chars(), ' ');
   const void* const column = values.data();
-  text.resize(printer.print({&column, 1}, values.size(), text.data()) - text.data());
-  return printer.header() + text;
+  const PackedLines lines = printer.lines_of({&column, 1}, values.size());
+  std::string text(lines.text_bytes + cell_chars, ' ');
+  print(lines, text.data());
+  return printer.header() + text.substr(0, lines.text_bytes);
 }
 
 TEST(CsvPrinter, PrintsTheExtremesOfEachType) {
