@@ -16,6 +16,7 @@ DirectFile::DirectFile(const OpenFile& file, const fs::path& path)
 void DirectFile::write(std::uint64_t offset, std::string_view data) const {
   const std::size_t head = std::min<std::size_t>(-offset % page_bytes, data.size());
   const std::size_t pages = (data.size() - head) / page_bytes * page_bytes;
+  const std::lock_guard lock(mutex_);
   const ssize_t written =
       !fd_ ? 0 : ::pwrite(fd_.get(), data.data() + head, pages, static_cast<off_t>(offset + head));
   const std::size_t done = head + std::max<ssize_t>(written, 0);
