@@ -3,8 +3,8 @@
 // The one way in which every format's bytes get from the blocks to the writer.
 //
 // A format emits a piece as a small header and some parts. Where the staging area outlasts any
-// machine and all see it, the worker stores the parts there, and only their sizes and hashes go
-// into the log. Otherwise the parts travel in the log too. The writer gets the same Piece either
+// machine and all see it, the worker stores the parts there, and only their sizes and checksums
+// go into the log. Otherwise the parts travel in the log too. The writer gets the same Piece either
 // way.
 //
 // A staged file is complete and synced before the log names it, and its name is never used again.

@@ -1,0 +1,31 @@
+# The formats of seals
+
+2027-01-08
+
+[Seals](seals.md) says what a seal is for and where it is kept, and [hashing each byte once](hash-once.md) why there is a second format.
+Every later release must verify both. `tests/python/test_seals.py` computes them from this page alone, and has outputs that the first release wrote.
+
+## Common parts
+- `H(x)` is the first 16 bytes of the SHA-256 of `x`.
+- A count is an unsigned LEB128 number. A text is its count of bytes, and then those bytes.
+- The **author** is `synth` or `report` for the files of those commands, and otherwise `job`. The **name** is that of the output, without its folder.
+- A single file is one entry, whose key is empty. A Zarr store has an entry for each file, whose key is the path within the store.
+  Files named `.DS_Store`, `._*` and `.nfs*` are left out. The root's `zarr.json` counts without its last 130 bytes, which hold the seal.
+- The **digest** is `H` of the author, the name, the count of entries, and then each entry's key and value, in the byte order of the keys. It is read as two little-endian numbers of 64 bits,
+  and written as 32 hexadecimal digits, the first number first.
+
+## In a folder
+| | the value of an entry | the seal |
+| --- | --- | --- |
+| format 1, of the first release | It begins as 16 zero bytes. For each range of 4 MiB of the file, it becomes `H(value + H(range))`. For the root's `zarr.json` it is `H(text)`. | the digest |
+| format 2 | Three little-endian numbers of 64 bits: the file's size, and its CRCs with the reflected polynomials `c96c5795d7870f42` (ECMA) and `95ac9329ac4bc9b5` (Jones). Each CRC begins with all ones, and is inverted at the end. | the digest, with `b10c0002` in place of its first eight digits |
+
+A seal that begins with `b10c0002` is taken to be of format 2. One seal of format 1 in four billion does so too, and its output is then refused as edited.
+
+A single file has the label `SEAL-TIME`. That is the value of its extended attribute `user.blockwork`, or the end of the name of an empty file `.seal-XXXXXXXX-SEAL-TIME` beside it, where the eight digits are the XXH32 of the name.
+`TIME` stands for the file's size and time, and only lets the machines pass a large output unread at the start.
+A store has its seal after the JSON of its root: a line feed, a blank or a tab for each of the 128 bits from the highest down, and another line feed. A tab is a one.
+
+## In a bucket
+There is only format 1. The value of an entry is made of the MD5s that the server's ETags confirm, and those are already computed where the pieces are made.
+A chunk's value is its MD5. A single file's is the MD5 of its parts' MD5s, and its seal is in the metadata `blockwork`. A store's seal has its second number shifted left by one bit, which says which kind of key its chunks have.
