@@ -53,3 +53,6 @@ What `finish` writes is not known beforehand, so it cannot be part of the job's 
 ## In the simulator
 A job has one or two outputs, whose disk may fill as either is sealed. `finish` may be slow, and adds to the outputs. A rename may be carried out up to 20 s after its sender has died.
 A planted bug shows that each is found. The keys, claims and tombstones of a bucket are not modelled: `test_publishing.py` repeats every request to a real server late instead.
+
+## What they cost
+We measured that later: see [hashing each byte once](hash-once.md), and [the formats of seals](seal-format.md).

@@ -17,3 +17,4 @@ themselves, use the quick digest.
 
 **Cost.** Every state and piece is hashed where it is made, where it is received, and when it is read back. `openssl speed` gave 1.8 GB/s on one core
 with SHA instructions; without them it is several times less. The effect on a whole job was not measured. Every stored hash has changed.
+Since then, [only a blob's maker computes that hash](../hash-once.md).
