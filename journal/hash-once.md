@@ -4,13 +4,13 @@
 
 ## The problem, and how we knew
 On 256 machines the 5.7 GB catalog came 22 s or more after two machines had every row. [The fixes for edited outputs and damaged drafts](seals.md), and
-[that for crafted states](bugs/crafted-states-with-one-hash-replace-each-other.md), had been chosen without measuring. In a profile of the writer's machine at 7dd1fa42, SHA-256 cost about as much as Zstandard did, and the kernel's reading more than either.
+[that for crafted states](bugs/crafted-states-with-one-hash-replace-each-other.md), had been chosen without measuring. In a profile of the writer's machine at 7dd1fa42, SHA-256 cost about as much as Zstandard did, and the kernel more than either.
 
 - The writer hashed the text with XXH3, read the file back to compare, and read it again to hash it with SHA-256 for the seal.
 - A chunk of a NetCDF file went through SHA-256 three times in the writer, and one of a Zarr store twice.
 - A blob went through SHA-256 where it was made, each time it was read from a store, and where it arrived.
 
-**The roofline.** One core here does 1.7 GB/s of SHA-256, which is 0.6 s for a GB. The whole budget is 0.3 of about 4.4 s, and printing needs 0.35 of that. So SHA-256 cannot touch the text even once.
+**The roofline.** One core here does 1.7 GB/s of SHA-256, which is 0.6 s for a GB. The whole budget is 0.3 of about 4.4 s, and printing needs about 0.35 s. So SHA-256 cannot touch the text even once.
 
 ## The seal
 It must be computed from what the pieces' makers know, and be checked later from the file alone.
