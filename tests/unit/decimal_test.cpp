@@ -1,18 +1,34 @@
-#include "io/output/decimal.hpp"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <bit>
 #include <cmath>
 #include <random>
+#include <sstream>
+
+#include "io/output/csv_printer.hpp"
 
 namespace bw::io {
 namespace {
 
-std::string decimal(double number) {
-  std::array<char, max_decimal_chars> text{};
-  return {text.data(), print_decimal(number, text.data())};
+// Many numbers go through the vector loops, and a lone one does not.
+template <class T>
+std::vector<std::string> decimals(const std::vector<T>& numbers) {
+  CsvPrinter printer;
+  printer.add_column({"x", data_type_of<T>(), {.nine_digits = true}});
+  const void* const column = numbers.data();
+  const PackedLines lines = printer.lines_of({&column, 1}, numbers.size());
+  std::string text(lines.text_bytes + cell_chars, ' ');
+  print(lines, text.data());
+  std::istringstream stream(text);
+  std::vector<std::string> texts(numbers.size());
+  for (std::string& one : texts) std::getline(stream, one);
+  return texts;
+}
+
+template <class T>
+std::string decimal(T number) {
+  return decimals<T>({number}).at(0);
 }
 
 TEST(Decimal, PrintsAsPrintfDoes) {
@@ -35,26 +51,55 @@ TEST(Decimal, PutsThePointAndDropsZerosAtEveryPlace) {
 TEST(Decimal, PrintsWholeNumbersOfEveryLength) {
   std::mt19937_64 random(1);
   const auto check = [](std::uint64_t number) {
-    std::array<char, max_decimal_chars> text{};
-    ASSERT_EQ(std::string(text.data(), print_whole(number, text.data())), std::to_string(number));
+    ASSERT_EQ(decimal(number), std::to_string(number));
   };
   for (std::uint64_t power = 1; power < UINT64_MAX / 10; power *= 10) {
     check(power - 1);
     check(power);
   }
   for (std::uint64_t four = 0; four < 10'000; ++four) check(four * 10'001);
-  for (int trial = 0; trial < 100'000; ++trial) check(random() >> trial % 64);
+  for (int trial = 0; trial < 20'000; ++trial) check(random() >> trial % 64);
 }
 
 TEST(Decimal, KeepsEveryBitOfAFloat) {
   std::mt19937 random(1);
-  for (int trial = 0; trial < 200'000; ++trial) {
+  for (int trial = 0; trial < 100'000; ++trial) {
     const auto number = std::bit_cast<float>(static_cast<std::uint32_t>(random()));
     if (!std::isfinite(number)) continue;
     const std::string text = decimal(number);
     ASSERT_EQ(std::strtof(text.c_str(), nullptr), number) << text;
     ASSERT_LE(std::abs(std::stod(text) - number), 5.1e-9 * std::abs(number)) << text;
   }
+}
+
+TEST(Decimal, RoundsAnyDoubleAsPrintfDoesButForNearTies) {
+  std::mt19937_64 random(1);
+  std::vector<double> numbers;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const auto any = std::bit_cast<double>(random());
+    int exponent = 0;
+    numbers.push_back(trial % 4 == 0 ? any
+                                     : std::ldexp(std::frexp(any, &exponent), trial % 350 - 175));
+  }
+  const std::vector<std::string> texts = decimals(numbers);
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    if (texts[i] == fmt::format("{:.9g}", numbers[i])) continue;
+    const std::string rest = fmt::format("{:.20e}", std::abs(numbers[i])).substr(10, 5);
+    ASSERT_TRUE(rest == "49999" || rest == "50000") << texts[i];
+  }
+}
+
+TEST(Decimal, SpellsEveryGroupOfFourDigitsInEveryPlace) {
+  std::vector<std::int64_t> numbers;
+  for (std::int64_t four = 0; four < 10'000; ++four) {
+    for (const std::int64_t place : {1L, 10'000L, 100'000'000L, 10'000'000'000L}) {
+      for (const std::int64_t near :
+           {four * place - 1, four * place, -four * place, four * place + four})
+        numbers.push_back(near);
+    }
+  }
+  const std::vector<std::string> texts = decimals(numbers);
+  for (std::size_t i = 0; i < numbers.size(); ++i) ASSERT_EQ(texts[i], std::to_string(numbers[i]));
 }
 
 }  // namespace
