@@ -82,8 +82,9 @@ class BucketArea final : public StagingArea {
   }
 
   std::unique_ptr<Draft> open(const std::string& attempt) override {
-    const auto make = destination_.format() == Format::zarr ? make_store_draft : make_file_draft;
-    return make(destination_, root(), root() + attempt + "/");
+    const std::string url = root() + attempt + "/";
+    return destination_.format() == Format::zarr ? make_store_draft(destination_, root(), url)
+                                                 : make_file_draft(destination_, root(), url);
   }
 
   // A writer that has been fenced may still add objects to its attempt, but never `alive`.

@@ -18,9 +18,12 @@
 
 namespace bw::io {
 
+inline constexpr std::int64_t max_upload_parts = 10'000;  // that S3 takes
+
 // `area` and `attempt` are URLs that end in a slash.
 std::unique_ptr<Draft> make_file_draft(const Destination& destination, std::string area,
-                                       std::string attempt);
+                                       std::string attempt,
+                                       std::int64_t max_parts = max_upload_parts);
 std::unique_ptr<Draft> make_store_draft(const Destination& destination, std::string area,
                                         std::string attempt);
 

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <blockwork/detail/piece_lost.hpp>
+
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
@@ -15,17 +17,20 @@
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t max_upload_parts = 10'000;
 constexpr std::int64_t max_buffered_bytes = 128 << 20;
 constexpr const char* label_header = "x-amz-meta-blockwork";
 
-std::int64_t part_bytes_for(std::int64_t size) {
-  return std::max(Draft::range_bytes, divide_up(size, max_upload_parts));
+// A part of a CSV is a whole number of its ranges.
+std::int64_t part_bytes_for(const Destination& destination, std::int64_t size,
+                            std::int64_t max_parts) {
+  const std::int64_t least = std::max(Draft::range_bytes, divide_up(size, max_parts));
+  if (destination.format() != Format::csv) return least;
+  return divide_up(least, Draft::range_bytes) * Draft::range_bytes;
 }
 
 // Calls `visit` with the index and the offset of each part of a file of this size.
-void for_each_part(std::int64_t size, const std::function<void(std::size_t, std::int64_t)>& visit) {
-  const std::int64_t step = part_bytes_for(size);
+void for_each_part(std::int64_t size, std::int64_t step,
+                   const std::function<void(std::size_t, std::int64_t)>& visit) {
   in_parallel(std::max<std::int64_t>(1, divide_up(size, step)),
               std::max<std::int64_t>(2, max_buffered_bytes / step),
               [&](std::size_t index) { visit(index, static_cast<std::int64_t>(index) * step); });
@@ -48,13 +53,11 @@ Hash md5_of_parts(const std::map<std::size_t, Hash>& parts) {
 
 class FileDraft final : public BucketDraft {
  public:
-  using BucketDraft::BucketDraft;
+  FileDraft(const Destination& destination, std::string area, std::string attempt,
+            std::int64_t max_parts)
+      : BucketDraft(destination, std::move(area), std::move(attempt)), max_parts_(max_parts) {}
 
   void put_range(std::int64_t index, const Part& part) override {
-    if (index >= max_upload_parts) {
-      destination_.fail(fmt::format("a CSV in an object store can have {} GB at most; write Zarr",
-                                    max_upload_parts * range_bytes / 1'000'000'000));
-    }
     Part gathered = gather(part);
     const std::lock_guard lock(mutex_);
     ranges_[index] = std::move(gathered);
@@ -63,18 +66,47 @@ class FileDraft final : public BucketDraft {
  private:
   void send(const fs::path& local) override {
     const auto size = static_cast<std::int64_t>(OpenFile(destination_, local, O_RDONLY).size());
-    for_each_part(size, [&](std::size_t index, std::int64_t offset) {
-      put_range(static_cast<std::int64_t>(index),
-                {read_range(destination_, local, offset, part_bytes_for(size))});
+    const std::int64_t step = part_bytes_for(destination_, size, max_parts_);
+    for_each_part(size, step, [&](std::size_t index, std::int64_t offset) {
+      put_range(static_cast<std::int64_t>(index), {read_range(destination_, local, offset, step)});
     });
   }
 
+  // The store cannot make one part of several objects, so these bytes pass through this machine.
+  void join_ranges() {
+    const auto size = (std::ssize(ranges_) - 1) * range_bytes +
+                      static_cast<std::int64_t>(ranges_.rbegin()->second.size);
+    const std::int64_t step = part_bytes_for(destination_, size, max_parts_);
+    std::map<std::size_t, Part> joined;
+    for_each_part(size, step, [&](std::size_t index, std::int64_t offset) {
+      std::vector<Bytes> ranges;
+      for (std::int64_t at = offset; at < std::min(offset + step, size); at += range_bytes)
+        ranges.push_back(read_gathered(ranges_.at(at / range_bytes)));
+      Part gathered = gather({Bytes::joined(std::exchange(ranges, {}))});
+      const std::lock_guard lock(mutex_);
+      joined[index] = std::move(gathered);
+    });
+    std::vector<std::string> urls;
+    for (const auto& [index, range] : std::exchange(ranges_, std::move(joined)))
+      urls.push_back(area_ + range.file);
+    remove_all(urls);
+  }
+
+  // Fencing removes what has been gathered, and then no piece is lost.
+  Bytes read_gathered(const Part& range) const try {
+    return read_part(destination_, range);
+  } catch (const detail::PieceLost&) {
+    check_alive();
+    throw;
+  }
+
   void prepare() override {
-    std::map<std::size_t, Hash> hashes;
-    for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
     if (ranges_.empty() || ranges_.rbegin()->first != ranges_.size() - 1) {
       destination_.fail("some of its rows are missing");
     }
+    if (std::ssize(ranges_) > max_parts_) join_ranges();
+    std::map<std::size_t, Hash> hashes;
+    for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
     // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
     // were lost. They are listed before the attempt is found alive, to spare those of a later job.
     upload_ = client_.begin_upload(destination_.path(),
@@ -102,7 +134,7 @@ class FileDraft final : public BucketDraft {
       return (parts_[index] = client_.copy_part(upload_, number, {from, bytes}, 0, bytes)).etag;
     };
     if (bytes == 0 || md5_in_etag(copy_of(range, copy)) != range.hash) {
-      const Bytes checked = read_part(destination_, range);
+      const Bytes checked = read_gathered(range);
       parts_[index] = client_.put_part(upload_, number, checked.text());
     }
     destination_.count_progress();
@@ -151,6 +183,7 @@ class FileDraft final : public BucketDraft {
         .complete_upload(upload_, parts_, if_absent, if_etag);
   }
 
+  const std::int64_t max_parts_;
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
   objects::Upload upload_;
   std::vector<objects::Part> parts_;
@@ -160,8 +193,8 @@ class FileDraft final : public BucketDraft {
 }  // namespace
 
 std::unique_ptr<Draft> make_file_draft(const Destination& destination, std::string area,
-                                       std::string attempt) {
-  return std::make_unique<FileDraft>(destination, std::move(area), std::move(attempt));
+                                       std::string attempt, std::int64_t max_parts) {
+  return std::make_unique<FileDraft>(destination, std::move(area), std::move(attempt), max_parts);
 }
 
 bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny) {
@@ -172,8 +205,9 @@ bool is_intact(const Destination& destination, const objects::Object& file, Scru
   if (may_go_by_times(scrutiny, file.bytes, 1)) return true;
   std::mutex mutex;
   std::map<std::size_t, Hash> hashes;
-  for_each_part(file.bytes, [&](std::size_t index, std::int64_t offset) {
-    const auto part = read_excerpt(file.url, offset, part_bytes_for(file.bytes));
+  const std::int64_t step = part_bytes_for(destination, file.bytes, max_upload_parts);
+  for_each_part(file.bytes, step, [&](std::size_t index, std::int64_t offset) {
+    const auto part = read_excerpt(file.url, offset, step);
     const Hash hash = md5_of(part.value_or(Excerpt()).bytes);
     destination.count_progress();
     const std::lock_guard lock(mutex);
