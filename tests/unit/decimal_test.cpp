@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <cfloat>
+#include <charconv>
 #include <cmath>
 #include <random>
 #include <sstream>
@@ -13,9 +15,9 @@ namespace {
 
 // Many numbers go through the vector loops, and a lone one does not.
 template <class T>
-std::vector<std::string> decimals(const std::vector<T>& numbers) {
+std::vector<std::string> decimals(const std::vector<T>& numbers, bool nine_digits = true) {
   CsvPrinter printer;
-  printer.add_column({"x", data_type_of<T>(), {.nine_digits = true}});
+  printer.add_column({"x", data_type_of<T>(), {.nine_digits = nine_digits}});
   const void* const column = numbers.data();
   const PackedLines lines = printer.lines_of({&column, 1}, numbers.size());
   std::string text(lines.text_bytes + cell_chars, ' ');
@@ -86,6 +88,30 @@ TEST(Decimal, RoundsAnyDoubleAsPrintfDoesButForNearTies) {
     if (texts[i] == fmt::format("{:.9g}", numbers[i])) continue;
     const std::string rest = fmt::format("{:.20e}", std::abs(numbers[i])).substr(10, 5);
     ASSERT_TRUE(rest == "49999" || rest == "50000") << texts[i];
+  }
+}
+
+TEST(Decimal, PrintsTheShortestDigitsAsTheStandardLibraryDoes) {
+  std::mt19937_64 random(1);
+  std::vector<double> numbers{0.0,      -0.0,      std::nan(""), -std::nan(""),
+                              HUGE_VAL, -HUGE_VAL, 5e-324,       DBL_MAX};
+  for (int trial = 0; trial < 20'000; ++trial) numbers.push_back(std::bit_cast<double>(random()));
+  for (int exponent = -102; exponent <= 102; ++exponent) {
+    for (std::size_t count = 1; count <= 17; ++count) {
+      for (int trial = 0; trial < 12; ++trial) {
+        std::string digits(count, trial == 0 ? '9' : '0');
+        for (char& digit : digits) digit += trial > 1 && random() % 3 > 0 ? random() % 10 : 0;
+        if (digits.front() == '0') digits.front() = '1';
+        const double number = std::stod(fmt::format("0.{}e{}", digits, exponent));
+        numbers.insert(numbers.end(), {number, -number, std::nextafter(number, trial % 2 * 1e300)});
+      }
+    }
+  }
+  const std::vector<std::string> texts = decimals(numbers, /*nine_digits=*/false);
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    std::array<char, 32> expected{};
+    std::to_chars(expected.begin(), expected.end(), numbers[i]);
+    ASSERT_EQ(texts[i], expected.data());
   }
 }
 

@@ -91,7 +91,7 @@ TEST(PackedLines, AreRefusedOrStayInBoundsWhenDamaged) {
     const Sample sample = make_sample(trial);
     for (int damage = 0; damage < 300; ++damage) {
       const Bytes copy = Bytes::copy_of(sample.packed.text());
-      const std::size_t reach = damage % 4 == 0 ? copy.size() : std::min(copy.size(), 160UL);
+      const std::size_t reach = damage % 4 == 0 ? copy.size() : std::min(copy.size(), 200UL);
       for (int more = damage % 3; more >= 0; --more)
         copy.data()[random() % reach] ^= std::byte(damage % 2 == 0 ? random() : 1 << random() % 8);
       try {

@@ -66,14 +66,14 @@ BW_KERNEL std::size_t read_numerals(const PackedLines& lines, const PackedLines:
 }
 
 // Spells the batch of a column's numerals that begins at `first`, and moves `literal` past it.
-void spell(const PackedLines& lines, const PackedLines::Column& column, std::size_t first,
-           std::size_t& literal, Cells& cells) {
+void spell_batch(const PackedLines& lines, const PackedLines::Column& column, std::size_t first,
+                 std::size_t& literal, Cells& cells) {
   const std::size_t count = std::min(Cells::capacity, column.count - first);
   alignas(64) Batch batch;
   const std::span numerals(batch.data(), read_numerals(lines, column, first, count, batch));
   const bool has_literals = form_in(column.least) == 0;
   if (!has_literals || column.numerals.width > column.digits_width)
-    column.is_real ? spell_reals(numerals, cells) : spell_integers(numerals, cells);
+    spell(column.notation, numerals, cells);
   // Where every form should be that of a literal, one that is not would leave its cell unset.
   else if (std::ranges::any_of(numerals, form_in))
     refuse();
@@ -95,7 +95,7 @@ BW_KERNEL void look_up(const PackedLines& lines, const PackedLines::Column& colu
   }
 }
 
-// Returns null if the text would pass `end`. Code that is compiled for each processor cannot throw.
+// Returns null if the text would pass `end`, since GCC may let no exception out of a BW_KERNEL.
 BW_KERNEL char* join(std::span<const Cells> columns, std::size_t rows, const char* literals,
                      char* out, const char* end) {
   for (std::size_t row = 0; row < rows; ++row) {
@@ -138,14 +138,14 @@ void print(const PackedLines& lines, char* out) {
     const std::size_t shared = column.indices ? column.count : 0;
     batches.resize(std::max(batches.size(), used + shared / Cells::capacity + 1));
     for (std::size_t first = 0; first < shared; first += Cells::capacity)
-      spell(lines, column, first, cursors[i].literal, batches[used++]);
+      spell_batch(lines, column, first, cursors[i].literal, batches[used++]);
   }
   const char* const end = out + lines.text_bytes;
   for (std::size_t first = 0; first < lines.rows; first += Cells::capacity) {
     for (std::size_t i = 0; i < columns; ++i) {
       const PackedLines::Column& column = lines.columns[i];
       column.indices ? look_up(lines, column, &batches[cursors[i].first_shared], first, batches[i])
-                     : spell(lines, column, first, cursors[i].literal, batches[i]);
+                     : spell_batch(lines, column, first, cursors[i].literal, batches[i]);
     }
     out = join({batches.data(), columns}, std::min(Cells::capacity, lines.rows - first),
                lines.literals.text().data(), out, end);
