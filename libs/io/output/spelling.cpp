@@ -10,7 +10,7 @@
 namespace bw::io {
 namespace {
 
-constexpr std::uint64_t eight_digit_limit = 100'000'000;
+constexpr std::uint32_t eight_digit_limit = 100'000'000;
 
 // In `model`, the letters from 'A' to 'P' stand for the sixteen digits. The first is always zero.
 Pattern pattern_of(const std::string& model, bool is_negative = false) {
@@ -112,29 +112,42 @@ const Pattern* integer_patterns() {
 
 static_assert(std::endian::native == std::endian::little);
 
-// One digit to a byte, the first lowest. It halves the number, then both halves, then all pairs.
-// Each step moves a remainder up and puts its quotient below it, with one subtraction.
-[[gnu::always_inline]] inline std::uint64_t eight_digits(std::uint64_t number) {
-  const std::uint64_t high = number * 109'951'163 >> 40;
-  const std::uint64_t fours = (number << 32) - high * ((10'000UL << 32) - 1);
-  const std::uint64_t hundreds = fours * 5243 >> 19 & 0x0000'007f'0000'007f;
-  const std::uint64_t pairs = (fours << 16) - hundreds * ((100 << 16) - 1);
-  const std::uint64_t tens = pairs * 103 >> 10 & 0x000f'000f'000f'000f;
+// One digit to a byte, the first lowest. It splits the number into two pairs of digits, and then
+// both pairs at once. Each step moves a remainder up and puts its quotient below it.
+[[gnu::always_inline]] inline std::uint32_t four_digits(std::uint32_t number) {
+  const std::uint32_t hundreds = number * 5243 >> 19;
+  const std::uint32_t pairs = (number << 16) - hundreds * ((100 << 16) - 1);
+  const std::uint32_t tens = pairs * 103 >> 10 & 0x000f'000f;
   return (pairs << 8) - tens * ((10 << 8) - 1);
+}
+
+// All products have 32 bits, since AVX2 has no wider ones.
+[[gnu::always_inline]] inline void eight_digits(const std::uint32_t* numbers, std::size_t count,
+                                                void* out) {
+  std::array<std::uint32_t, 4 * Cells::capacity> fours;
+  for (std::size_t i = 0; i < count; ++i) {
+    fours[2 * i] = numbers[i] / 10'000;
+    fours[2 * i + 1] = numbers[i] % 10'000;
+  }
+  for (std::size_t i = 0; i < 2 * count; ++i) {
+    const std::uint32_t digits = four_digits(fours[i]);
+    std::memcpy(static_cast<char*>(out) + i * sizeof digits, &digits, sizeof digits);
+  }
 }
 
 // The loops are short, since a processor overlaps only a few turns of a long chain of steps.
 BW_KERNEL void spell_all_reals(const std::uint64_t* __restrict numerals, std::size_t count,
                                const Pattern* patterns, Cells& __restrict cells) {
-  std::array<std::uint64_t, Cells::capacity> firsts;
-  std::array<std::uint64_t, Cells::capacity> rests;
+  std::array<std::uint32_t, Cells::capacity> firsts;
+  std::array<std::uint32_t, Cells::capacity> numbers;
   for (std::size_t i = 0; i < count; ++i) {
-    const std::uint64_t number = numerals[i] & UINT32_MAX;
-    firsts[i] = number * 1'441'151'881 >> 57;
-    rests[i] = eight_digits(number - firsts[i] * eight_digit_limit);
+    firsts[i] = static_cast<std::uint32_t>(numerals[i]) / eight_digit_limit;
+    numbers[i] = static_cast<std::uint32_t>(numerals[i]) % eight_digit_limit;
   }
+  std::array<std::uint64_t, Cells::capacity> rests;
+  eight_digits(numbers.data(), count, rests.data());
   for (std::size_t i = 0; i < count; ++i) {
-    cells.digits[2 * i] = firsts[i] << 56;
+    cells.digits[2 * i] = std::uint64_t{firsts[i]} << 56;
     cells.digits[2 * i + 1] = rests[i];
     const std::uint64_t more =
         static_cast<std::uint64_t>(70 - __builtin_clzll(rests[i] << 1 | 1)) / 8;
@@ -144,14 +157,16 @@ BW_KERNEL void spell_all_reals(const std::uint64_t* __restrict numerals, std::si
 
 BW_KERNEL void spell_all_integers(const std::uint64_t* __restrict numerals, std::size_t count,
                                   const Pattern* patterns, Cells& __restrict cells) {
+  std::array<std::uint32_t, 2 * Cells::capacity> halves;
   for (std::size_t i = 0; i < count; ++i) {
-    const std::uint64_t number = digits_in(numerals[i]);
-    const std::uint64_t guess = (number >> 20) * 720'575'940 >> 36;  // one short at most
-    const std::uint64_t rest = number - guess * eight_digit_limit;
-    cells.digits[2 * i] = guess + (rest >= eight_digit_limit ? 1 : 0);
-    cells.digits[2 * i + 1] = std::min(rest, rest - eight_digit_limit);
+    // This divides by 10^8, and falls one short at most.
+    const std::uint32_t guess =
+        std::uint64_t{static_cast<std::uint32_t>(numerals[i] >> 20)} * 45'035'996 >> 32;
+    const std::uint32_t rest = static_cast<std::uint32_t>(numerals[i]) - guess * eight_digit_limit;
+    halves[2 * i] = guess + (rest >= eight_digit_limit ? 1 : 0);
+    halves[2 * i + 1] = std::min(rest, rest - eight_digit_limit);
   }
-  for (std::size_t i = 0; i < 2 * count; ++i) cells.digits[i] = eight_digits(cells.digits[i]);
+  eight_digits(halves.data(), 2 * count, cells.digits.data());
   for (std::size_t i = 0; i < count; ++i) {
     const std::uint64_t high = cells.digits[2 * i];
     const std::uint64_t low = cells.digits[2 * i + 1];
