@@ -52,7 +52,7 @@ each, which share one host's disk. The options that lost are switches in add8794
 The targets were 2 s for a CSV, 1 s for Zarr and 1 s to the last exit. "Analysis" now includes formatting and compressing, so compare the column "both".
 Noise makes rows faster than any ocean, and its Zarr compresses better than a real catalog's. [The raw figures](../bench/output_timings.csv) are kept.
 
-**CSV text travels compressed.** That costs the workers time, but it leaves about 36% of the bytes for the links and for the replicas' stores. It won on one
+**CSV text travels compressed,** until [numerals](one-writer.md) replaced that. That costs the workers time, but it leaves about 36% of the bytes for the links and for the replicas' stores. It won on one
 machine and on eight.
 
 **A CSV has one writer, also on a shared path.** All machines could write at their offsets, but we judged that unsafe: a paused

@@ -45,6 +45,8 @@ would have to copy after all. The file system here has no reflinks, so those wer
 - One machine reads every chunk of a Zarr store to check it. For a field of terabytes that will set the pace, and the check should then be spread over the machines.
 
 ## The writer's processor
+> **Replaced in part.** A CSV now travels [as numerals](one-writer.md).
+
 In a profile of the writer, decompressing was over half of its time. These are nanoseconds for a byte of text, on 3 MB of a census's catalog in pieces of 90 KB, as the least of 15 runs.
 
 | codec | ratio | compressing | decompressing |

@@ -15,7 +15,8 @@ constexpr std::uint32_t eight_digit_limit = 100'000'000;
 // In `model`, the letters from 'A' to 'P' stand for the sixteen digits. The first is always zero.
 Pattern pattern_of(const std::string& model, bool is_negative = false) {
   Pattern pattern{.length = 0};
-  for (const char letter : (is_negative ? "-" : "") + model) {
+  if (is_negative) pattern.text[pattern.length++] = '-';
+  for (const char letter : model) {
     const bool is_digit = letter >= 'A' && letter <= 'P';
     pattern.places[pattern.length] = is_digit ? letter - 'A' : 0;
     pattern.text[pattern.length++] = is_digit ? '0' : letter;
@@ -25,14 +26,15 @@ Pattern pattern_of(const std::string& model, bool is_negative = false) {
 
 // Has the point after `whole` of the digits, if more than those are kept.
 std::string with_point(const std::string& digits, std::size_t whole, std::size_t kept) {
-  return digits.substr(0, whole) + (kept > whole ? '.' + digits.substr(whole, kept - whole) : "");
+  if (kept <= whole) return digits.substr(0, whole);
+  return fmt::format("{}.{}", digits.substr(0, whole), digits.substr(whole, kept - whole));
 }
 
 // `kept` counts the digits that are left without the zeros at their end.
 std::string fixed_model(int exponent, std::size_t kept) {
   const std::string digits = "HIJKLMNOP";
   if (exponent >= 0) return with_point(digits, exponent + 1, kept);
-  return "0." + std::string(-exponent - 1, '0') + digits.substr(0, kept);
+  return fmt::format("0.{}{}", std::string(-exponent - 1, '0'), digits.substr(0, kept));
 }
 
 // Its patterns go by form, and then by the number of digits that are kept after the first.
