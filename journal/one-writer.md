@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Continued.** This work did not reach the release that followed it. [A later page](packed-rows.md) brought it in, and replaced its printer and the LZ4 of a shared folder.
+
 ## The problem
 [On 256 machines](full-size-on-256.md), the machine that writes the 5.7 GB catalog was busy for 28 s of the job's 35. Its link needs 8 s and its disk 2 s.
 No other work of the job stays on one machine as machines are added, so on 1,000 it is all that matters.
@@ -39,7 +41,7 @@ such as a label, a NaN or a double with all its digits, travels as compressed te
 So a table of full doubles neither gains nor loses on the writer. Two characters to a byte would be quick too, but 70 bytes are more than the link can afford.
 
 ## The writer read its store twice
-[The report](report.md#which-machine-did-the-others-wait-for) showed 0.6 s of finishing the output in every run, whatever the codec, and the profile showed the launcher reading from the disk.
+[The report](report.md) showed 0.6 s of finishing the output in every run, whatever the codec, and the profile showed the launcher reading from the disk.
 To find the job's small result, it built a second index of the whole store, whose pages it had just dropped from the cache. It now uses the index that it has.
 That commit also made direct writes 8 MB long, since each costs some small ones at its edges.
 
@@ -60,7 +62,7 @@ When the writer died 1 to 2 s before the end of the analysis, the catalog follow
 
 ## In a shared folder
 This is `bench/output.py`: 30 million rows on 8 machines of two cores, which share one idle host. The writer has two cores and no link, so its text stays in LZ4.
-Each half of the table was measured on a host of its own. 
+Each half of the table was measured on a host of its own.
 
 | seconds: median (worst) of three | analysis | from the last row to the catalog | both | the disk alone |
 | --- | --- | --- | --- | --- |
