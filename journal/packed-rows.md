@@ -4,7 +4,7 @@
 
 ## The problem
 On 997 machines the analysis of 3 TB took 9 s, and its catalog came after 94. The one writer needed 4 to 5 processor seconds for a GB of CSV, and no number of machines shortens that.
-We wanted 0.3 of it. Hashing and reading back were the larger part, and have a page of their own. This page is about the rest: the workers printed text and compressed it, and the writer decompressed it.
+We wanted 0.3 of it. Hashing and reading back were the larger part, and have [a page of their own](seals.md). This page is about the rest: the workers printed text and compressed it, and the writer decompressed it.
 [Rows as numerals](one-writer.md) had been built once, but were not in the release.
 
 All figures are processor time on a Zen 5 whose other threads were busy, so single runs differ by up to 40%. Every catalog kept its digest.
@@ -14,9 +14,9 @@ A row of the census has 15 cells and 122 bytes, and about 9 of the cells differ 
 
 | for each row, in the writer | cycles at least | ns at least | ns now, from a profile |
 | --- | --- | --- | --- |
-| read 9 numbers and 3 indices from their bits, and look up the shared cells | 20 | 5 | 8 |
+| read 9 numbers and 3 indices from their bits, and look up the shared cells | 20 | 5 | 9 |
 | turn 9 numbers into digits, 8 or 16 to a vector | 20 | 5 | 7 |
-| join 15 cells: 5 loads and one unaligned store for each | 25 | 6 | 13 |
+| join 15 cells: 5 loads and one unaligned store for each | 25 | 6 | 14 |
 | a piece's header, over 180 rows | | | 5 |
 
 That is 16 ns, or 0.13 s for a GB, on a core that has both of its threads to itself. We are at twice that.
@@ -96,7 +96,7 @@ So the node still grows, by about 140 bytes for each piece, which would be 600 M
 ## What lost, and wrong guesses
 - We thought that joining waits for memory. Prefetching its output gained nothing, either outside a job or inside one, and is gone.
 - We then thought that its loads wait for earlier stores. Loading four cells before storing any, with one check of the bounds, gained about 4%, and three or five gained nothing. That was not worth a second loop.
-- One long loop in 64-bit lanes, which also counted digits by smearing bits, was hardly quicker than the first printer: 45 ns against 48. Several short loops made it 35.
+- One long loop in 64-bit lanes, which also counted digits by smearing bits, was hardly quicker than the first printer: 45 ns against 48. Several short loops, with a prefetch of the packed bits, made it 35; we did not time those two apart.
 - Those lanes made AVX2 slower than the first printer, since it has no 64-bit product. Time both instruction sets.
 
 ## What is left
