@@ -115,6 +115,14 @@ TEST(Decimal, PrintsTheShortestDigitsAsTheStandardLibraryDoes) {
   }
 }
 
+TEST(Decimal, PrintsThirdsWhoseLastDigitsRepeat) {
+  std::vector<double> numbers(5000);
+  for (int index = 0; double& number : numbers) number = index++ / 3.0;
+  const std::vector<std::string> texts = decimals(numbers, /*nine_digits=*/false);
+  for (std::size_t i = 0; i < numbers.size(); ++i)
+    ASSERT_EQ(texts[i], fmt::format("{}", numbers[i]));
+}
+
 TEST(Decimal, SpellsEveryGroupOfFourDigitsInEveryPlace) {
   std::vector<std::int64_t> numbers;
   for (std::int64_t four = 0; four < 10'000; ++four) {

@@ -10,9 +10,9 @@ namespace bw::io {
 // Zstandard does. Reading from shared storage costs it less, so there LZ4 is used.
 enum class Spare : std::uint8_t { bytes, time };
 
-// Compresses the cells of a CSV that are not numerals for their way to the writer, and restores
-// them there. `out` has the size of the text.
-Bytes compress_text(std::string_view text, Spare spare);
+// Compresses the text of a CSV for its way to the writer, and restores it there. `out` has the size
+// of the text.
+Bytes compress_text(std::string_view text, Spare spare = Spare::bytes);
 void decompress_text(const Bytes& compressed, std::span<std::byte> out);
 
 // Blosc, with a byte shuffle and Zstandard: a chunk of a Zarr store.

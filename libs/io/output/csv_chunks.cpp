@@ -1,33 +1,16 @@
 #include "io/output/csv_chunks.hpp"
 
 #include "io/output/chunked_table_writer.hpp"
-#include "io/output/packed_text.hpp"
+#include "io/output/compression.hpp"
 
 namespace bw::io {
 namespace {
-
-// Printing overwrites a little beyond its text, where a neighbor's may be already.
-void unpack_text(const Bytes& packed, std::span<std::byte> out) {
-  thread_local std::vector<char> text;
-  text.resize(std::max(text.size(), out.size() + cell_chars));
-  print(unpack_lines(packed, out.size()), text.data());
-  std::memcpy(out.data(), text.data(), out.size());
-}
-
-// The whole line is one literal.
-PackedLines as_one_cell(const std::string& line) {
-  PackedLines lines{.rows = 1};
-  std::uint64_t length = line.size();
-  lines.add_column(Notation::integer, {&length, 1}, {}, 0);
-  lines.finish(line);
-  return lines;
-}
 
 Bytes text_of(std::span<const RowSlice> slices) {
   std::size_t bytes = 0;
   for (const RowSlice& slice : slices) bytes += slice.end() - slice.begin();
   Bytes text(bytes);
-  fill_chunk(slices, 0, 1, unpack_text, text.data());
+  fill_chunk(slices, 0, 1, decompress_text, text.data());
   return text;
 }
 
@@ -61,9 +44,8 @@ class TextSink final : public ChunkSink {
 
 }  // namespace
 
-Bytes loose_text(PackedLines lines, std::int64_t rows) {
-  const auto bytes = static_cast<std::int64_t>(lines.text_bytes);
-  return piece_of(PackedRows{bytes, {pack(std::move(lines), Spare::bytes)}, rows});
+Bytes loose_text(std::string_view text, std::int64_t lines) {
+  return piece_of(PackedRows{std::ssize(text), {compress_text(text)}, lines});
 }
 
 RowRouter make_text_router(const std::string& header) {
@@ -75,7 +57,7 @@ std::unique_ptr<OutputWriter> open_text_joiner(TableBase& table, const std::stri
                                                const std::string& header) {
   std::unique_ptr<OutputWriter> writer = open_chunked_table_writer(
       table.destination(), Draft::range_bytes, std::make_unique<TextSink>(table, attempt));
-  writer->write(loose_text(as_one_cell(header), 0));
+  writer->write(loose_text(header, 0));
   return writer;
 }
 

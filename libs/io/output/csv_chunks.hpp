@@ -4,13 +4,12 @@
 // machine can send. So the blocks number the bytes of their text, as they do the rows of a Zarr
 // table, and each range is put together and staged by one of them.
 
-#include "io/output/packed_lines.hpp"
 #include "io/output/row_router.hpp"
 #include "io/output/table_base.hpp"
 
 namespace bw::io {
 
-Bytes loose_text(PackedLines lines, std::int64_t rows);  // a piece for the router
+Bytes loose_text(std::string_view text, std::int64_t lines);  // a piece for the router
 RowRouter make_text_router(const std::string& header);
 
 // The table must outlive it.

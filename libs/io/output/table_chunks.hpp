@@ -13,7 +13,7 @@ namespace bw::io {
 struct PackedRows {
   std::int64_t count = 0;
   std::vector<Bytes> columns;
-  std::int64_t lines = 0;  // of a CSV, whose one column is its PackedLines
+  std::int64_t lines = 0;  // of a CSV, whose one column is its text
 };
 
 // Those rows of a block that belong to one chunk.
