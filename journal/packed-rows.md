@@ -47,10 +47,12 @@ These are nanoseconds for a row, for the workers and for the writer, outside a j
 
 **Step 2.** The first printer made each cell's text in one loop, and copied it to its line in another. Now a vector loop leaves only each cell's digits and the address of its pattern, and the shuffle happens on the way to the line.
 The worker had printed all of the text only to learn its length, which the writer's threads need for their offsets. It now adds up the patterns' lengths, and skips its hash table for a column with one value.
-Printing then cost the writer about as much as LZ4, with 40% of the bytes. So a shared folder and a bucket now take the same packed lines, and no path compresses whole lines any more. We did not time the bucket's path in a job.
+Printing then cost the writer about as much as LZ4, with 40% of the bytes. So a shared folder now takes the same packed lines.
 
 **Step 3.** Step 2 had made users' tables dearer for the writer in a shared folder, 95 ns against 56, since a double has all of its digits by default. Such a double now takes two columns, so that each half fits a cell of 16 characters.
 Its digits still come from `std::to_chars`, which is most of what the worker has left.
+
+**What it costs.** Very regular numbers compress better as text. A constant, a counter and a third of that counter take 23.7 bytes as text, 1.8 in Zstandard and 5.4 as numerals, even though tails that repeat are shared.
 
 **Damaged bytes.** The first unpacker trusted its input, and its own test overran a buffer once blank labels had come to be quoted. Now every offset, width and length is checked, and each table has a pattern for every form.
 Hashes catch damage earlier. If they did not, it could change digits, but no memory beyond the text.
@@ -94,6 +96,7 @@ For catalogs of 0.09, 0.37 and 1.52 GB, the writer's launcher reached 66, 61 and
 So the node still grows, by about 140 bytes for each piece, which would be 600 MB for 100 GB in pieces as small as these. We suppose that this is the index of the log and of the store, but did not check.
 
 ## What lost, and wrong guesses
+- We also routed a bucket's CSV as packed lines. For such a regular table the machines' stores then held 12.9 MB, where a test allows 6.6. No single writer limits that path, so it keeps its text in Zstandard.
 - We thought that joining waits for memory. Prefetching its output gained nothing, either outside a job or inside one, and is gone.
 - We then thought that its loads wait for earlier stores. Loading four cells before storing any, with one check of the bounds, gained about 4%, and three or five gained nothing. That was not worth a second loop.
 - One long loop in 64-bit lanes, which also counted digits by smearing bits, was hardly quicker than the first printer: 45 ns against 48. Several short loops, with a prefetch of the packed bits, made it 35; we did not time those two apart.
