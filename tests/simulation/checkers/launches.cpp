@@ -37,11 +37,11 @@ class Launches : public Checker {
     expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
     if (truth_.faults.hindered()) return;
     for (Machine& machine : world_.machines) {
-      expect(
-          !machine.up() ||
-              (!machine.node()->ticket.is_trusted && machine.node()->booted > *first_began_at_) ||
-              is_of_first_launch_ != true,
-          "the job waits for a word, though {} could go on", machine.name);
+      if (!machine.up()) continue;
+      const NodeProcess& node = *machine.node();
+      const bool is_of_the_launch = is_of_first_launch_ == true && node.booted <= *first_began_at_;
+      expect(!node.ticket.is_trusted && !is_of_the_launch,
+             "the job waits for a word, though {} could go on", machine.name);
     }
   }
 
