@@ -79,6 +79,7 @@ class Stopped:
     def is_right_or_refused(self, right, *options):
         done = self.resume(*options)
         assert (done.returncode, done.stdout) in [(2, ""), (0, f"{float(right)}\n")], done.stdout + done.stderr
+        assert done.returncode == 0 or "--from-start" in done.stderr or "another program" in done.stderr, done.stderr
         return True
 
 

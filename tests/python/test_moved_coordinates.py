@@ -251,6 +251,25 @@ def test_new_cells_never_get_old_dates(scenario, chunks, is_kept):
             assert "was replaced" in str(refusal) and "'time'" in str(refusal)
 
 
+@pytest.mark.parametrize("scenario", ["its first days", "every other day"])
+def test_nor_do_those_of_a_monthly_forecast_whose_first_step_is_its_shortest(scenario):
+    redated("2001-02-01", "MS", day=1).to_zarr("latest.zarr")
+    part = DERIVED[scenario][0](opened_forecast())
+    redated("2001-03-01", "MS").to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        means_of(part)
+
+
+def test_a_day_that_has_lost_its_date_is_refused_or_read_as_xarray_reads_it():
+    forecast(1).to_zarr("latest.zarr")
+    day = opened_forecast()[1].drop_vars("time")
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    try:
+        assert means_of(day) == day.mean()
+    except bw.BadInput as refusal:
+        assert "was replaced" in str(refusal)
+
+
 @pytest.mark.parametrize("scenario", DERIVED)
 def test_a_notebook_may_write_a_store_and_open_it_and_analyse_it(scenario):
     derive, needs_no_other = DERIVED[scenario]

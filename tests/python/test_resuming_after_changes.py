@@ -356,7 +356,10 @@ def test_a_change_that_no_fingerprint_sees_is_right_or_refused(tmp_path, scenari
 @pytest.mark.parametrize("scenario", IN_THE_FINGERPRINT)
 def test_a_change_to_the_fingerprint_is_refused_whatever_the_user_says(tmp_path, scenario):
     definitions, world = IN_THE_FINGERPRINT[scenario]
-    assert "another program" in changed(tmp_path, f"job.self_contained()\n{definitions}", world).refusal("--unchanged")
+    job = changed(tmp_path, f"job.self_contained()\n{definitions}", world)
+    assert "another program" in job.refusal("--unchanged")
+    job.change(world(1))  # so it was for that change, and the commit was kept
+    assert job.answer() == 11
 
 
 @pytest.mark.parametrize("scenario", OUT_OF_SIGHT)

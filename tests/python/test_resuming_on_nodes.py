@@ -15,6 +15,7 @@ from scripts import start_nodes, wait_until_reached, write
 # Each block keeps every value that it has seen of its own share. The script may wait after the job, and run another.
 SHARES = """
 def share(block):
+    pathlib.Path("ran").touch()
     return 10 * block.id + int(pathlib.Path(f"shares/{block.id}").read_text()) * int(os.getenv(f"GAIN_{block.id}", 1))
 
 def look(seen, block):
@@ -27,7 +28,8 @@ job.load(lambda block: {share(block)}, rereadable=True)
 with job.repeat_while(lambda now: now.get(is_held)):
     is_held = job.merge(look, max)
 job.write_table(bw.Table("seen.csv", {"seen": "i8"}), lambda seen: {"seen": sorted(seen)})
-job.run()
+largest = job.merge(lambda seen: max(seen), max)
+print(job.run().get(largest), flush=True)
 """
 THEN = """
 pathlib.Path("gap-reached").touch()
@@ -38,14 +40,14 @@ held("second")
 OLD, NEW = [1, 11], [1, 12]
 
 
-def start(jobs, *files, several=False):
+def start(jobs, *files, several=False, options=""):
     """`files` are those that make the script wait."""
     write(jobs, SHARES + THEN * several)
     (jobs.folder / "hold").unlink()
     (jobs.folder / "shares").mkdir()
     for name in "shares/0", "shares/1", *files:
         (jobs.folder / name).write_text("1")
-    return start_nodes(jobs, "--ledger ledger" + " --jobs-dir jobs" * several)
+    return start_nodes(jobs, f"--ledger ledger {'--jobs-dir jobs' * several} {options}")
 
 
 def start_and_commit(jobs, several=False):
@@ -104,6 +106,7 @@ HISTORIES = {
     "finished by a survivor": finish_without_b,
     "killed between two jobs": lambda jobs: kill_when_reached(jobs, "gap"),
     "killed in the next job": lambda jobs: kill_when_reached(jobs, "second"),
+    "finished as a program's only job": lambda jobs: finish(start(jobs, options="--jobs-dir jobs")),
     "finished with the next job": lambda jobs: finish(start(jobs, several=True)),
 }
 
@@ -117,9 +120,17 @@ def seen(jobs):
     return list(map(int, output.read_text().split()[1:])) if output.exists() else None
 
 
-def assert_right_or_refused(jobs, nodes):
-    statuses = {node.wait() for node in nodes}
-    assert statuses == {2} or (statuses <= {0, 2} and seen(jobs) == NEW), [node.stderr for node in nodes]
+def assert_right_or_refused(jobs, launch):
+    """A refusal names its remedy, prints no result, runs no callback and leaves the output as it was."""
+    (jobs.folder / "ran").unlink(missing_ok=True)
+    before, nodes = seen(jobs), launch()
+    statuses, logs = {node.wait() for node in nodes}, [node.stderr for node in nodes]
+    printed = set("".join(node.stdout for node in nodes).split())
+    if statuses == {2}:
+        assert all("--unchanged" in log for log in logs), logs
+        assert (seen(jobs), printed, (jobs.folder / "ran").exists()) == (before, set(), False), logs
+    else:
+        assert statuses <= {0, 2} and (seen(jobs), printed) == (NEW, {str(max(NEW))}), logs
 
 
 @pytest.mark.parametrize("history", HISTORIES)
@@ -127,14 +138,14 @@ def test_a_change_that_one_machine_had_read_is_right_or_refused_on_each(jobs, mo
     first = HISTORIES[history](jobs)
     with monkeypatch.context() as changed:
         changed.setenv("GAIN_1", "2")
-        assert_right_or_refused(jobs, resume(jobs, "ab"))
+        assert_right_or_refused(jobs, lambda: resume(jobs, "ab"))
     (jobs.folder / "shares/1").write_text("2")
     for name in "ab":
-        assert_right_or_refused(jobs, resume(jobs, name))
+        assert_right_or_refused(jobs, lambda: resume(jobs, name))
     if history.startswith("finished"):  # otherwise nothing is left that could be taken for an answer
         for node in first:
             shutil.rmtree(node.dir)
-        assert_right_or_refused(jobs, [jobs.spawn(node.process.args, node.dir) for node in first])
+        assert_right_or_refused(jobs, lambda: [jobs.spawn(node.process.args, node.dir) for node in first])
 
 
 @pytest.mark.parametrize("history", ["killed", "finished", "killed between two jobs", "killed in the next job"])
@@ -147,10 +158,30 @@ def test_an_unchanged_job_passes_with_the_users_word(jobs, monkeypatch, history)
     assert seen(jobs) == OLD
     if history == "finished":  # the word is for that launch only
         (jobs.folder / "shares/1").write_text("2")
-        assert_right_or_refused(jobs, resume(jobs, "ab"))
+        assert_right_or_refused(jobs, lambda: resume(jobs, "ab"))
 
 
-def test_so_does_a_finished_one_whose_stores_were_wiped(jobs, monkeypatch):
+def test_the_word_does_not_cover_a_change_after_the_script_has_stopped_again(jobs):
+    kill_when_reached(jobs, "gap")
+    (jobs.folder / "gap").touch()
+    (jobs.folder / "gap-reached").unlink()
+    nodes = resume(jobs, "ab", "--unchanged")
+    wait_until_reached(jobs, nodes[0], "gap")
+    kill(jobs, nodes)
+    (jobs.folder / "shares/1").write_text("2")
+    for name in "ab":
+        assert_right_or_refused(jobs, lambda: resume(jobs, name))
+
+
+def test_nor_does_a_machine_that_was_away_give_the_old_result_after_a_start_that_it_missed(jobs):
+    kill(jobs, start_and_commit(jobs))
+    (jobs.folder / "shares/1").write_text("2")
+    finish(resume(jobs, "a", "--from-start"))
+    away, = resume(jobs, "b")
+    assert away.wait() in (0, 2) and away.stdout.split() in ([], [str(max(NEW))]) and seen(jobs) == NEW, away.stderr
+
+
+def test_the_word_is_enough_for_a_finished_job_whose_stores_were_wiped(jobs, monkeypatch):
     for node in (first := HISTORIES["finished"](jobs)):
         shutil.rmtree(node.dir)
     monkeypatch.setenv("BLOCKWORK_UNCHANGED", "1")
@@ -170,7 +201,7 @@ def test_a_from_start_that_is_ignored_does_not_pass_over_a_change(jobs):
     kill_after_b_went_on_alone(jobs)
     (jobs.folder / "shares/1").write_text("2")
     (jobs.folder / "a/last-record").unlink()  # so that it cannot tell what it has missed
-    assert_right_or_refused(jobs, resume(jobs, "a", "--from-start"))
+    assert_right_or_refused(jobs, lambda: resume(jobs, "a", "--from-start"))
 
 
 @pytest.mark.parametrize("options", [[], ["--from-start"]], ids=["plain", "from-start"])

@@ -867,8 +867,7 @@ def run():
     total = job.merge(int, max)
     job.run().get(total)
 run()
-is_first = not os.path.exists("first")
-open("first", "w").close()
+is_first = os.system("mkdir first 2> /dev/null") == 0
 {code}
 run()
 open("ended", "w").close()
@@ -890,7 +889,8 @@ def test_every_machine_takes_part_in_a_job_that_follows_slow_code(jobs):
 
 @pytest.mark.long
 def test_a_follower_that_waits_for_the_next_job_to_end_does_not_hang_it(jobs):
-    run_two_jobs_around(jobs, """
+    nodes = run_two_jobs_around(jobs, """
 time.sleep(5.5 if is_first else 0)
 while not is_first and not os.path.exists("ended"):
     time.sleep(0.05)""")
+    assert any("only one copy" in node.stderr for node in nodes)
