@@ -23,6 +23,7 @@ from . import _fields, _graphs, _urls
 from ._description import Role, header_of
 from ._errors import BadInput
 from ._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
+from ._replaced import open_afresh
 from ._retries import repeated
 
 # The names that the census looks for by itself: see docs/spec/grids.md.
@@ -83,13 +84,11 @@ def used_names(dataset: Any, named: Collection[str]) -> list[str]:
 
 
 def open_file(path: str, **options: Any) -> Any:
-    import xarray
-
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening it has to say, it has said once
         if path in _urls.openers:
             return _urls.openers[path](**options)
-        return xarray.open_dataset(path, engine="zarr" if os.path.isdir(path) else None, **options)
+        return open_afresh(path, engine="zarr" if os.path.isdir(path) else None, **options)
 
 
 def digest_of(path: str) -> str:

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from . import _engine, _identity
 from ._errors import JobFailed
 from ._output_version import replaced, version_of
+from ._replaced import open_afresh
 
 if TYPE_CHECKING:
     import xarray
@@ -37,10 +38,8 @@ class _Reopener:
 
 
 def _open_file(path: str, **options: Any) -> "xarray.Dataset":
-    import xarray
-
     version = version_of(path)
-    dataset = xarray.open_dataset(path, **options)
+    dataset = open_afresh(path, **options)
     manager = dataset._close.__self__._manager
     manager._opener = _Reopener(manager._opener, path, version)
     manager._opener.refuse_if_replaced()

@@ -21,6 +21,7 @@ from ._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Picked, View
 from ._packing import PACKING
 from ._remote import pickle_of
+from ._replaced import OPEN_AGAIN
 from ._retries import repeated
 from ._stamps import Coordinate
 from ._xarray import Files, name_of, path_of
@@ -170,7 +171,7 @@ class _Comparison:
             outcomes = [self._unproved(array, array[name], along, all_axes) for name in self._names_for(array, along)]
             if outcomes and all(outcomes):
                 raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
-                               f"{dim!r} shows: open it again. (If it is the script that has changed or regrouped that "
+                               f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed or regrouped that "
                                "coordinate, keep the Dataset as it was opened in a variable of its own.)")
 
     def _unproved(self, array: Any, ours: Any, axes: list[_Axis], all_axes: list[_Axis]) -> list[_Axis]:

@@ -17,6 +17,9 @@ from ._identity import paths_of_leaf
 from ._lazy import NOT_RECOGNISED, View
 from ._stamps import has_other_shape, header_of, is_other_header
 
+# Since 2026.12, xarray gives the old file to each new Dataset of a path for as long as another Dataset has it open.
+OPEN_AGAIN = "close every Dataset of it, and open it again"
+
 
 def _packing(attributes: Mapping[str, Any]) -> dict[str, Any]:
     """What these attributes do to the stored numbers."""
@@ -65,6 +68,16 @@ def _is_netcdf(path: str) -> bool:
     return False
 
 
+def open_afresh(path: str, **options: Any) -> Any:
+    """The Dataset in the file that has this name now. xarray shares open files only under its default lock."""
+    import xarray
+    from xarray.backends.locks import HDF5_LOCK, NETCDFC_LOCK, combine_locks
+
+    if _is_netcdf(path):
+        options["lock"] = combine_locks([NETCDFC_LOCK, HDF5_LOCK])
+    return xarray.open_dataset(path, **options)
+
+
 def _some_rows(shape: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
     """The middle row of the first, the middle and the last plane."""
     planes = {tuple(min(size * third // 2, size - 1) for size in shape[:-2]) for third in range(3)}
@@ -109,7 +122,7 @@ def refuse_replaced_by_xarray(stack: list[Any]) -> None:
     leaf = stack[-1]
     for path in paths_of_leaf(leaf) if hasattr(leaf, "datastore") or hasattr(leaf, "_array") else ():
         if not is_old(path) and _is_repacked(stack):
-            raise BadInput(f"{path} was replaced after xarray had opened it: open it again")
+            raise BadInput(f"{path} was replaced after xarray had opened it: {OPEN_AGAIN}")
 
 
 class ReplacementCheck:

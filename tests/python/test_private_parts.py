@@ -100,6 +100,19 @@ def assert_refused(data):
         bw.census(data.isel(time=[0]), processes=1)
 
 
+def assert_new_file_is_read(path, old, new):
+    """Since 2026.12, xarray itself gives `new` the cells of the old file, until both are closed."""
+    if new.u[1, 7, 9] != 20:
+        with pytest.raises(bw.BadInput, match="close every Dataset of it, and open it again"):
+            bw.quantile(new.u, 1, processes=1)
+        assert_refused(new)
+        old.close()
+        new.close()
+        new = xr.open_dataset(path)
+    assert_right(new.u)
+    assert bw.quantile(new.u, 1, processes=1) == 20
+
+
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("chunks", [None, {}])
 @pytest.mark.parametrize("how", ["open", "closed", "opened again", "zarr"])
@@ -129,7 +142,7 @@ def test_an_open_file_that_was_replaced_is_refused_for_one_cell(engine, is_new_o
     new = xr.open_dataset("flow.nc", engine=engine) if is_new_one_open else None
     assert_refused(old)
     if new:
-        assert_right(new.u)
+        assert_new_file_is_read("flow.nc", old, new)
 
 
 @pytest.mark.parametrize("how", ["moved aside", "overwritten", "linked"])
@@ -195,7 +208,7 @@ def test_one_cell_is_enough_if_the_old_file_is_still_open_under_another_name(is_
     put("new", "run")
     with xr.open_dataset("run/flow.nc") as new:
         assert_refused(old)
-        assert_right(new.u)
+        assert_new_file_is_read("run/flow.nc", old, new)
 
 
 def test_attributes_that_the_script_corrects_are_no_sign_that_an_old_file_was_replaced(monkeypatch):

@@ -351,6 +351,16 @@ def test_a_lazy_result_does_not_outlive_its_store(tmp_path):
         high.compute()
 
 
+def test_a_result_is_not_read_from_the_file_that_it_has_replaced(tmp_path):
+    def extreme(how):
+        return bw.reduce(ocean().sst, how, "time", output=tmp_path / "out.nc", processes=1)
+
+    low = extreme("min")
+    with xr.open_dataarray(tmp_path / "out.nc") as opened:
+        assert (extreme("max") == ocean().sst.max("time")).all()
+        assert (opened == ocean().sst.min("time")).all() and (low == opened).all()
+
+
 def test_a_lazy_result_does_not_open_another_file_under_its_name(tmp_path):
     low, high = (bw.reduce(ocean().sst, how, "time", output=tmp_path / "out.nc", processes=1) for how in ("min", "max"))
     with xr.set_options(file_cache_maxsize=1):  # it closes both
