@@ -76,6 +76,21 @@ def test_input_that_changes_under_the_job_is_not_mixed_in(cluster, jobs):
         assert not (machine.home / "catalog.csv").exists()
 
 
+@pytest.mark.long
+def test_a_machine_that_holds_no_result_names_the_change_for_which_its_holders_have_refused_it(cluster, jobs):
+    load = Census(jobs.folder)
+    load.commits = "--commit 1000"
+    cluster.build(load).start()
+    cluster.wait_for(lambda status: status["round"] > 0, advance=True)
+    with load.input.open("r+b") as ocean:  # no block is loaded again, so only the writer of the catalog sees this
+        ocean.seek(-4096, os.SEEK_END)
+        ocean.write(bytes(4096))
+    cluster.release()
+    for machine in cluster:
+        assert "changed while it was being read" in machine.node.outcome(exit_status=2)["reason"]
+        assert not (machine.home / "catalog.csv").exists()
+
+
 def test_input_that_changes_is_noticed_for_a_job_that_does_not_look_itself(jobs):
     probe = Probe(jobs).set("slow")
     job = probe.start("--machines 2 --processes 1 --commit 100000")
