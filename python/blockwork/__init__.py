@@ -1,5 +1,9 @@
 """Block-parallel analysis that survives dead machines. Start reading at `Job`."""
 
+# The engine may link to the system's OpenSSL. If that were loaded first, a Python with a newer one of its own, such as
+# conda's, could no longer import `ssl`.
+import ssl as _ssl  # noqa: F401
+
 from ._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._census import census
 from ._datasets import Dataset, Variable, open

@@ -56,3 +56,10 @@ def test_the_import_changes_nothing_in_numpy_or_xarray(script):
 
 def test_a_worker_has_no_audit_hook_and_preloads_nothing(script):
     assert output_of(script(WORKER)) == "(0, True)"
+
+
+def test_pythons_own_openssl_is_loaded_before_the_engines():
+    """On conda, `ssl` and netCDF4 cannot otherwise be imported after Blockwork."""
+    loaded = subprocess.check_output([sys.executable, "-c", "import sys, blockwork, ssl; print(*sys.modules)"],
+                                     text=True, timeout=TIMEOUT_SECONDS).split()
+    assert loaded.index("_ssl") < loaded.index("blockwork._engine")
