@@ -378,7 +378,7 @@ def test_the_order_in_which_a_zarr_store_is_listed_counts_unless_it_is_chance(tm
 
 def test_a_variable_that_is_nested_too_deeply_is_refused(tmp_path):
     with pytest.raises(bw.BadInput, match="nested too deeply"):
-        reading(functools.reduce(lambda inner, _: [inner], range(50_000), [])).run(dir=tmp_path, processes=1)
+        reading(functools.reduce(lambda inner, _: [inner], range(200_000), [])).run(dir=tmp_path, processes=1)
 
 
 @pytest.mark.parametrize("seed, callback", [
