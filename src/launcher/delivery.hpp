@@ -69,8 +69,9 @@ bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,
 
 // Reads the result from this host's stores, publishes the plan's outputs, and calls `write_output`;
 // or waits until another machine has done so. Throws JobFailed if this machine's replica is gone,
-// it cannot write, or no holder is left to; and BadInput if it has only found an old outcome.
-// Throws VoidResult.
+// it cannot write, or no holder is left to; and BadInput if it has only found an old outcome, or if
+// the input has changed. Holders that find such a change leave no word in the ledger, so a machine
+// that gives up on them compares its own input. Throws VoidResult.
 Delivery deliver(const PreparedJob& job, const Record& record, OutputFiles& outputs,
                  Arrival arrival, const std::function<void(Result&)>& write_output);
 
