@@ -51,7 +51,8 @@ if they choose otherwise, the census refuses. What arithmetic has made xarray fo
 
 | xarray | Dask | Zarr | outcome |
 | --- | --- | --- | --- |
-| 2026.9.0 | 2027.1.0 | 3.1.6 | all pass; these are the newest |
+| 2026.12.0 | 2027.1.0 | 3.5.0 | see below; these are the newest, and need Python 3.12 |
+| 2026.9.0 | 2027.1.0 | 3.1.6 | all pass; the newest for Python 3.11, and so those of `make test` |
 | 2026.2.0 | 2026.1.2 | 3.1.6 | all pass |
 | 2025.7.1 | 2025.7.0 | 3.1.1 | all but one: two machines differ in the fingerprint of a lazy `interp`, and so refuse each other. The gate has no bearing on that |
 | 2025.1.1 | 2025.1.0 | 3.0.1 | the oldest xarray that we allow. Joined files are not recognised, and xarray fails by itself on some transposes. It now takes the public route |
@@ -59,7 +60,12 @@ if they choose otherwise, the census refuses. What arithmetic has made xarray fo
 On the public route, that oldest set **hung** on Zarr stores, since Zarr 3.0.1 keeps its event loop across a fork. Zarr 3.0.8 does not, and is now the oldest
 that we allow. With it, the tests that failed were those that ask for the direct route or for other versions.
 
-Versions between the first three rows are trusted without a run of their own. The checks that can only refuse a job are not gated, since the public route needs them too.
+Versions between the first four rows are trusted without a run of their own. The checks that can only refuse a job are not gated, since the public route needs them too.
+
+With the newest set, on conda-forge's Python 3.13, we ran the 3,140 tests of every file that names xarray, Dask or Zarr, but for the site's. Nothing that our reader translates had changed. What failed lay outside the gate:
+xarray [now shares open files](bugs/a-result-is-read-from-the-file-that-it-replaced.md), which gave a wrong answer, and [conda's OpenSSL was hidden](bugs/the-import-hides-condas-openssl.md).
+One failure is not traced. In `test_label.py::test_an_input_larger_than_memory[time]` the answer is right, but the job spills with 450 MB, and even with 520, where Debian's Python with the older set needs no spill with 420.
+The README's example, also stopped and resumed, and the quick start ran on conda-forge's Python 3.15 with the newest set from PyPI, and on its 3.14 with its own xarray 2026.9 and Zarr 3.3.
 
 ## Replaced files
 xarray does not record which file it opened, or when. A sample of cells alone would miss a small change, and says nothing once xarray has closed the file,

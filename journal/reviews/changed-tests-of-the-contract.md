@@ -4,13 +4,13 @@ By an independent check that wrote none of the changes, at f226edc6, against the
 A replacement had to be as strict, unless its demand was withdrawn ([launches](../launches.md), [closed calls](../closed-calls.md), [declared input](../declared-input.md)), and each scenario of a wrong answer had to survive as "right, or refused".
 The tests were read side by side. Only those that this reading changed were run for it.
 
-No lost scenario turned out to be a wrong answer. Five replacements were weaker than they had to be, and have been tightened. **One weakening stands:** a job that waits for the word makes no new replica on a machine that has returned.
+No lost scenario turned out to be a wrong answer. Six replacements were weaker than they had to be, and have been tightened. **One weakening stands:** a job that waits for the word makes no new replica on a machine that has returned.
 
 ## The simulator
 
 | Change | Verdict |
 | --- | --- |
-| `replicas.cpp` asks nothing during a pause for the word | **Weaker, and nothing withdrew the demand. Narrowed, but not closed.** Without the excuse, 1 of 3,000 seeds that were tried fails: in 95750000422, both machines have returned, one with an empty disk, and neither is admitted. The commit has one replica until somebody gives the word. The excuse now holds only while fewer than two members are running, and 4,500 seeds pass. To close it, an epoch must be able to admit a machine without placing blocks, which a pause for missing blocks has always lacked too |
+| `replicas.cpp` asks nothing during a pause for the word | **Weaker, and nothing withdrew the demand. Narrowed, but not closed.** Without the excuse, 1 of 4,500 seeds that were tried fails: in 95750000422, both machines have returned, one with an empty disk, and neither is admitted. The commit has one replica until somebody gives the word. The excuse now holds only while fewer than two members are running, and 4,500 seeds pass. To close it, an epoch must be able to admit a machine without placing blocks, which a pause for missing blocks has always lacked too |
 | `pauses.cpp` asks room only of machines that may work | Sound. A machine of a later launch may give no result, so its room is of no use. The checker takes that from the product's own `may_work_for`, but `launches.cpp` checks it by the real times of starting |
 | `pauses.cpp` leaves a pause for the word to `launches.cpp` | **That was too lenient. Tightened.** Unless the work was the first launch's, it accepted the pause although a machine with the word was up. That now always fails |
 | The operator gives the word if all machines of the launch are bad | Sound, since no other machine may run a callback. It does not show that a person would know to do so |
@@ -26,7 +26,7 @@ No lost scenario turned out to be a wrong answer. Five replacements were weaker 
 | The tests that moved out of `test_resuming_scripts.py` | As strict, by a comparison of their syntax trees. An edited output and restored input now end the job sooner. An unpacked backup gets the gate's refusal, with the same remedies |
 | `test_identity.py` | As strict for each captured value, and it now checks the answers. An undeclared file that is edited while the first launch runs is seen by nobody. That demand was withdrawn |
 | `test_fingerprint.py`, `test_faults.py`, `test_sharing.py` | As strict. Generators that the digest cannot see into are listed exactly, and keep the job open. The refusals are now made against `--unchanged` |
-| `test_several_jobs.py`, under Slurm | As strict. There are four changes for three, and a requeue must give the new answer |
+| `test_several_jobs.py`, under Slurm | As strict. There are four changes for three, and a requeue must give the new answer. **But the case "one node is absent" failed once, and is open.** No answer was given, but neither was the refusal shown. For a finished job, `blockwork slurm` waits only for the machines that end the program, and the absent node seems to have been that one |
 | `test_s3_ledger.py`, `test_operator.py`, `test_gather.py` | As strict. They wait for the effect in place of a file that is gone |
 
 ## Input

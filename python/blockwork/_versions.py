@@ -13,7 +13,7 @@ from ._errors import warn
 
 # The oldest and newest series with which the tests pass. To extend one, change it here and in the
 # `test` extra of pyproject.toml, and run `make test-python`. See journal/one-route.md.
-TESTED = {"xarray": ((2025, 7), (2026, 9)), "dask": ((2025, 7), (2027, 1)), "zarr": ((3, 1), (3, 1))}
+TESTED = {"xarray": ((2025, 7), (2026, 12)), "dask": ((2025, 7), (2027, 1)), "zarr": ((3, 1), (3, 5))}
 
 
 def _is_tested(package: str) -> bool:
