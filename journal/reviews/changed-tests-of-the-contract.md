@@ -12,7 +12,7 @@ No lost scenario turned out to be a wrong answer. Six replacements were weaker t
 | --- | --- |
 | `replicas.cpp` asks nothing during a pause for the word | **Weaker, and nothing withdrew the demand. Narrowed, but not closed.** Without the excuse, 1 of 4,500 seeds that were tried fails: in 95750000422, both machines have returned, one with an empty disk, and neither is admitted. The commit has one replica until somebody gives the word. The excuse now holds only while fewer than two members are running, and 4,500 seeds pass. To close it, an epoch must be able to admit a machine without placing blocks, which a pause for missing blocks has always lacked too |
 | `pauses.cpp` asks room only of machines that may work | Sound. A machine of a later launch may give no result, so its room is of no use. The checker takes that from the product's own `may_work_for`, but `launches.cpp` checks it by the real times of starting |
-| `pauses.cpp` leaves a pause for the word to `launches.cpp` | **That was too lenient. Tightened.** Unless the work was the first launch's, it accepted the pause although a machine with the word was up. That now always fails |
+| `pauses.cpp` leaves a pause for the word to `launches.cpp` | **That was too lenient. Tightened.** Unless the work was the first launch's, it accepted the pause although a machine was up that had been given the word for that work. That now always fails |
 | The operator gives the word if all machines of the launch are bad | Sound, since no other machine may run a callback. It does not show that a person would know to do so |
 | The story of seed 70777941, and `old_disk` | Stricter. The seed must pass, and an old disk brings back its old mark |
 
