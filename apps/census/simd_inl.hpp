@@ -7,6 +7,8 @@
 #define CENSUS_SIMD_INL
 #endif
 
+#include <blockwork/detail/compressor_inl.hpp>
+
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 
@@ -21,7 +23,46 @@ using Mask = hn::Mask<decltype(floats)>;
 HWY_INLINE Mask is_defined(Floats values) { return hn::Eq(values, values); }
 
 HWY_INLINE Floats defined_or(Floats values, Floats otherwise) {
+#if HWY_TARGET == HWY_AVX3
+  constexpr int keep_all_but_nan = 0x11111100;
+  return {_mm512_fixupimm_ps(otherwise.raw, values.raw, _mm512_set1_epi32(keep_all_but_nan), 0)};
+#else
   return hn::IfThenElse(is_defined(values), values, otherwise);
+#endif
+}
+
+// The western neighbors of `cells`, given the vector before them. Highway 1.0 shifts lanes only
+// within blocks of 16 bytes.
+HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, Floats before) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_castsi512_ps(
+      _mm512_alignr_epi32(_mm512_castps_si512(cells.raw), _mm512_castps_si512(before.raw), 15))};
+#elif HWY_TARGET == HWY_AVX2
+  return hn::CombineShiftRightBytes<12>(floats, cells, hn::ConcatLowerUpper(floats, cells, before));
+#elif HWY_TARGET == HWY_SCALAR
+  return before;
+#else
+  return hn::CombineShiftRightBytes<12>(floats, cells, before);
+#endif
+}
+
+// The neighbors of the `cells` that lie `at` an aligned address. An unaligned vector of AVX-512
+// always spans two cache lines, which costs more than a shift.
+HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, const float* at) {
+#if HWY_TARGET == HWY_AVX3
+  return west_of(cells, hn::Load(floats, at - vector_lanes));
+#else
+  return hn::LoadU(floats, at - 1);
+#endif
+}
+
+HWY_INLINE Floats east_of([[maybe_unused]] Floats cells, const float* at) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_castsi512_ps(_mm512_alignr_epi32(_mm512_load_si512(at + vector_lanes),
+                                                  _mm512_castps_si512(cells.raw), 1))};
+#else
+  return hn::LoadU(floats, at + 1);
+#endif
 }
 
 HWY_INLINE Floats undefined_unless(Mask mask, Floats values) {
@@ -36,38 +77,10 @@ HWY_INLINE void store_up_to(std::int64_t count, Floats values, float* out) {
 
 // A bit for each lane.
 HWY_INLINE std::uint32_t bits_of(Mask mask) {
-  std::array<std::uint8_t, 8> bytes{};
-  hn::StoreMaskBits(floats, mask, bytes.data());
-  return bytes[0] | bytes[1] << 8;
+  return bw::detail::HWY_NAMESPACE::bits_of(floats, mask);
 }
 
-// Moves the lanes whose bits are set to the front of a vector. The other lanes may hold anything.
-// Highway has this as Compress, but without AVX-512 its version 1.0 makes GCC copy a table to the
-// stack in every call, which doubled the time of the census.
-class Compressor {
- public:
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_SCALAR
-  HWY_INLINE explicit Compressor(std::uint32_t bits)
-      : bytes_{static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8)} {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return hn::Compress(values, hn::LoadMaskBits(floats, bytes_.data()));
-  }
-
- private:
-  std::array<std::uint8_t, 8> bytes_;
-#else
-  HWY_INLINE explicit Compressor(std::uint32_t bits) : order_(&orders[bits * vector_lanes]) {}
-
-  HWY_INLINE Floats operator()(Floats values) const {
-    return hn::TableLookupLanes(values, hn::SetTableIndices(floats, order_));
-  }
-
- private:
-  alignas(64) static constexpr std::array orders = lane_orders<vector_lanes>();
-  const std::int32_t* order_;
-#endif
-};
+using Compressor = bw::detail::HWY_NAMESPACE::Compressor<hn::CappedTag<float, lanes>>;
 
 }  // namespace census::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

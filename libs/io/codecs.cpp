@@ -19,8 +19,11 @@ extern "C" {
 #include <climits>
 #include <cstring>
 
+#include "io/blosc_lz4.hpp"
 #include "io/data_type.hpp"
+#include "io/inflate/inflate.hpp"
 #include "io/reorder.hpp"
+#include "io/unshuffle.hpp"
 
 namespace bw::io {
 namespace {
@@ -66,6 +69,10 @@ In verify_fletcher32(In bytes) {
 // Each of these returns the number of bytes that it wrote.
 
 std::size_t inflate(In in, Out out, bool is_gzip) {
+  if (deflate::pays_off(in.size())) {
+    const auto frame = is_gzip ? deflate::Frame::gzip : deflate::Frame::zlib;
+    if (const std::optional size = deflate::try_inflate(in, frame, out)) return *size;
+  }
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       inflater(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
   if (!inflater) throw std::bad_alloc();
@@ -94,6 +101,7 @@ std::size_t decompress_blosc(In in, Out out) {
   require(stored <= in.size() && blosc_cbuffer_validate(in.data(), stored, &size) == 0 &&
               size <= out.size(),
           "its Blosc header is wrong");
+  if (try_decode_blosc_lz4(in, out.first(size))) return size;
   require(blosc_decompress_ctx(in.data(), out.data(), size, 1) == static_cast<int>(size),
           "it does not decompress with Blosc");
   return size;

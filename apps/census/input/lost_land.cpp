@@ -38,10 +38,6 @@ BW_KERNEL std::int64_t count_equal(const float* values, std::int64_t count, floa
   return equal;
 }
 
-Rect widened(const Rect& rect, std::int64_t by) {
-  return {rect.first_row - by, rect.first_column - by, rect.rows + 2 * by, rect.columns + 2 * by};
-}
-
 // Whether `holds` for a cell and its eight neighbors.
 bool all_around(const auto& cells, std::int64_t j, std::int64_t i, const auto& holds) {
   for (const int dj : {0, -1, 1}) {
@@ -159,7 +155,7 @@ class Level {
     const bw::Array<float> values = read<float>(own().values, rect, snapshot_, level_);
     const bw::Array<float> other = read<float>(
         model_.fields[model_.fields.size() - 1 - field_].values, rect, snapshot_, level_);
-    const bw::Array<double> mask = read_sea(widened(rect, 1));
+    const bw::Array<double> mask = read_sea(rect.widened(1));
     const std::int64_t across = model_.stagger == bw::Stagger::after ? 1 : -1;
     const auto is_used = [&](std::int64_t j, std::int64_t i) {
       if (!is_staggered()) return mask(j, i) >= 0.01 && std::isfinite(other(j, i));
@@ -186,9 +182,9 @@ class Level {
 
   // Water that is clipped, or flows evenly, joins the rest by steps like those beyond.
   void count_shapes(const Rect& rect, float value, Extreme& found) const {
-    bw::Array<float> values = read<float>(own().values, widened(rect, 3), snapshot_, level_);
-    if (!is_staggered()) apply_mask(read_sea(widened(rect, 3)), values.values().data());
-    const bw::Array<double> mask = read_mask(widened(rect, 1));
+    bw::Array<float> values = read<float>(own().values, rect.widened(3), snapshot_, level_);
+    if (!is_staggered()) apply_mask(read_sea(rect.widened(3)), values.values().data());
+    const bw::Array<double> mask = read_mask(rect.widened(1));
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
       for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
         if (!all_around(values, j, i, [&](float one) { return one == value; })) continue;
@@ -230,19 +226,47 @@ bool is_land(const Extreme& extreme) {
          extreme.sharp >= min_telling_cells && extreme.sharp > 2 * extreme.smooth;
 }
 
+// Adds a level's extremes if its range says all that Level::look would find. The range may take in
+// the cells of other blocks, which changes no extreme of the whole input.
+bool add_if_certain(const ModelGrid& model, const ModelField& field, const ValueRange& range,
+                    std::array<Extreme, 2>& extremes) {
+  if (std::max(range.height(0), range.height(1)) >= least_fill) return false;
+  if (!field.may_have_lost_land) return true;
+  const bool may_be_masked = model.mask && model.stagger == bw::Stagger::none;
+  for (const int side : {0, 1}) {
+    const float height = range.height(side);
+    if (height == -INFINITY || height < extremes[side].height) continue;
+    if (may_be_masked || (height != 0 && range.flat_height(side) == height)) return false;
+    extremes[side].add({.height = height});
+  }
+  return true;
+}
+
 }  // namespace
 
-void look_for_lost_land(const ModelGrid& model, const bw::Box& cells, Extremes& extremes) {
+LostLandWatch::LostLandWatch(const ModelGrid& model, const bw::Box& cells, std::int64_t snapshot)
+    : model_(model), cells_(cells) {
+  cells_.lower[time_axis] = snapshot;
+  cells_.upper[time_axis] = snapshot + 1;
   for (std::size_t c = 0; c < model.fields.size(); ++c) {
     const ModelField& field = model.fields[c];
-    const bw::Box own = stored_box(model, field.values, cells);
-    for (std::int64_t t = own.lower[time_axis]; own.cells() > 0 && t < own.upper[time_axis]; ++t) {
-      if (!field.may_have_lost_land &&
-          !can_hold_default_fill(field.values.encoding_at({t, 0, 0, 0}))) {
-        continue;
-      }
-      for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k)
-        Level(model, c, t, k).look(Rect::of(own), extremes[c]);
+    if (field.may_have_lost_land ||
+        can_hold_default_fill(field.values.encoding_at({snapshot, 0, 0, 0}))) {
+      ranges_[c].resize(cells_.shape()[depth_axis]);
+    }
+  }
+}
+
+void LostLandWatch::check(Extremes& extremes) const {
+  for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+    const ModelField& field = model_.fields[c];
+    const bw::Box own = stored_box(model_, field.values, cells_);
+    if (ranges_[c].empty() || own.cells() == 0) continue;
+    const bool is_noted = own.intersect(model_.cells_read(c, cells_)) == own;
+    for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k) {
+      const ValueRange& range = ranges_[c][k - cells_.lower[depth_axis]];
+      if (!is_noted || !add_if_certain(model_, field, range, extremes[c]))
+        Level(model_, c, cells_.lower[time_axis], k).look(Rect::of(own), extremes[c]);
     }
   }
 }
