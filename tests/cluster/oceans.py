@@ -5,6 +5,7 @@ import runpy
 import subprocess
 import sys
 from dataclasses import dataclass, field
+from unittest import mock
 
 import netCDF4
 import numpy as np
@@ -97,7 +98,8 @@ def check(catalog, *arguments):
 
 def reference_w(path, smooth):
     """W in the first snapshot, and where the sea is."""
-    reference = runpy.run_path(str(ROOT / "reference/census.py"))
+    with mock.patch.object(sys, "path", [str(ROOT / "reference"), *sys.path]):  # for the module beside it
+        reference = runpy.run_path(str(ROOT / "reference/census.py"))
     with netCDF4.Dataset(path) as file:
         grid = reference["Grid"](file, "u")
         u, v = (reference["read"](file[name], 0, grid) for name in "uv")
