@@ -103,6 +103,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [datasets](datasets.md) | Every variable is a grid of chunks that any thread can find and decode. We walk HDF5's B-tree ourselves, and libdeflate beat ISA-L. |
 | [chunk-cache](chunk-cache.md) | Each chunk is inflated once. A machine's workers share it in memory, and other machines fetch its cells as long as that pays. |
 | [reading-speed](reading-speed.md) | Threads inflate on spare cores, and chunks wait on the disk if memory is short. Counting busy cores found three stalls that profiles missed. |
+| [inflating](inflating.md) | One stream is inflated at five places at once, bytes are unshuffled on Highway, and large ranges are mapped in huge pages. |
 | [inspecting-once](inspecting-once.md) | Machines divide the files' headers among them, and agree on their resources, through write-once registers beside the ledger. |
 | [changed-input](changed-input.md) | A shared file is checked when it is opened and before the output. A machine's own copy is checked after every read. |
 | [joining-files](joining-files.md) | One class compares the axes, coordinates, units and dates of the files that it joins. Maps of coordinates are compared by a digest. |
@@ -124,6 +125,10 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [output-in-buckets](output-in-buckets.md) | In an object store a single file is a multipart upload, and a Zarr store gets its metadata last. The store itself copies the staged pieces. |
 | [replacing](replacing.md) | One rule says what an output may replace. A job knows its own outputs by a mark that depends on their name, or by a CSV's header. |
 | [seals](seals.md) | That mark gave way to a hash of the contents. Publishing has two phases, and in a bucket nothing is deleted outright. |
+| [hash-once](hash-once.md) | Only a blob's maker computes its SHA-256, and seals are built from CRCs, which can be joined. |
+| [seal-format](seal-format.md) | The two formats of seals, which every later release must verify. |
+| [one-writer](one-writer.md) | A CSV's rows travel to its writer as packed numerals. |
+| [packed-rows](packed-rows.md) | A row's way from its block to the CSV, and CSVs of any size in a bucket. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
@@ -152,6 +157,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [census-plan](census-plan.md) | The census takes a fixed number of rounds, however many blocks an eddy crosses. |
 | [census-memory](census-memory.md) | Cells are used where they lie in the page cache, with no copy of the input. |
 | [census-speed](census-speed.md) | All passes of the smoothing advance together, and test for land only along the coasts. |
+| [census-reading-to-candidates](census-reading-to-candidates.md) | The sweep notes the extremes as it unpacks, so no second pass looks for lost land. Each stage beside its roofline. |
+| [labelling-speed](labelling-speed.md) | One vector kernel finds the overlaps of runs. Labelling on bit masks lost. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
 | [window-length](window-length.md) | A worker's blocks are one range, so that it maps its rows once. On several machines a window is long enough to outlast a silent death. |
 | [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
@@ -208,4 +215,5 @@ These pages record what reviewers found. They are not decisions.
 | [audit-of-the-third-search](reviews/audit-of-the-third-search.md) | The audit of 0c404513, after the fixes of the third search. No job under faults answered wrongly, but two runs did not pass, and 28 promises were broken. |
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |
 | [launches-and-input](reviews/launches-and-input.md) | A model's independent check of launches, tickets and declared input under faults. Reading the code found five wrong answers, which random faults had missed. |
+| [changed-tests-of-the-contract](reviews/changed-tests-of-the-contract.md) | A model's second reading of the fault tests that changed when the watchers went. Six had to be made stricter. |
 | [axes-and-units](reviews/axes-and-units.md) | A model's independent check of axes and units, on one flow stored in 153 ways. |

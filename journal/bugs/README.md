@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 726 bugs, 720 are fixed and 6 are open.
+Of 729 bugs, 723 are fixed and 6 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -167,6 +167,7 @@ Of 726 bugs, 720 are fixed and 6 are open.
 | [A folder or a link that the job's own program put beneath a declared path was refused](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [A machine without the result does not say that the input has changed](a-machine-without-the-result-does-not-name-changed-input.md) | broken promise | 3 | fixed |
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
 | [The census used the first day's mask for all days, if it lay in other files than u](a-mask-in-other-daily-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
@@ -230,6 +231,7 @@ Of 726 bugs, 720 are fixed and 6 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
 | [A job that failed left neither the old store nor the new in a bucket](failed-job-destroys-the-earlier-store-in-a-bucket.md) | lost data | 1 | fixed |
@@ -717,6 +719,7 @@ Of 726 bugs, 720 are fixed and 6 are open.
 | [A reversed `measure` or `by` passed if a callback read the field](reversed-measure-or-groups-pass-in-own-plan.md) | wrong answer | 2 | fixed |
 | [`run` raised if a callback could reach a dead proxy or a closed file](search-of-callbacks-crashes-run.md) | crash | 2 | fixed |
 | [Generators that were spawned in a callback repeated on every worker](spawned-generators-repeat.md) | wrong answer | 2 | fixed |
+| [After `import blockwork`, conda's Python cannot import `ssl` or netCDF4](the-import-hides-condas-openssl.md) | crash | 2 | fixed |
 | [A reader that is not safe for threads ran on many, although the script had turned them off](the-scripts-scheduler-is-ignored.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
