@@ -43,7 +43,11 @@ class Launches : public Checker {
     expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
     if (truth_.faults.hindered()) return;
     for (Machine& machine : world_.machines) {
-      expect(!machine.up() || !is_of_first_launch(*machine.node()) || is_of_first_launch_ != true,
+      if (!machine.up()) continue;
+      const NodeProcess& node = *machine.node();
+      const bool is_of_the_launch = is_of_first_launch_ == true && is_of_first_launch(node);
+      const bool has_word_for_it = node.has_word && node.booted > began_at_;
+      expect(!has_word_for_it && !is_of_the_launch,
              "the job waits for a word, though {} could go on", machine.name);
     }
   }
