@@ -40,7 +40,7 @@ struct RunVector {
 // The first runs of a list, moved on by `shift`. Lanes past its end have no cells.
 HWY_INLINE RunVector load(Runs runs, std::uint32_t shift, std::uint32_t extra_cells) {
   static_assert(sizeof(LabelRun) == 4 * sizeof(std::int32_t));
-  RunVector loaded;
+  RunVector loaded{};  // Without the braces, GCC cannot compile this for NEON.
   loaded.count = std::min<std::size_t>(runs.size(), lanes);
   loaded.last_end = runs[loaded.count - 1].end + shift;
   std::array<std::array<std::uint32_t, 4>, lanes> padded;
