@@ -9,6 +9,11 @@
 namespace bw::io {
 namespace {
 
+// It must not depend on the processor. Try others with `qemu-x86_64 -cpu Nehalem`.
+TEST(Checksum, HasTheValuesOfItsDefinition) {
+  EXPECT_EQ(checksum_of("123456789"), (Checksum{9, {0x995dc9bbdf1939fa, 0x3558e8e979f60d7e}}));
+}
+
 TEST(Checksum, OfAWholeFollowsFromThoseOfItsPartsWhereverItIsCut) {
   const Bytes bytes = storage_rig::random_bytes(1, 1'000'003);
   std::mt19937_64 random(2);

@@ -46,6 +46,16 @@ constexpr Modulus jones(0x95ac9329ac4bc9b5);
 
 constexpr std::size_t stride_bytes = 128 << 10;  // so that the second CRC reads from the cache
 
+// ISA-L multiplies without carries on any processor with SSE4, although some lack that instruction,
+// as do virtual machines of the level x86-64-v2.
+bool needs_plain_crcs() {
+#ifdef __x86_64__
+  return !__builtin_cpu_supports("pclmul");
+#else
+  return false;
+#endif
+}
+
 }  // namespace
 
 void Checksum::append(const Checksum& next) {
@@ -55,12 +65,14 @@ void Checksum::append(const Checksum& next) {
 }
 
 Checksum checksum_of(std::string_view data) {
+  const auto ecma_crc = needs_plain_crcs() ? crc64_ecma_refl_base : crc64_ecma_refl;
+  const auto jones_crc = needs_plain_crcs() ? crc64_jones_refl_base : crc64_jones_refl;
   Checksum sum{data.size()};
   for (std::size_t at = 0; at < data.size(); at += stride_bytes) {
     const auto* const bytes = reinterpret_cast<const unsigned char*>(data.data() + at);
     const std::size_t count = std::min(stride_bytes, data.size() - at);
-    sum.crcs.high = crc64_ecma_refl(sum.crcs.high, bytes, count);
-    sum.crcs.low = crc64_jones_refl(sum.crcs.low, bytes, count);
+    sum.crcs.high = ecma_crc(sum.crcs.high, bytes, count);
+    sum.crcs.low = jones_crc(sum.crcs.low, bytes, count);
   }
   return sum;
 }
