@@ -21,7 +21,7 @@ class DirectFile {
 
  private:
   const OpenFile& file_;
-  Fd fd_;  // false if the file system has no O_DIRECT
+  Fd fd_;                     // false if the file system has no O_DIRECT
   mutable std::mutex mutex_;  // without it, a thread would spin on the kernel's lock of the file
 };
 
