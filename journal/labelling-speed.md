@@ -93,4 +93,4 @@ packing 0.12, the sums of components 0.10, describing runs 0.10, and reading the
 - Sum by patch in vectors, as the prototype does. That removes both kinds of sums above and 12 bytes for each run, but changes the order of the sums.
 - Pack no runs between snapshots of one machine. Segments of several snapshots would give that.
 - Blocks of 32 x 32 cells spend more in the allocator than in these stages.
-- NEON has the same source, but was neither compiled nor run.
+- NEON has the same source. [Its tests pass under QEMU](reviews/writer-and-kernels.md), but it was not timed.
