@@ -216,4 +216,5 @@ These pages record what reviewers found. They are not decisions.
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |
 | [launches-and-input](reviews/launches-and-input.md) | A model's independent check of launches, tickets and declared input under faults. Reading the code found five wrong answers, which random faults had missed. |
 | [changed-tests-of-the-contract](reviews/changed-tests-of-the-contract.md) | A model's second reading of the fault tests that changed when the watchers went. Six had to be made stricter. |
+| [writer-and-kernels](reviews/writer-and-kernels.md) | A model's independent check of the new seals, packed rows, kernels and inflater. No answer was wrong; two faults showed on other processors. |
 | [axes-and-units](reviews/axes-and-units.md) | A model's independent check of axes and units, on one flow stored in 153 ways. |

@@ -51,3 +51,8 @@ No lost scenario turned out to be a wrong answer. Six replacements were weaker t
 | A late piece, and a tombstone that stays | These were expected to fail. They now test the sweep and the remedy, which is all that is promised |
 | `test_likely_mistakes.py` states true depths | Sound. A false depth is a false word |
 | `test_masks.py` rounds doubles to a declared float32 | A change of behaviour that was meant, and whose exact values are tested |
+
+## A test that asserted a proxy
+`test_nothing_that_was_read_from_another_version_is_committed` failed twice in one full run. It asserted that the job never reached its last step. But after the first refusal the
+blocks are replayed, and they run on while no checkpoint is open. The logs showed no commit after the file had changed, so the system was right and the test wrong.
+It now asserts what its name says: the last commit is of a round before the one that read the changed file.

@@ -1,6 +1,7 @@
 """Declared paths and named arrays may not change during a job, whoever reads them. Scratch may, once it is named."""
 
 import functools
+import json
 import operator
 import os
 import shutil
@@ -15,6 +16,7 @@ import xarray as xr
 import zarr
 from changing_input import add_ten, create, currents, forecast, in_form, out_of_sight
 from changing_input import in_a_folder_of_its_own  # noqa: F401
+from harness import BLOCKWORK
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore:Failed to open Zarr store")
 
@@ -318,13 +320,16 @@ def test_nothing_that_was_read_from_another_version_is_committed(run, tmp_path, 
     job = bw.Job(cells=(2, 10), blocks=(2, 1))
     job.load(lambda: 0, rereadable={"declared": sst, "named": True, "not re-readable": False}[kind])
     on_first_block(job, lambda: os.system(IN_PLACE.format("nc")))
+    os.mkdir("read in round")
+    job.each(lambda state, block: open(f"read in round/{block.round}", "w").close())
     job.each(handed_on(sst))
     for _ in range(20):
         job.merge(lambda state: 0, max)
-    job.each(lambda state: open("has gone on", "w").close())
     with pytest.raises(bw.BadInput, match="changed"):
-        run(job, commit="every")
-    assert not os.path.exists("has gone on")
+        run(job, commit="every", dir="job")
+    committed = json.loads(subprocess.check_output([BLOCKWORK, "status", "job", "--json"]))["committed_round"]
+    assert committed is not None or kind != "not re-readable"  # such input is saved first, so the status has commits
+    assert all((committed or 0) < int(read) for read in os.listdir("read in round"))
 
 
 def test_a_writable_array_that_only_load_reads_is_input_too(run):
