@@ -103,6 +103,7 @@ def assert_refused(data):
 def assert_new_file_is_read(path, old, new):
     """Since 2026.12, xarray itself gives `new` the cells of the old file, until both are closed."""
     if new.u[1, 7, 9] != 20:
+        assert tuple(map(int, xr.__version__.split(".")[:2])) >= (2026, 12)
         with pytest.raises(bw.BadInput, match="close every Dataset of it, and open it again"):
             bw.quantile(new.u, 1, processes=1)
         assert_refused(new)
