@@ -56,3 +56,14 @@ No lost scenario turned out to be a wrong answer. Six replacements were weaker t
 `test_nothing_that_was_read_from_another_version_is_committed` failed twice in one full run. It asserted that the job never reached its last step. But after the first refusal the
 blocks are replayed, and they run on while no checkpoint is open. The logs showed no commit after the file had changed, so the system was right and the test wrong.
 It now asserts what its name says: the last commit is of a round before the one that read the changed file.
+
+## An independent check of the last changes, on 8de57aff
+A model that wrote none of them made this check.
+
+| what | verdict |
+| --- | --- |
+| The test that asserted a proxy | The old assertion was wrong. In 5 of 45 runs the last step was reached, with the changed file read in round 7 and no commit after round 2. The new one held in all 45. Without `check_input()` in `checkpoint_writer.cpp`, all three cases fail, with round 44 committed |
+| A second Dataset of a replaced file, in `test_private_parts.py` (two tests, five cases) | Sound. In four cases xarray 2026.12 itself gives the old cells, so refusing is right. But the tests allowed that refusal on any version. They now allow it only from 2026.12, and pass on that and on 2026.9 |
+| 200,000 levels, in `test_fingerprint.py` | As strict. Python 3.11 refuses both depths. Python 3.13 digests 50,000 levels to the bottom: another innermost value gives another fingerprint |
+| `launches.sh --first 813300 --count 18` | All 18 passed, through 68 kills, 31 pauses and 40 edits. Nine gave their answer at once, and nine refused or paused, and gave it after `--from-start` |
+| `audit.sh`, seeds 813200 to 813207 | All 8 jobs kept every promise that it checks, through 139 faults. Its limits and its local series were not run |
