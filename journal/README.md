@@ -25,6 +25,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | page | what it has |
 | --- | --- |
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
+| [after-the-watchers](after-the-watchers.md) | The 3 TB through a death on one host, and seven smaller loads, beside version 0.1.0. Most targets for speed are still missed. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
 | [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
