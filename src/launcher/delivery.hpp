@@ -3,6 +3,7 @@
 // The last step of a job: once the ledger says that it is done, one launcher publishes the output
 // files and gives the program its result. This drives protocol/publishing/publisher.hpp.
 
+#include "launcher/machines.hpp"
 #include "launcher/output_files.hpp"
 #include "launcher/prepare.hpp"
 
@@ -58,10 +59,12 @@ struct VoidResult : JobFailed {
 
 // Returns the machine that has published the job, once one has. Throws as the next does.
 // A resume gives up on a result that has only one holder, if that is gone and a commit is left.
-// Otherwise `if_abandoned` may throw an error of its own once every holder is silent.
+// Otherwise `if_abandoned` may throw an error of its own once every holder is silent. A machine
+// that took part may hear of the publication from the node in `machines`.
 std::string await_publication(const Outputs& outputs, const Record& record, Registers& registers,
                               bool took_part, bool is_resume = false,
-                              const std::function<void()>& if_abandoned = {});
+                              const std::function<void()>& if_abandoned = {},
+                              Machines* machines = nullptr);
 
 // Whether a resume without the holder of this record's result may give that up, or has done so.
 bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,
@@ -72,7 +75,8 @@ bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,
 // it cannot write, or no holder is left to; and BadInput if it has only found an old outcome, or if
 // the input has changed. Holders that find such a change leave no word in the ledger, so a machine
 // that gives up on them compares its own input. Throws VoidResult.
-Delivery deliver(const PreparedJob& job, const Record& record, OutputFiles& outputs,
-                 Arrival arrival, const std::function<void(Result&)>& write_output);
+Delivery deliver(const PreparedJob& job, const Record& record, Machines& machines,
+                 OutputFiles& outputs, Arrival arrival,
+                 const std::function<void(Result&)>& write_output);
 
 }  // namespace bw

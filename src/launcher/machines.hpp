@@ -24,7 +24,14 @@ class Machines {
 
   // Waits, and returns the latest that the nodes have reported. It returns early on a signal, a
   // refusal or a record. News of the output log is given to `on_output` as soon as it comes.
-  NodeEvent wait(std::chrono::milliseconds timeout, const std::function<void(Hash)>& on_output);
+  NodeEvent wait(std::chrono::milliseconds timeout,
+                 const std::function<void(const OutputNews&)>& on_output);
+
+  // These two are for the one node of `blockwork node`, once the job is done. The first waits for
+  // the word that the result is published, and returns early on a signal. The second has the node
+  // pass that word on, unless it came from there.
+  const std::optional<Published>& await_word(Duration timeout);
+  void pass_on(const Published& word);
 
   void note_evictions(const View& view);  // for the profile
 
@@ -39,6 +46,7 @@ class Machines {
   LaunchProcesses processes() const;
   bool any_running();
   void ask_to_save();
+  void kill_workers();
   void kill_all();  // does not wait for them
 
  private:
@@ -67,6 +75,7 @@ class Machines {
   fs::path logs_;
   std::vector<pid_t> orphans_;
   Fd events_;
+  std::optional<Published> published_;
   Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
   int was_reaper_ = 0;
   std::uint64_t launch_tag_ = random_number();

@@ -1,15 +1,15 @@
 #pragma once
 
-// Turns the output's log (protocol/output_log.hpp), as this host's stores have it, into the job's
-// output files. It can write temporary files on a thread of its own while the job runs, so that
-// little is left to do at the end. Only publish() gives them their names, and only if they hold
-// exactly the log that complete() was given, so what a recovery has taken back never shows. Whether
-// this launcher may do so is for its Publisher to say.
+// Turns the output's log (protocol/output_log.hpp), as this host's stores and the stripes have it,
+// into the job's output files. It can write temporary files on a thread of its own while the job
+// runs, so that little is left to do at the end. Only publish() gives them their names, and only if
+// they hold exactly the log that complete() was given, so what a recovery has taken back never
+// shows. Whether this launcher may do so is for its Publisher to say.
 
 #include <condition_variable>
 #include <thread>
 
-#include "protocol/output_log.hpp"
+#include "launcher/stripe_reader.hpp"
 #include "protocol/publishing/attempts.hpp"
 #include "runtime/system.hpp"
 #include "storage/store/store_reader.hpp"
@@ -18,20 +18,27 @@ namespace bw {
 
 class OutputFiles {
  public:
-  OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine);
+  // It may throw, to end the wait for a piece that has not come from its stripe.
+  using OnAbsent = std::function<void(const OutputPiece&)>;
+
+  // Without `stripes`, those are looked for in the stores.
+  OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine,
+              std::unique_ptr<StripeReader> stripes = {});
   OutputFiles(const OutputFiles&) = delete;
   ~OutputFiles();  // removes the temporary files
 
   // Has the temporary files follow the log with this head. It starts a thread, so call it only once
   // the nodes have been forked. If writing fails, it is left for publish() to try again.
   void follow(Hash head);
+  bool set_stripe_holders(const StripeHolders& holders);  // see StripeReader::set_holders
 
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);
 
   // Completes every temporary file in that attempt, but for the outputs that are to be kept as they
   // are. False if the stores lack some of the log. Throws JobFailed.
-  bool complete(Hash head, const std::string& attempt, std::vector<bool> is_kept = {});
+  bool complete(Hash head, const std::string& attempt, std::vector<bool> is_kept = {},
+                const OnAbsent& on_absent = {});
   // The two phases: see OutputWriter. These throw JobFailed.
   void seal();
   void publish();
@@ -49,14 +56,16 @@ class OutputFiles {
  private:
   void keep_following(const std::stop_token& stop);
   bool seek(Hash head);
-  bool match_written();
-  bool write_next_piece();
+  std::optional<Bytes> read_piece(std::size_t index, const OnAbsent& on_absent);
+  bool match_written(const OnAbsent& on_absent);
+  bool write_next_piece(const OnAbsent& on_absent);
   void open_writers();
   void refuse_a_mixture();
   void remove_garbage(const Record& record);
 
   Outputs outputs_;
   StoreReader stores_;
+  std::unique_ptr<StripeReader> stripes_;
   OutputLog log_;
   std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
   std::vector<OutputPiece> written_;                    // to those

@@ -24,8 +24,8 @@ std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator
     for (const MachineId holder : shard.holders)
       names.insert(record.view->member(holder).node.name);
   };
-  if (coordinator_status.output_is_missing) {
-    add(record.commit->output);
+  if (!coordinator_status.missing_logs.empty()) {
+    for (const LogId log : coordinator_status.missing_logs) add(record.commit->log(log));
   } else {
     for (const Shard& shard : record.commit->shards) {
       if (!intersection(shard.blocks, coordinator_status.missing).empty()) add(shard);

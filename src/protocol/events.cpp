@@ -44,6 +44,7 @@ std::string_view name_of(Event event) {
     case Event::blob_damaged: return "blob-damaged";
     case Event::transfer_timeout: return "transfer-timeout";
     case Event::output_writer: return "output-writer";
+    case Event::stripe: return "stripe";
     case Event::output_damaged: return "output-damaged";
     case Event::piece_lost: return "piece-lost";
     case Event::connection_broke: return "connection-broke";

@@ -50,6 +50,7 @@ enum class Event : std::uint8_t {
   blob_damaged,  // A blob from another machine did not match its checksum.
   transfer_timeout,
   output_writer,   // This machine is to write the output files.
+  stripe,          // This machine is to keep a stripe of the output.
   output_damaged,  // This machine's replica of the output is incomplete.
   piece_lost,      // The disk has lost output that was made here.
 

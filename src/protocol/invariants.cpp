@@ -39,7 +39,8 @@ bool has_enough_holders(const Commit& commit, const View& view) {
   const std::size_t needed = view.members.size() > 1 ? 2 : 1;
   const auto is_replicated = [&](const Shard& shard) { return count_holders(shard) >= needed; };
   return std::ranges::all_of(commit.shards, is_replicated) &&
-         (commit.output.manifest == Hash() || is_replicated(commit.output));
+         (commit.output.manifest == Hash() || is_replicated(commit.output)) &&
+         std::ranges::all_of(commit.stripes, is_replicated, &Stripes::value_type::second);
 }
 
 bool counters_rise_with_each_change(const Record& before, const Record& next) {

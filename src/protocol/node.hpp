@@ -4,7 +4,7 @@
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
-#include "protocol/node/output_replica.hpp"
+#include "protocol/node/output_replicas.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
@@ -41,6 +41,7 @@ class Node {
 
  private:
   void on_record(const Record& before);
+  void on_message_after_end(const NodeMessage& message);
   void on_reply(HeartbeatReply reply);
   void on_tcp_probe(const TcpProbe& message);
   void on_blob(const BlobGiven& given);
@@ -61,7 +62,7 @@ class Node {
   PieceList pieces_{context_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
-  OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};
   std::optional<Coordinator> coordinator_;
 
   std::shared_ptr<const WorkerGroup> worker_group_;
@@ -84,6 +85,7 @@ class Node {
   Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
   Heartbeat sent_;    // the last heartbeat
   Time sent_at_{};
+  bool is_published_ = false;
 };
 
 }  // namespace bw

@@ -4,6 +4,28 @@
 
 namespace bw {
 
+const ReplicaReport& OutputReport::of(LogId log) const {
+  static const ReplicaReport empty;
+  const auto found = replicas.find(log);
+  return found != replicas.end() ? found->second : empty;
+}
+
+bool OutputReport::has_news_since(const OutputReport& before) const {
+  const auto differs = [&](const auto& entry) {
+    const ReplicaReport& is = of(entry.first);
+    const ReplicaReport& was = before.of(entry.first);
+    return is.synced != was.synced || is.stored != was.stored;
+  };
+  return std::ranges::any_of(replicas, differs) || std::ranges::any_of(before.replicas, differs);
+}
+
+std::vector<LogId> OutputLog::stripes() const {
+  std::vector<LogId> named;
+  named.reserve(stripes_.size());
+  for (const auto& [stripe, first] : stripes_) named.push_back(stripe);
+  return named;
+}
+
 std::optional<Hash> OutputLog::seek(Hash head) {
   if (!trail_.empty() && trail_.front() != head) trail_.clear();
   Hash next = trail_.empty() ? head : supplied_.at(trail_.back()).previous;
@@ -15,6 +37,7 @@ std::optional<Hash> OutputLog::seek(Hash head) {
   kept_ = next == Hash() ? 0 : lengths_.at(next);
   for (; segments_.size() > kept_; segments_.pop_back()) lengths_.erase(segments_.back().hash);
   pieces_.resize(segments_.empty() ? 0 : segments_.back().end);
+  std::erase_if(stripes_, [&](const auto& entry) { return entry.second >= pieces_.size(); });
   for (; !trail_.empty(); trail_.pop_back()) add(trail_.back(), supplied_.at(trail_.back()));
   supplied_.clear();
   return std::nullopt;
@@ -43,8 +66,13 @@ Bytes OutputLog::append(std::vector<OutputPiece> pieces) {
 void OutputLog::add(Hash hash, const OutputSegment& segment) {
   BW_REQUIRE(segment.previous == head() && !segment.pieces.empty());
   BW_REQUIRE(pieces_.empty() || pieces_.back().place.round < segment.pieces.front().place.round);
-  pieces_.insert(pieces_.end(), segment.pieces.begin(), segment.pieces.end());
-  segments_.push_back({hash, pieces_.size()});
+  std::uint64_t total_bytes = bytes();
+  for (const OutputPiece& piece : segment.pieces) {
+    if (piece.is_in_stripe()) stripes_.emplace(piece.stripe, pieces_.size());
+    total_bytes += piece.bytes;
+    pieces_.push_back(piece);
+  }
+  segments_.push_back({hash, pieces_.size(), total_bytes});
   lengths_[hash] = segments_.size();
 }
 

@@ -34,6 +34,19 @@ std::vector<const Member*> View::sample() const {
 
 std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
 
+const Shard& Commit::log(LogId id) const {
+  static const Shard empty;
+  if (id == main_log) return output;
+  return stripes.contains(id) ? stripes.at(id) : empty;
+}
+
+std::vector<const Shard*> Commit::logs() const {
+  std::vector<const Shard*> all;
+  if (output.manifest != Hash()) all.push_back(&output);
+  for (const auto& [id, stripe] : stripes) all.push_back(&stripe);
+  return all;
+}
+
 void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
@@ -57,6 +70,12 @@ void validate(const Record& record) {
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
   if (record.outcome) check_shard(record.outcome->log);
+  const auto check_stripes = [&](const Stripes& stripes) {
+    check(!stripes.contains(main_log));
+    for (const auto& [id, stripe] : stripes) check_shard(stripe);
+  };
+  if (record.commit) check_stripes(record.commit->stripes);
+  if (record.outcome) check_stripes(record.outcome->stripes);
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

@@ -54,6 +54,12 @@ void Relay::on_record(const Record& before, const Record& now) {
   }
   const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
   for (const Address& child : children) context_.host.send(child, Lane::control, update);
+  children_ = std::move(children);
+}
+
+void Relay::pass_on(const Published& word) const {
+  for (const Address& child : children_) context_.host.send(child, Lane::control, word);
+  context_.host.send(relay_.value_or(coordinator_), Lane::control, word);
 }
 
 void Relay::send(Heartbeat own, bool is_direct) {

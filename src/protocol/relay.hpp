@@ -24,6 +24,9 @@ class Relay {
   // Sends `now` to this node's children in the tree, which are assumed to know `before`.
   void on_record(const Record& before, const Record& now);
 
+  // Sends the word to this node's parent and children in the tree.
+  void pass_on(const Published& word) const;
+
   // Sends this node's own heartbeat, and with it any that are waiting.
   void send(Heartbeat own, bool is_direct);
   void on_heartbeat(Heartbeat of_child);
@@ -45,6 +48,7 @@ class Relay {
   Address coordinator_;
   Address probed_by_;  // last, over a connection
   std::optional<Address> relay_;
+  std::vector<Address> children_;
   std::optional<Address> peer_;
   bool is_joining_ = true;
   std::set<Address> joiners_;  // those that have sent through this node before the job began

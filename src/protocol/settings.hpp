@@ -40,6 +40,11 @@ struct Settings {
   Timeouts timeouts{};
   // This much of the output in flight hides the round trips without flooding a replica's link.
   std::uint64_t output_window_bytes = std::uint64_t{32} << 20;
+  // From this size on, a job's output goes through stripes (output_log.hpp).
+  std::uint32_t min_machines_for_stripes = 16;
+  // The replicas of the main log keep this much of the output themselves. So either can write a
+  // small output without the help of other machines.
+  std::uint64_t whole_output_bytes = std::uint64_t{64} << 20;
   // For a program's later job whose input is not re-readable, if only two machines survived the job
   // before. One that has died since must not stop the program, any more than if it had died then.
   bool may_be_last_survivor = false;

@@ -155,6 +155,8 @@ struct Timeouts {
   static constexpr Duration last_try_for_result_replica = 2s;
   // A replica of the output asks again for a machine's list of pieces after this long.
   static constexpr Duration piece_list_timeout = 1s;
+  // The writer asks a stripe's other holder for a piece that has not come in this time.
+  static constexpr Duration slow_piece = 250ms;
 
   // ---- Disks
 
@@ -243,6 +245,12 @@ struct Timeouts {
   static constexpr Duration role_stall_timeout = 10s;
   // The other machines give up on a job's publication once no holder has been alive for this long.
   static constexpr Duration holders_timeout = 2 * role_stall_timeout;
+  // A publisher gives up once no holder of a stripe has sent the next piece for this long.
+  constexpr Duration stripe_holders_timeout() const {
+    return std::max(holders_timeout, 2 * first_contact());
+  }
+  // How long a launcher lets its node take to pass on the word that the result is published.
+  static constexpr Duration pass_on_publication = 250ms;
   // How often each of this many launchers asks whether the holder has finished.
   static constexpr Duration role_poll(int machines) { return 20ms + machines * 2ms; }
   // An older result of bw::share_work may be from before the files were changed, and is not used.

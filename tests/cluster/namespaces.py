@@ -156,11 +156,11 @@ class Network:
             rules = rules_for_slow_first_packets([peer.address for peer in hosts if peer is not host], [seconds])
             host.run("nft -f -", input=f"table ip cold {{\n{rules}\n}}")
 
-    def narrow(self, host, mbit, queue_bytes):
+    def narrow(self, host, mbit, queue_bytes, packet_bytes=1500):
         """Caps the host's link each way. What does not fit in the queue before it is dropped."""
-        cap = f"root tbf rate {mbit}mbit burst 3000 limit {queue_bytes}"
+        cap = f"root tbf rate {mbit}mbit burst {2 * packet_bytes} limit {queue_bytes}"
         for side, device in [(self._hub, f"v{self.hosts.index(host) + 1}"), (host, "eth0")]:
-            side.run("ip link set", device, "gso_max_size 1500")
+            side.run("ip link set", device, "gso_max_size", packet_bytes)
             side.run("tc qdisc replace dev", device, cap)
 
     def isolate(self, host):

@@ -21,6 +21,8 @@ set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_with_stripes_and_output 85000000000)
+set(first_seed_with_stripes_and_everything 85937500000)
 set(first_seed_with_launches 90000000000)
 set(first_seed_with_launches_and_everything 95750000000)
 set(first_seed_of_publishing 100000000000)
@@ -37,6 +39,7 @@ if(BLOCKWORK_SANITIZE)
   set(windows_campaign --seeds 300)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
+  set(stripes_campaign --seeds 300)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
@@ -50,6 +53,7 @@ else()
   set(windows_campaign --seeds 10000)
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
+  set(stripes_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_stripe_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
@@ -76,6 +80,10 @@ add_test(NAME Simulation.SeedsWithAPartialFault
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault} ${partial_campaign})
 add_test(NAME Simulation.SeedsWithAPartialFaultAndOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault_and_output} ${partial_campaign})
+add_test(NAME Simulation.SeedsWithStripes
+         COMMAND simulate --processes 8 --first ${first_seed_with_stripes_and_output} ${stripes_campaign})
+add_test(NAME Simulation.SeedsWithStripesAndEverything
+         COMMAND simulate --processes 8 --first ${first_seed_with_stripes_and_everything} ${partial_campaign})
 add_test(NAME Simulation.SeedsWithLaunches
          COMMAND simulate --processes 8 --first ${first_seed_with_launches} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithLaunchesAndEverything
@@ -88,6 +96,7 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
+                     Simulation.SeedsWithStripes Simulation.SeedsWithStripesAndEverything
                      Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 

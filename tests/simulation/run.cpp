@@ -64,12 +64,15 @@ void Run::each_second() {
   });
 }
 
-// Every node that is up has to learn of the outcome, and at least one.
+// Every node that is up has to learn of the outcome, and at least one. The result's holders have to
+// get every piece that a stripe still has.
 bool Run::over() {
   if (world_.violation()) return true;
   const Record* record = world_.ledger.record();
   if (record == nullptr || !record->outcome) return false;
-  const auto waits = [](Machine& machine) { return machine.up() && !machine.node()->has_ended(); };
+  const auto waits = [](Machine& machine) {
+    return machine.up() && (!machine.node()->has_ended() || machine.node()->is_writing());
+  };
   return std::ranges::any_of(world_.machines, &Machine::up) &&
          std::ranges::none_of(world_.machines, waits);
 }

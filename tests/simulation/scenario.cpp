@@ -145,6 +145,20 @@ Timeouts draw_timeouts(Random& random) {
   return timeouts;
 }
 
+// A piece has 8 to 28 bytes. Some faults wait until a stripe is read, or named in the ledger.
+Scenario with_stripes(Scenario scenario) {
+  Random random(mix(scenario.seed, first_seed_with_stripes));
+  scenario.settings.min_machines_for_stripes = 2;
+  scenario.settings.whole_output_bytes = random.pick({0, 0, 0, 50, 400, 1 << 20});
+  if (!scenario.faults.empty() && random.one_in(4)) {
+    Fault& last = scenario.faults.back();
+    last.trigger = random.pick<const char*>({"writer:took", "check:stripes"});
+    last.round.reset();
+    last.aim = Aim::anyone;
+  }
+  return scenario;
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed) {
@@ -153,6 +167,8 @@ Scenario draw_scenario(std::uint64_t seed) {
     scenario.hardware.draws_tickets = true;
     return scenario;
   }
+  if (seed >= first_seed_with_stripes)
+    return with_stripes(draw_scenario(seed - first_seed_with_stripes));
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.workers_by_machine.size());

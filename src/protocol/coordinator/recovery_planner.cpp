@@ -30,8 +30,9 @@ BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& repli
   const std::shared_ptr<const Commit>& commit = cluster.record.commit;
   if (!commit || cluster.record.start_over) return {};
   // No block can go on without the output that the commit covers.
-  const Hash output = commit->output.manifest;
-  if (output != Hash() && replicas.holders(output).empty()) return cluster.every_block();
+  for (const Shard* log : commit->logs()) {
+    if (replicas.holders(log->manifest).empty()) return cluster.every_block();
+  }
   std::set<Hash> being_restored;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     being_restored.insert(heartbeat.needs.begin(), heartbeat.needs.end());

@@ -70,7 +70,9 @@ std::shared_ptr<const Commit> ReplicaMap::with_holders(
   const auto has_grown = [&](const Shard& shard) {
     return !std::ranges::includes(shard.holders, holders(shard.manifest));
   };
-  if (std::ranges::none_of(commit->shards, has_grown) && !has_grown(commit->output)) return commit;
+  if (std::ranges::none_of(commit->shards, has_grown) && !has_grown(commit->output) &&
+      std::ranges::none_of(commit->stripes, has_grown, &Stripes::value_type::second))
+    return commit;
 
   // Holders that are away stay listed, since they may come back with their replicas.
   const auto add_holders = [&](Shard& shard) {
@@ -80,6 +82,7 @@ std::shared_ptr<const Commit> ReplicaMap::with_holders(
   auto updated = std::make_shared<Commit>(*commit);
   std::ranges::for_each(updated->shards, add_holders);
   add_holders(updated->output);
+  std::ranges::for_each(updated->stripes, add_holders, &Stripes::value_type::second);
   return updated;
 }
 

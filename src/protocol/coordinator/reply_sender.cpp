@@ -47,7 +47,7 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;
-    reply.output = contents.output.assignment_of(*peer.machine);
+    reply.output = contents.output.assignments_of(*peer.machine);
   }
   const auto gist = [](const HeartbeatReply& one) {
     return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output);

@@ -55,24 +55,25 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
   if (status_.full_stores.empty() && !situation.full_stores.empty())
     host_.note(Event::no_room, "the job is paused, since no store takes its result");
 
-  status_ = {.epoch = cluster.view.epoch,
-             .sequence = status_.sequence + 1,
-             .state = state,
-             .round = total.slowest.value_or(status_.round),
-             .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
-             .saving = situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
-             .missing = situation.missing,
-             .output_is_missing = !situation.missing.empty() && situation.is_output_missing,
-             .silent = cluster.absences.silent,
-             .reached = cluster.detector.count_reached(cluster.view),
-             .checkpoints = situation.checkpoints.policy().history(),
-             .full_stores = situation.full_stores,
-             .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
-             .no_room = std::move(no_room),
-             .heard = cluster.detector.count_heard(),
-             .cannot_write = situation.cannot_write,
-             .awaits_second_store = situation.awaits_second_store,
-             .awaits_word = situation.awaits_word};
+  status_ = {
+      .epoch = cluster.view.epoch,
+      .sequence = status_.sequence + 1,
+      .state = state,
+      .round = total.slowest.value_or(status_.round),
+      .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
+      .saving = situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
+      .missing = situation.missing,
+      .missing_logs = situation.missing.empty() ? std::vector<LogId>() : situation.missing_logs,
+      .silent = cluster.absences.silent,
+      .reached = cluster.detector.count_reached(cluster.view),
+      .checkpoints = situation.checkpoints.policy().history(),
+      .full_stores = situation.full_stores,
+      .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
+      .no_room = std::move(no_room),
+      .heard = cluster.detector.count_heard(),
+      .cannot_write = situation.cannot_write,
+      .awaits_second_store = situation.awaits_second_store,
+      .awaits_word = situation.awaits_word};
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
   } else {

@@ -13,7 +13,7 @@ class StatusPublisher {
   // What the other policies know that the status shows.
   struct Situation {
     const BlockRanges& missing;
-    bool is_output_missing = false;
+    std::vector<LogId> missing_logs{};
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;

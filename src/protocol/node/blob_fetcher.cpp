@@ -42,19 +42,12 @@ void BlobFetcher::set_committed_sources(std::vector<Address> sources) {
   if (transfer != transfers_.end()) transfer->second.set_sources(committed_sources_);
 }
 
-void BlobFetcher::set_other_sources(const Address& maker, std::vector<Address> others) {
-  std::erase(others, context_.self.address);
-  other_sources_[maker] = std::move(others);
-  const auto transfer = transfers_.find(maker);
-  if (transfer != transfers_.end()) transfer->second.set_sources(addresses_of(maker));
-}
-
-std::vector<Address> BlobFetcher::addresses_of(const Source& source) const {
-  if (!source) return committed_sources_;
-  std::vector addresses{*source};
-  if (const auto others = other_sources_.find(*source); others != other_sources_.end())
-    addresses.insert(addresses.end(), others->second.begin(), others->second.end());
-  return addresses;
+void BlobFetcher::set_addresses(const OutputAssignment::Maker& maker) {
+  const PieceSource source(maker.node, maker.stripe);
+  std::vector<Address>& addresses = addresses_[source] = {maker.node};
+  std::ranges::remove_copy(maker.also_on, std::back_inserter(addresses), context_.self.address);
+  const auto transfer = transfers_.find(source);
+  if (transfer != transfers_.end()) transfer->second.set_sources(addresses);
 }
 
 void BlobFetcher::start() {
@@ -110,7 +103,7 @@ Transfer& BlobFetcher::transfer_from(const Source& source) {
     }));
   };
   const auto [entry, is_new] = transfers_.try_emplace(source, context_, store);
-  if (is_new) entry->second.set_sources(addresses_of(source));
+  if (is_new) entry->second.set_sources(source ? addresses_.at(*source) : committed_sources_);
   return entry->second;
 }
 

@@ -11,8 +11,8 @@ namespace bw {
 
 class BlobFetcher {
  public:
-  // The machine that made a blob, or nothing to mean the holders of the last commit's log.
-  using Source = std::optional<Address>;
+  // The maker of a blob or its stripe, or nothing to mean the holders of the last commit's log.
+  using Source = std::optional<PieceSource>;
 
   // `on_progress` is called whenever a blob has been stored, or found to be absent.
   BlobFetcher(NodeContext& context, ReplicaManager& replica_manager,
@@ -24,8 +24,7 @@ class BlobFetcher {
   void want(Hash hash, std::uint64_t bytes, PiecePlace place, Source source);
   void put(Hash hash, Bytes bytes, Round round);  // for a blob that was made on this machine
   void set_committed_sources(std::vector<Address> sources);
-  // These are asked for the maker's blobs if it does not give them.
-  void set_other_sources(const Address& maker, std::vector<Address> others);
+  void set_addresses(const OutputAssignment::Maker& maker);
   void start();  // Call it after want().
 
   bool has(Hash hash) const;
@@ -70,7 +69,6 @@ class BlobFetcher {
   void start(Lane& lane);
   bool make_pending(Hash hash, Round round);
   void on_checked(const std::vector<Wanted>& batch, const std::vector<Hash>& lacking);
-  std::vector<Address> addresses_of(const Source& source) const;
   Transfer& transfer_from(const Source& source);
   void on_stored(Hash hash);
 
@@ -83,7 +81,7 @@ class BlobFetcher {
   Lane from_makers_;
   std::map<Source, Transfer> transfers_;
   std::vector<Address> committed_sources_;
-  std::map<Address, std::vector<Address>> other_sources_;  // by maker
+  std::map<PieceSource, std::vector<Address>> addresses_;
   CallbackGuard guard_;
 };
 

@@ -232,7 +232,7 @@ bool LeaderElection::has_side_every_replica() {
     const auto is_on_side = [&](MachineId holder) { return is_holder_on_side(holder, shard); };
     if (lacking < max_holders_polled && std::ranges::none_of(shard.holders, is_on_side)) ++lacking;
   };
-  if (record.commit->output.manifest != Hash()) look_for(record.commit->output);
+  for (const Shard* log : record.commit->logs()) look_for(*log);
   std::ranges::for_each(record.commit->shards, look_for);
   return lacking == 0;
 }
@@ -257,9 +257,11 @@ void LeaderElection::end_pause() {
     polled += shard.holders.size();
     for (const MachineId holder : shard.holders) reaches_one |= is_holder_on_side(holder, shard);
   };
-  if (status.output_is_missing) poll_holders(record.commit->output);
+  for (const LogId log : status.missing_logs) {
+    if (polled < max_holders_polled) poll_holders(record.commit->log(log));
+  }
   for (const Shard& shard : record.commit->shards) {
-    if (status.output_is_missing || polled >= max_holders_polled) break;
+    if (!status.missing_logs.empty() || polled >= max_holders_polled) break;
     if (!intersection(shard.blocks, status.missing).empty()) poll_holders(shard);
   }
   take_over_for_replicas(reaches_one);

@@ -1,8 +1,9 @@
 #pragma once
 
-// This machine's replica of the output's log (output_log.hpp), if it has one. That is the log of
-// the last commit, followed by the rounds that all blocks have finished since. It claims to have a
-// log only once it has verified and synced every blob of it, however they came to be in the store.
+// This machine's replica of one of the output's logs (output_log.hpp), if it has one. That is the
+// log of the last commit, followed by the rounds that all blocks have finished since. It claims to
+// have a log only once it has verified and synced every blob of it, however they came to be in the
+// store.
 
 #include "protocol/node/blob_fetcher.hpp"
 #include "protocol/node/piece_collector.hpp"
@@ -13,13 +14,15 @@ class OutputReplica {
  public:
   // `changed` is called when the node has something new to report.
   OutputReplica(NodeContext& context, ReplicaManager& replica_manager,
-                std::function<void()> changed);
+                std::function<void()> changed, LogId id = main_log);
 
   // Call it before the ReplicaManager hears of the record.
   void on_record(const Record& record);
   void on_assignment(const std::optional<OutputAssignment>& assignment);
   void on_pieces(const PiecesGiven& given);
-  void on_missing(Hash blob);  // the store has been found not to have it
+  void on_missing(Hash blob);                     // the store has been found not to have it
+  void serve(const PiecesWanted& request) const;  // for a stripe's list
+  bool is_absent() const { return stage_ == Stage::absent; }
 
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void tick();
@@ -41,16 +44,22 @@ class OutputReplica {
   using Claim = std::pair<Generation, Round>;
   Claim present_claim() const { return {record_.generation, collector_->through()}; }
 
-  Hash committed_head() const { return record_.commit ? record_.commit->output.manifest : Hash(); }
+  Hash committed_head() const {
+    return record_.commit ? record_.commit->log(id_).manifest : Hash();
+  }
   Round committed_round() const { return record_.commit ? record_.commit->round : Round(); }
   bool is_listed() const;
   bool writes_files(const std::optional<OutputAssignment>& assignment) const {
-    return assignment && assignment->rank == 0 && !context_.plan.outputs.empty();
+    return id_ == main_log && assignment && assignment->rank == 0 && !context_.plan.outputs.empty();
   }
   bool holds_committed() const;
   std::set<Hash> blobs_of_first(std::size_t segments) const;
+  std::size_t pieces_in_first(std::size_t segments) const;
+  std::optional<StoredLog> stored_log() const;
 
-  void connect_to_members();
+  void preconnect(const OutputAssignment& assignment);
+  void append(std::vector<OutputPiece> pieces);
+  void announce();
   void restart();
   void advance();
   void index_committed();
@@ -63,6 +72,7 @@ class OutputReplica {
   NodeContext& context_;
   ReplicaManager& replica_manager_;
   std::function<void()> changed_;
+  const LogId id_;
   BlobFetcher fetcher_;
   Record record_;
   std::optional<OutputAssignment> assignment_;
@@ -81,10 +91,11 @@ class OutputReplica {
   CallbackGuard read_back_guard_;
 
   bool is_waiting_for_store_ = false;  // to read a segment, or to sync
-  std::uint64_t failed_syncs_ = 0;     // of the store, as last seen
+  std::uint64_t failed_syncs_;         // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
-  Hash announced_;                     // the head that the launcher was last told of
-  CallbackGuard guard_;                // replaced at each restart, to cancel old completions
+  OutputNews announced_;               // to the launcher
+  std::set<Address> preconnected_;
+  CallbackGuard guard_;  // replaced at each restart, to cancel old completions
 };
 
 }  // namespace bw

@@ -7,7 +7,10 @@ namespace bw {
 void PieceCollector::on_assignment(const OutputAssignment& assignment) {
   latest_ = assignment;
   for (const OutputAssignment::Maker& maker : assignment.makers) {
-    lists_[maker.node].length = std::max(lists_[maker.node].length, maker.pieces);
+    List& list = lists_[{maker.node, maker.stripe}];
+    list.length = std::max(list.length, maker.pieces);
+    list.nodes = {maker.node};
+    if (maker.stripe != main_log) std::ranges::copy(maker.also_on, std::back_inserter(list.nodes));
   }
   ask();
 }
@@ -15,17 +18,17 @@ void PieceCollector::on_assignment(const OutputAssignment& assignment) {
 void PieceCollector::ask() {
   const Duration timeout =
       context_.congestion().scaled_for_congestion(Timeouts::piece_list_timeout);
-  for (auto& [node, list] : lists_) {
+  for (auto& [source, list] : lists_) {
     if (list.known >= list.length) continue;
     if (list.asked_at && context_.now - *list.asked_at < timeout) continue;
-    list.asked_at = context_.now;
-    context_.host.send(node, Lane::bulk,
-                       PiecesWanted{context_.self.address, generation_, list.known});
+    if (std::exchange(list.asked_at, context_.now)) ++list.timeouts;
+    context_.host.send(list.nodes[list.timeouts % list.nodes.size()], Lane::bulk,
+                       PiecesWanted{context_.self.address, generation_, list.known, source.stripe});
   }
 }
 
 bool PieceCollector::on_pieces(const PiecesGiven& given) {
-  const auto list = lists_.find(given.from);
+  const auto list = lists_.find({given.from, given.stripe});
   if (given.generation != generation_ || list == lists_.end()) return false;
   if (given.first != list->second.known) return false;
   for (const OutputPiece& piece : given.pieces) {
@@ -34,12 +37,13 @@ bool PieceCollector::on_pieces(const PiecesGiven& given) {
   }
   list->second.known += given.pieces.size();
   list->second.asked_at.reset();
+  list->second.timeouts = 0;
   return true;
 }
 
 bool PieceCollector::knows_all_of(const OutputAssignment& assignment) const {
   return std::ranges::all_of(assignment.makers, [&](const OutputAssignment::Maker& maker) {
-    return lists_.at(maker.node).known >= maker.pieces;
+    return lists_.at({maker.node, maker.stripe}).known >= maker.pieces;
   });
 }
 

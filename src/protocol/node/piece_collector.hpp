@@ -1,8 +1,8 @@
 #pragma once
 
 // Finds out, for a replica of the output and within one generation, which pieces there are. It asks
-// the machines that made them for their lists, and gives the pieces out round by round, once no
-// earlier piece can be missing.
+// the machines that made them, or the stripes, for their lists, and gives the pieces out round by
+// round, once no earlier piece can be missing.
 
 #include "protocol/context.hpp"
 
@@ -29,6 +29,8 @@ class PieceCollector {
     std::uint64_t known = 0;
     std::uint64_t length = 0;  // as the coordinator last said
     std::optional<Time> asked_at{};
+    std::vector<Address> nodes{};  // that have it
+    std::size_t timeouts = 0;      // in a row
   };
 
   bool knows_all_of(const OutputAssignment& assignment) const;
@@ -36,7 +38,7 @@ class PieceCollector {
   NodeContext& context_;
   Generation generation_;
   Round through_;
-  std::map<Address, List> lists_;
+  std::map<PieceSource, List> lists_;
   std::multimap<PiecePlace, OutputPiece> waiting_;  // those of rounds after `through_`
   // Lists may grow faster than they can be fetched, so it finishes with one assignment before it
   // turns to the latest.

@@ -15,6 +15,10 @@ Onlooker::Onlooker(RunId run, Epoch epoch, Registers& registers)
 
 LeaseRenewal Onlooker::presence_in(RunId run) { return {name_of_presence(run), Duration::max()}; }
 
+std::optional<Bytes> Onlooker::sign_of_holders(Registers& registers, RunId run) {
+  return registers.glance(name_of_presence(run));
+}
+
 Onlooker::Status Onlooker::look(Time now) {
   RoleLease::Answer answer = lease_.refresh(now);
   while (answer == RoleLease::Answer::yes && lease_.is_done()) answer = lease_.refresh(now);
@@ -32,7 +36,7 @@ Onlooker::Status Onlooker::look(Time now) {
   if (std::exchange(was_answered_, is_answered) && is_answered) surely_silent_for_ += gap;
   if (is_answered) {
     has_waited_ = true;
-    const std::optional<Bytes> sign = registers_.glance(name_of_presence(run_));
+    const std::optional<Bytes> sign = sign_of_holders(registers_, run_);
     if (sign && std::exchange(sign_of_life_, *sign) != *sign) silent_for_ = surely_silent_for_ = {};
   }
   return silent_for_ < Timeouts::holders_timeout ? Status::waiting : Status::abandoned;

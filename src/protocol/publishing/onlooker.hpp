@@ -21,6 +21,8 @@ class Onlooker {
   // What a holder renews for as long as it tries. Unlike a claim it needs no progress, since the
   // program may take any time over its result.
   static LeaseRenewal presence_in(RunId run);
+  static std::optional<Bytes> sign_of_holders(Registers& registers,
+                                              RunId run);  // which that changes
 
   // Reads the ledger once. A publication after a later start of the job counts too.
   Status look(Time now);

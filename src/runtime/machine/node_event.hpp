@@ -10,7 +10,8 @@ struct NodeEvent {
   // Passing this on saves hundreds of launchers from reading the ledger all at once.
   std::optional<Record> record{};
   bool ended = false;
-  std::optional<Hash> output{};  // see NodeHost::output_grew
+  std::optional<OutputNews> output{};    // see NodeHost::output_grew
+  std::optional<Published> published{};  // This alone is also sent by a launcher to its node.
 };
 
 // Neither of these blocks. Sending returns false if it is worth trying again.

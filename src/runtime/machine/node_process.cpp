@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <csignal>
 
@@ -28,10 +29,6 @@ constexpr std::uint64_t max_queued_bytes(Lane lane, std::uint64_t message_bytes)
 }
 
 volatile std::sig_atomic_t asked_to_stop = 0;
-
-std::string node_name(const Address& address) {
-  return fmt::format("{}:{}", address.host, address.port);
-}
 
 Fd listen_as_node(const Network& network) {
   if (network.node_port == 0) {
@@ -79,6 +76,7 @@ class NodeProcess final : public NodeHost {
     note(Event::node_started, node_name(self_.address));
     node_.start(joining.record, joining.peer);
     schedule_tick();
+    if (has_own_launcher_) listen_to_launcher();
     io_.run();
   }
 
@@ -104,7 +102,12 @@ class NodeProcess final : public NodeHost {
   ProcessorUse processor_use() override { return workers_.processor_use(); }
   void refuse(Failure why) override { send_event(event_socket_, {.refusal = std::move(why)}); }
 
-  void output_grew(Hash head) override { send_event(event_socket_, {.output = head}); }
+  void output_grew(const OutputNews& news) override {
+    unsent_output_ = news;
+    pass_on_output();
+  }
+
+  void published(const Published& word) override { send_event(event_socket_, {.published = word}); }
 
   void others_reached(Round round) override {
     for (; !fault_triggers_.empty() && round > fault_triggers_.front().round;
@@ -170,9 +173,25 @@ class NodeProcess final : public NodeHost {
       workers_.tick();
       node_.tick();
       pass_on_record();
+      pass_on_output();
       if (greeter_) greeter_->tick(node_.record());
       schedule_tick();
     });
+  }
+
+  // The launcher speaks only once.
+  void listen_to_launcher() {
+    launcher_.assign(dup(event_socket_));
+    launcher_.async_wait(asio::posix::descriptor_base::wait_read, [this](const asio::error_code&) {
+      while (const std::optional<NodeEvent> event = receive_event(event_socket_)) {
+        if (event->published) node_.on_message(*event->published);
+      }
+    });
+  }
+
+  void pass_on_output() {
+    if (unsent_output_ && send_event(event_socket_, {.output = unsent_output_}))
+      unsent_output_.reset();
   }
 
   // Most launchers do not read the ledger, so what could not be sent is tried again.
@@ -209,6 +228,7 @@ class NodeProcess final : public NodeHost {
   const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   bool has_told_of_end_ = false;
+  std::optional<OutputNews> unsent_output_;
   std::uint64_t failing_at_ = 0;  // the version that `failed_swaps_` have tried to follow
   std::uint64_t failed_swaps_ = 0;
   NodeInfo self_;
@@ -216,6 +236,7 @@ class NodeProcess final : public NodeHost {
   SharedArray<CongestionGauge> gauge_{1};
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
+  asio::posix::stream_descriptor launcher_{io_};
   std::unique_ptr<Store> store_;
   std::optional<RunId> stored_run_;
   std::vector<SaveMark> stored_marks_;
@@ -247,6 +268,10 @@ void prepare_process() {
 }
 
 }  // namespace
+
+std::string node_name(const Address& address) {
+  return fmt::format("{}:{}", address.host, address.port);
+}
 
 void run_node(const JobSetup& job, const MachineSetup& machine, int event_socket) {
   prepare_process();

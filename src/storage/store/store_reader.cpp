@@ -6,9 +6,14 @@ namespace bw {
 
 using namespace storage;
 
-// The owner may move the blob to a new pack after it has been found, so this tries twice.
 std::optional<Bytes> StoreReader::read(Hash hash) {
-  std::optional<Bytes> blob = read_known(hash);
+  std::optional<Blob> blob = read_blob(hash);
+  return blob ? std::optional(std::move(blob->bytes)) : std::nullopt;
+}
+
+// The owner may move the blob to a new pack after it has been found, so this tries twice.
+std::optional<Blob> StoreReader::read_blob(Hash hash) {
+  std::optional<Blob> blob = read_known(hash);
   for (int tries = 2; !blob && tries > 0 && scan(); --tries) blob = read_known(hash);
   return blob;
 }
@@ -18,7 +23,7 @@ void StoreReader::forget() {
   scanned_.clear();
 }
 
-std::optional<Bytes> StoreReader::read_known(Hash hash) {
+std::optional<Blob> StoreReader::read_known(Hash hash) {
   for (auto [place, end] = places_.equal_range(hash); place != end; place = places_.erase(place)) {
     auto& [path, scanned] = *place->second.pack;
     const File pack(path, O_RDONLY);
@@ -26,7 +31,7 @@ std::optional<Bytes> StoreReader::read_known(Hash hash) {
     if (!blob) continue;
     scanned.read_bytes += pack_header_bytes + blob->size();
     drop_from_cache(pack, scanned);
-    return blob;
+    return Blob{hash, std::move(*blob), place->second.extent.checksum};
   }
   return std::nullopt;
 }

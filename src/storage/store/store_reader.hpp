@@ -14,6 +14,7 @@ class StoreReader {
 
   // From the first store that has it whole; nothing if none has at present.
   std::optional<Bytes> read(Hash hash);
+  std::optional<Blob> read_blob(Hash hash);  // with its maker's checksum
 
   // Forgets where blobs were, in case a store has been replaced.
   void forget();
@@ -32,7 +33,7 @@ class StoreReader {
   };
 
   static void drop_from_cache(const storage::File& pack, Scanned& scanned);
-  std::optional<Bytes> read_known(Hash hash);
+  std::optional<Blob> read_known(Hash hash);
   bool scan();  // true if it found more blobs
 
   std::vector<storage::Path> stores_;

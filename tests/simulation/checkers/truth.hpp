@@ -34,8 +34,8 @@ class Truth : public Observer {
   // The manifest itself, and all that it names.
   std::vector<Hash> blobs_of(const Shard& shard) const;
 
-  // The commit's shards, and its output log as one more if that is not empty. No block can go on
-  // without the log, so it is given the id of the plan state.
+  // The commit's shards, and each of its output logs as one more. No block can go on
+  // without a log, so that is given the id of the plan state.
   std::vector<Shard> shards_of(const Commit& commit) const;
   std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
   // Whether the log with this head holds exactly what these phases emit, in order.

@@ -366,7 +366,7 @@ TEST_F(HeldReplica, OfTheOutputIsNotClaimedForAnotherLogOfTheSameLength) {
     answer_all();
     Heartbeat heartbeat;
     replica.add_to(heartbeat);
-    return heartbeat.holds.contains(head) || heartbeat.output.synced;
+    return heartbeat.holds.contains(head) || heartbeat.output.of(main_log).synced;
   };
   ASSERT_TRUE(is_claimed(add_log(host.disk, "ab"), Generation(2)));
 
@@ -418,10 +418,10 @@ TEST_F(HeldLog, IsHeldAgainOnceItsDiskCanBeRead) {
 }
 
 TEST_F(HeldLog, IsNotClaimedAfterItsStoreWasWiped) {
-  ASSERT_TRUE(in_generation(2).output.synced);
+  ASSERT_TRUE(in_generation(2).output.of(main_log).synced);
   host.lost_in_next_sync = {hash_of(to_bytes('a'))};
   const Heartbeat later = in_generation(3);
-  EXPECT_FALSE(later.output.synced || later.holds.contains(head));
+  EXPECT_FALSE(later.output.of(main_log).synced || later.holds.contains(head));
 }
 
 }  // namespace

@@ -171,22 +171,32 @@ TEST(Scale, RolesOn256MachinesOfOneCoreGoToMachinesWithoutBlocks) {
   }
 }
 
-// 1,024 blocks emit, each on another machine or nearly so. Only the replicas hear from them all.
+// 1,024 blocks emit, each on another machine or nearly so. No replica hears from them all.
 TEST(Scale, OutputOn1000Machines) {
   Scenario scenario = death_in_a_merge(1000, {64, 32, 32}, {16, 16, 16, 16});
   scenario.job.writes_output = true;
+  scenario.settings.whole_output_bytes = 100;
   sim::Run run(scenario, false);
   const RunResult outcome = run.finish();
   EXPECT_FALSE(outcome.violation) << outcome.violation->text;
-  const Record& record = *run.world().ledger.record();
+  World& world = run.world();
+  const Record& record = *world.ledger.record();
   EXPECT_EQ(record.counters.recoveries, 1);
   EXPECT_NE(record.commit->output.manifest, Hash());
+  EXPECT_EQ(record.outcome->stripes.size(), 32);
 
   const auto has_many_peers = [](Machine& machine) {
     return machine.node()->traffic.peers.size() > 128;
   };
-  constexpr int coordinators_and_replicas = 2 + 3;
-  EXPECT_LE(std::ranges::count_if(run.world().machines, has_many_peers), coordinators_and_replicas);
+  constexpr int coordinators = 2;
+  EXPECT_LE(std::ranges::count_if(world.machines, has_many_peers), coordinators);
+
+  const Time published_at = world.now();
+  const Member& writer = record.view->member(record.outcome->log.holders.front());
+  world.machine_named(writer.node.name).node()->tell_published();
+  while (world.now() < published_at + 100ms) world.timeline.run_next();
+  for (Machine& machine : world.machines)
+    EXPECT_TRUE(!machine.up() || machine.node()->is_published()) << machine.name;
 }
 
 }  // namespace

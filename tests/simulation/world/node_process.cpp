@@ -23,7 +23,10 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
       has_word(std::exchange(machine.is_given_word, false)),
       ticket(ticket_for(world, has_word)),
       world_(world),
-      ledger_(world, *this) {}
+      ledger_(world, *this),
+      writer_(world, machine, this->info, [this](const Address& node, NodeMessage message) {
+        send(node, Lane::bulk, std::move(message));
+      }) {}
 
 void NodeProcess::start() {
   NodeHost& host = *this;
@@ -47,6 +50,7 @@ void NodeProcess::start() {
 void NodeProcess::tick() {
   world_.timeline.after(Timeouts::tick, *this, [this] { tick(); });
   node_->tick();
+  writer_.tick();
 }
 
 void NodeProcess::kill() {
@@ -78,11 +82,12 @@ Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
   if (connection == nullptr) {
     Machine& to = world_.machine_named(node.host);
     const auto dial = [&to, node]() -> Process* {
-      return to.up() && to.node()->info.address == node ? to.node() : nullptr;
+      return to.up() && to.node()->info.address == Writer::node_of(node) ? to.node() : nullptr;
     };
     connection = &world_.network.connect(*this, to, dial, [=, this] {
       world_.trace("{} lost its connection to {}", name, node.host);
       node_->on_broken(node, lane);
+      if (lane == Lane::bulk) writer_.on_broken(node);
     });
   }
   return *connection;
@@ -90,10 +95,13 @@ Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
 
 void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
   const std::size_t bytes = put_on_wire(world_.hardware, message);
-  connection_to(node, lane).send(bytes, [this, message = std::move(message)](Process& to) mutable {
-    if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
-    static_cast<NodeProcess&>(to).node_->on_message(std::move(message));
-  });
+  connection_to(node, lane)
+      .send(bytes, [this, for_writer = Writer::is_writers(node),
+                    message = std::move(message)](Process& to) mutable {
+        if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
+        if (for_writer) return static_cast<NodeProcess&>(to).writer_.on_message(message);
+        static_cast<NodeProcess&>(to).node_->on_message(std::move(message));
+      });
 }
 
 void NodeProcess::send_probe(const Address& node, const Probe& probe) {
@@ -146,12 +154,25 @@ ProcessorUse NodeProcess::processor_use() {
           .is_busy = std::ranges::any_of(worker_group_, has_just_worked)};
 }
 
-void NodeProcess::output_grew(Hash head) { world_.event("output:grew", &machine, describe(head)); }
+void NodeProcess::output_grew(const OutputNews& news) {
+  world_.event("output:grew", &machine, describe(news.head));
+  writer_.follow(news);
+}
+
+void NodeProcess::tell_published() {
+  run([this] { node_->on_message(Published{record().run, record().view->epoch, name}); });
+}
+
+void NodeProcess::published(const Published& /*word*/) {
+  BW_REQUIRE(ended_ && !is_published_);
+  is_published_ = true;
+}
 
 void NodeProcess::ended(const Record& record) {
   BW_REQUIRE(!ended_);
   ended_ = true;
   world_.trace("{} ends", name);
+  writer_.on_ended(record);
   world_.tell(&Observer::on_ended, machine, record);
 }
 

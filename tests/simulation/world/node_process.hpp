@@ -3,6 +3,7 @@
 #include "protocol/node.hpp"
 #include "world/ledger.hpp"
 #include "world/worker_process.hpp"
+#include "world/writer.hpp"
 
 namespace bw::sim {
 
@@ -22,6 +23,10 @@ class NodeProcess final : public Process, private NodeHost {
   void save_soon();
 
   bool has_ended() const { return ended_; }
+  bool is_writing() const { return writer_.is_behind(); }
+  // As its launcher does, once it has published the result.
+  void tell_published();
+  bool is_published() const { return is_published_; }  // as far as it has heard
   const std::vector<WorkerProcess*>& worker_group() const {
     return worker_group_;
   }                                                          // of the latest incarnation
@@ -52,8 +57,9 @@ class NodeProcess final : public Process, private NodeHost {
     return worker_group_.at(slot)->kernel_sample();
   }
   ProcessorUse processor_use() override;
-  void output_grew(Hash head) override;
+  void output_grew(const OutputNews& news) override;
   void ended(const Record& record) override;
+  void published(const Published& word) override;
   void refuse(Failure why) override;
 
   void tick();
@@ -67,6 +73,8 @@ class NodeProcess final : public Process, private NodeHost {
   std::vector<WorkerProcess*> worker_group_;
   bool ended_ = false;
   bool is_idle_ = false;
+  bool is_published_ = false;
+  Writer writer_;
   std::optional<Node> node_;
 };
 

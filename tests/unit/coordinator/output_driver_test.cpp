@@ -42,7 +42,7 @@ TEST(OutputDriver, ChoosesTwoReplicasThatAreFarApartAndNotTheCoordinator) {
         },
         "m3 m2"},
        {"a machine was a replica under the last coordinator",
-        [](TestCluster& c) { c.heartbeats[2].output.rank = 0; }, "m2 m1"},
+        [](TestCluster& c) { c.heartbeats[2].output.replicas[main_log].rank = 0; }, "m2 m1"},
        {"others hold the commit's log",
         [](TestCluster& c) {
           commit_output_on(c, {0, 2});
@@ -58,23 +58,23 @@ TEST(OutputDriver, KeepsItsReplicasWhenABetterMachineComesBack) {
   c.heartbeats[1].takes_replicas = true;
   driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
   EXPECT_EQ(names_of(driver.replicas()), "m3 m2");
-  EXPECT_FALSE(driver.assignment_of(MachineId(1)));
+  EXPECT_TRUE(driver.assignments_of(MachineId(1)).empty());
 }
 
 TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
   TestCluster c;
   c.add_output();
-  c.heartbeats[3].output.rank = 0;
-  c.heartbeats[2].output.rank = 1;
+  c.heartbeats[3].output.replicas[main_log].rank = 0;
+  c.heartbeats[2].output.replicas[main_log].rank = 1;
   const Heartbeat late = c.heartbeats.extract(3).mapped();
   c.detector.emplace(c.context, *c.view, PreviousCoordinator());
   c.pass(100ms);
   OutputDriver driver;
   driver.inherit_ranks(c.snapshot());
-  EXPECT_EQ(driver.assignment_of(MachineId(2)).value().rank, 1);
+  EXPECT_EQ(driver.assignments_of(MachineId(2)).at(main_log).rank, 1);
   driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
-  EXPECT_FALSE(driver.assignment_of(MachineId(1)));
-  EXPECT_EQ(driver.assignment_of(MachineId(2)).value().rank, 1);
+  EXPECT_TRUE(driver.assignments_of(MachineId(1)).empty());
+  EXPECT_EQ(driver.assignments_of(MachineId(2)).at(main_log).rank, 1);
 
   OutputDriver if_it_died = driver;
   c.kill({});
@@ -90,7 +90,7 @@ TEST(OutputDriver, ANewCoordinatorWaitsToHearFromTheReplicasOfTheLast) {
 TEST(OutputDriver, CallsTheLogCompleteThroughTheSlowestRoundButNotPastACheckpoint) {
   const auto through = [](const Checkpoint& checkpoint) {
     return [=](TestCluster& c) {
-      return updated(c, checkpoint).assignment_of(MachineId(1)).value().through;
+      return updated(c, checkpoint).assignments_of(MachineId(1)).at(main_log).through;
     };
   };
   const auto finish = [](TestCluster& c) {
@@ -118,24 +118,25 @@ TEST(OutputDriver, GivesAJobWithoutOutputsReplicasOnlyAtItsEnd) {
   EXPECT_TRUE(driver.replicas().empty());
   c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
   driver.update(c.snapshot(), c.links, {}, /*last_try=*/false);
-  EXPECT_EQ(driver.assignment_of(MachineId(1)).value().through, every_round);
+  EXPECT_EQ(driver.assignments_of(MachineId(1)).at(main_log).through, every_round);
 }
 
 TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {
   TestCluster c;
   commit_output_on(c, {1, 2});
   c.kill({1});
-  EXPECT_FALSE(updated(c).is_committed_log_missing());
-  EXPECT_EQ(updated(c).assignment_of(MachineId(3)).value().committed_on,
+  EXPECT_TRUE(updated(c).missing_logs().empty());
+  EXPECT_EQ(updated(c).assignments_of(MachineId(3)).at(main_log).committed_on,
             std::vector{c.node(2).address});
   c.kill({2});
-  EXPECT_TRUE(updated(c).is_committed_log_missing());
+  EXPECT_EQ(updated(c).missing_logs(), std::vector{main_log});
 }
 
 TEST(OutputDriver, CountsOnlyMachinesThatHaveSyncedExactlyThatRound) {
   TestCluster c;
-  c.heartbeats[0].output.synced = c.heartbeats[3].output.synced = SyncedLog{Round(4), head};
-  c.heartbeats[1].output.synced = SyncedLog{Round(5), Hash{1, 1}};
+  c.heartbeats[0].output.replicas[main_log].synced =
+      c.heartbeats[3].output.replicas[main_log].synced = SyncedLog{Round(4), head};
+  c.heartbeats[1].output.replicas[main_log].synced = SyncedLog{Round(5), Hash{1, 1}};
   const OutputDriver driver = updated(c);
   const Shard log = driver.synced_through(Round(4), c.snapshot().heartbeats);
   EXPECT_EQ(log.manifest, head);

@@ -8,7 +8,7 @@ const SyncedLog whole_log{every_round, {42, 42}};
 // The replicas are m1 and m3, and only the first has synced the whole log.
 void finish(TestCluster& c) {
   c.on_every_machine([](Heartbeat& one) { one.progress.finished = true; });
-  c.heartbeats[1].output.synced = whole_log;
+  c.heartbeats[1].output.replicas[main_log].synced = whole_log;
 }
 
 void fill_other_disks(TestCluster& c) {
@@ -35,7 +35,7 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
   const auto on_two_machines = [](void (*then)(TestCluster&)) {
     return [=](TestCluster& c) {
       finish(c);
-      c.heartbeats[3].output.synced = whole_log;
+      c.heartbeats[3].output.replicas[main_log].synced = whole_log;
       then(c);
     };
   };
@@ -47,7 +47,8 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
         on_two_machines([](TestCluster& c) { c.heartbeats[2].progress.finished = false; }),
         "no replicas"},
        {"both lack the last round", on_two_machines([](TestCluster& c) {
-          c.heartbeats[1].output.synced = c.heartbeats[3].output.synced = {Round(4), {1, 1}};
+          c.heartbeats[1].output.replicas[main_log].synced =
+              c.heartbeats[3].output.replicas[main_log].synced = {Round(4), {1, 1}};
         }),
         "waits for m1 m3"},
        {"no other disk works", fill_other_disks, "last try"}},
@@ -57,8 +58,9 @@ TEST(ResultCollector, EndsTheJobOnceTwoMachinesHoldAllOfTheResult) {
 TEST(ResultCollector, WaitsForTheFirstReplicaOnlyIfThatWritesFiles) {
   const auto all_but_the_first = [](TestCluster& c) {
     finish(c);
-    c.heartbeats[1].output.synced.reset();
-    c.heartbeats[0].output.synced = c.heartbeats[3].output.synced = whole_log;
+    c.heartbeats[1].output.replicas[main_log].synced.reset();
+    c.heartbeats[0].output.replicas[main_log].synced =
+        c.heartbeats[3].output.replicas[main_log].synced = whole_log;
   };
   const auto with_a_file = [=](TestCluster& c) {
     all_but_the_first(c);

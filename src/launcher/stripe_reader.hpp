@@ -1,0 +1,40 @@
+#pragma once
+
+// Runs a PieceStream for the launcher that writes the files, where the stripes are on other hosts.
+
+#include <condition_variable>
+
+#include "protocol/piece_stream.hpp"
+#include "runtime/machine/setup.hpp"
+
+namespace bw {
+
+class Messenger;
+
+// Any thread may call it. It has no port and no thread of its own until it is told of a stripe.
+class StripeReader {
+ public:
+  StripeReader(const JobSetup& job, Network network);
+  StripeReader(const StripeReader&) = delete;
+  ~StripeReader();
+
+  // Returns false if the stripes cannot be read, because no port is free.
+  bool set_holders(const StripeHolders& holders);
+
+  // See PieceStream::take. It waits for a tick at most.
+  std::optional<Bytes> take(std::span<const OutputPiece> log, std::size_t index);
+
+ private:
+  bool open();
+  void on_message(NodeMessage message);
+
+  const JobSetup& job_;
+  const Network network_;
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  Hash awaited_;
+  std::optional<PieceStream> stream_;
+  std::unique_ptr<Messenger> messenger_;  // last, since its thread uses the others
+};
+
+}  // namespace bw

@@ -1,0 +1,40 @@
+#pragma once
+
+// A machine that is launched after its job has ended has no node that the record names. If it holds
+// a stripe, its launcher serves that from the store, and leaves its address beside the ledger.
+
+#include <thread>
+
+#include "launcher/prepare.hpp"
+#include "protocol/registers.hpp"
+#include "storage/store/store_reader.hpp"
+
+namespace bw {
+
+class Messenger;
+
+class StripeServer {
+ public:
+  // Does nothing unless the outcome lists this machine as a holder, and names an earlier node.
+  StripeServer(const PreparedJob& job, const Record& record);
+  StripeServer(const StripeServer&) = delete;
+  ~StripeServer();
+
+  // Returns once no holder of the result is at work. One may be writing a published output again.
+  void serve_while_needed() const;
+
+ private:
+  void on_message(const NodeMessage& message, Messenger& messenger);
+
+  const PreparedJob& job_;
+  const RunId run_;
+  StoreReader store_;
+  std::unique_ptr<Messenger> messenger_;
+  std::jthread announcer_;
+};
+
+// Where the outcome's stripes can be fetched: from the nodes that the record names and, if
+// `registers` is given, from the launchers that have left their addresses there.
+StripeHolders find_stripe_holders(const Record& record, Registers* registers);
+
+}  // namespace bw

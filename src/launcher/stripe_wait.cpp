@@ -1,0 +1,48 @@
+#include "launcher/stripe_wait.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/stripe_server.hpp"
+#include "storage/ledger/registers.hpp"
+
+namespace bw {
+namespace {
+
+std::string holders_of(const Record& record, LogId stripe) {
+  std::vector<std::string> names;
+  for (const MachineId holder : record.outcome->stripes.at(stripe).holders)
+    names.push_back(record.view->member(holder).node.name);
+  return fmt::format("{}", fmt::join(names, " or "));
+}
+
+}  // namespace
+
+StripeWait::StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs)
+    : job_(job), record_(record), outputs_(outputs) {
+  outputs.set_stripe_holders(find_stripe_holders(record, nullptr));
+}
+
+void StripeWait::on_absent(const OutputPiece& piece) {
+  const Time now = clock_.now();
+  if (std::exchange(awaited_, piece.hash) != piece.hash) awaited_since_ = now;
+  if (now - std::max(awaited_since_, looked_at_) < Timeouts::ledger_retry) return;
+  if (!registers_)
+    registers_ = storage::open_registers(job_.setup.ledger, job_.file.node->share_with);
+  const bool has_port = outputs_.set_stripe_holders(find_stripe_holders(record_, registers_.get()));
+  looked_at_ = clock_.now();
+
+  const std::string holders = holders_of(record_, piece.stripe);
+  if (now - awaited_since_ >= Timeouts::role_timeout && named_.insert(piece.stripe).second) {
+    if (!has_port) throw JobFailed("no port is free to fetch the output; add one to --ports");
+    say(fmt::format("the job has finished, but a part of its output must come from {}; waiting",
+                    holders));
+  }
+  if (now - awaited_since_ < job_.setup.settings.timeouts.stripe_holders_timeout()) return;
+  throw JobFailed(fmt::format(
+      "the job has finished, but a part of its output has not come from {}. To write the output, "
+      "run this on all of the job's machines together: {}. If that part is lost, compute the job "
+      "again with: {}",
+      holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true)));
+}
+
+}  // namespace bw

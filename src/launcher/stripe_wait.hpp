@@ -1,0 +1,32 @@
+#pragma once
+
+// What a publisher does while the next piece of a stripe does not come.
+
+#include "launcher/lease_keeper.hpp"
+#include "launcher/output_files.hpp"
+#include "launcher/prepare.hpp"
+
+namespace bw {
+
+class StripeWait {
+ public:
+  // Tells `outputs` of the holders that the record names.
+  StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs);
+
+  // Call it after each try that has failed. It looks for holders that have been launched again,
+  // then names the machines that it waits for, and in the end throws JobFailed.
+  void on_absent(const OutputPiece& piece);
+
+ private:
+  const PreparedJob& job_;
+  const Record& record_;
+  OutputFiles& outputs_;
+  std::unique_ptr<Registers> registers_;
+  WatchedClock clock_;
+  Hash awaited_;
+  Time awaited_since_{};
+  Time looked_at_{};  // for holders
+  std::set<LogId> named_;
+};
+
+}  // namespace bw
