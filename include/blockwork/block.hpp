@@ -140,7 +140,7 @@ class Block : public PlanContext {
   BlockId id() const { return id_; }
   Round round() const { return round_; }
   const Decomposition& decomposition() const { return *decomposition_; }
-  std::int64_t window() const { return decomposition_->window(); }  // 0 outside Job::each_window
+  std::int64_t window() const { return decomposition_->window(); }  // 0 outside the windows
   // Its place in the grid of blocks; the cells that it owns; and those with its ghost cells.
   Coords position() const { return decomposition_->position(id_); }
   Box bounds() const { return decomposition_->bounds(id_); }

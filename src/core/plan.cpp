@@ -91,8 +91,9 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
 Site Plan::next_site() const {
-  return {static_cast<std::uint32_t>(steps.size()),
-          static_cast<std::uint32_t>(std::ranges::count_if(steps, is_open<Loop>))};
+  // The windows of a job that slides count as its outermost loop.
+  const auto loops = std::ranges::count_if(steps, is_open<Loop>) + (slide ? 1 : 0);
+  return {static_cast<std::uint32_t>(steps.size()), static_cast<std::uint32_t>(loops)};
 }
 
 void Plan::check_once_in_each_window(std::string_view what) const {

@@ -39,9 +39,10 @@ inline MergeKind kind_of(const detail::Merge& merge) {
   return merge.scan ? MergeKind::scan : MergeKind::plain;
 }
 
-// The result of the last step stays with the root, unless a gather may read it.
+// The result of the last step stays with the root, unless a gather or a join may read it.
 inline bool is_broadcast(const detail::Plan& plan, const detail::Merge& merge) {
-  return plan.gather_reads_merges || &merge != std::get_if<detail::Merge>(&plan.steps.back());
+  return plan.gather_reads_merges || plan.slide ||
+         &merge != std::get_if<detail::Merge>(&plan.steps.back());
 }
 
 struct MergeFacts {

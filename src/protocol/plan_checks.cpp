@@ -31,6 +31,49 @@ void check_group_merge(const detail::GroupMerge& merge, int axes) {
   }
 }
 
+void check_sliding_axis(const detail::Plan& plan) {
+  const Grid& grid = plan.decomposition.grid();
+  if (!grid.windows) return;
+  for (int axis = 0; axis < grid.windows->axis; ++axis) {
+    if (grid.blocks[axis] == 1) continue;
+    throw BadInput(fmt::format(
+        "a job slides only along the slowest axis that is divided, but its windows are along axis "
+        "{}: give axis {} one block, or use each_window()",
+        grid.windows->axis, axis));
+  }
+  if (plan.slide->seam_of && grid.periodic[grid.windows->axis]) {
+    throw BadInput(
+        "the first window is not joined to the last, so their axis cannot be periodic: use "
+        "each_window()");
+  }
+  if (plan.order.size() > plan.decomposition.block_count()) {
+    throw BadInput(fmt::format(
+        "a job that slides takes its windows in turn: declare the order of one window's {} blocks",
+        plan.decomposition.block_count()));
+  }
+}
+
+void check_slide(const detail::Plan& plan) {
+  const detail::Slide& slide = *plan.slide;
+  if (!plan.rereadable) {
+    throw BadInput(
+        "a job that slides loads a lost window again: tell load() that its input is rereadable, or "
+        "use each_window()");
+  }
+  if (slide.step_count.value_or(plan.steps.size()) != plan.steps.size()) {
+    throw BadInput(
+        "a job that slides has no steps after slide(): move them inside, or into a later job");
+  }
+  if (plan.has_windows()) {
+    throw BadInput("the steps inside slide() are those of one window: leave out each_window()");
+  }
+  if (plan.gather) throw BadInput("a job that slides cannot gather: use write_table()");
+  if (!std::ranges::is_sorted(slide.hints.cuts) || slide.hints.machines_per_window == 0) {
+    throw BadInput("in the hints of slide(), cuts must rise, and machines_per_window is from 1 up");
+  }
+  check_sliding_axis(plan);
+}
+
 // A schedule may be given for all blocks as they were declared, or for those of one window.
 void check_schedule_for(const Schedule& schedule, const Decomposition& decomposition) {
   const auto declared = static_cast<std::uint32_t>(decomposition.grid().blocks.product());
@@ -93,6 +136,15 @@ Bytes describe(const detail::Exchange& exchange) {
   return to_bytes(table, type_of(send), type_of(receive));
 }
 
+// The initial value is described where it is declared. The hints do not bear on the answer, and may
+// follow the memory of the machines, so a resume may have others.
+Bytes describe(const detail::Slide& slide) {
+  const auto& [seam_of, kept_of, join, fold, finish, initial, merge_index, look_ahead, hints,
+               split_floats, step_count] = slide;
+  return to_bytes(type_of(seam_of), type_of(kept_of), type_of(join), type_of(fold), type_of(finish),
+                  merge_index);
+}
+
 bool is_declared(const detail::Step& step) {
   if (const auto* merge = std::get_if<detail::Merge>(&step)) return !merge->internal;
   if (const auto* work = std::get_if<detail::Work>(&step)) return !work->internal;
@@ -106,8 +158,9 @@ bool is_declared(const detail::Step& step) {
 void check_plan(const detail::Plan& plan, const Settings& settings) {
   const std::uint32_t block_count = plan.decomposition.block_count();
   if (!plan.load) throw BadInput("the job has no input: call load() before run()");
+  if (plan.slide) check_slide(plan);
   check_order(plan.order, block_count);
-  if (plan.decomposition.grid().windows && !plan.has_windows()) {
+  if (plan.decomposition.grid().windows && !plan.has_windows() && !plan.slide) {
     throw BadInput("the grid has windows, but no step goes through them: use each_window()");
   }
   check_schedule_for(settings.schedule, plan.decomposition);
@@ -141,7 +194,7 @@ Hash fingerprint_of(const detail::Plan& plan) {
   for (const auto& output : plan.outputs) outputs.push_back(output->description());
   return hash_of(to_bytes(plan.decomposition.grid(), plan.order, plan.identity, type_of(plan.load),
                           plan.rereadable.has_value(), steps, type_of(plan.gather), gathers,
-                          outputs));
+                          outputs, plan.slide ? describe(*plan.slide) : Bytes()));
 }
 
 std::uint32_t step_number(const detail::Plan& plan, std::uint32_t index) {

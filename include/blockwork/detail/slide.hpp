@@ -14,7 +14,9 @@
 //     carry = fold(carry, joined.value)
 
 #include <blockwork/block.hpp>
+#include <blockwork/detail/split_floats.hpp>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -58,6 +60,9 @@ struct Slide {
   // If set, it is called on a machine that will soon be given these cells to work on.
   std::function<void(const Box& cells)> look_ahead;
   SlideHints hints;
+
+  std::function<SplitFloats(const Bytes& value)> split_floats{};  // for --check
+  std::optional<std::size_t> step_count{};  // that were declared inside bw::slide()
 };
 
 }  // namespace detail
