@@ -1,74 +1,77 @@
 #pragma once
 
-#include "protocol/worker/block_runner.hpp"
-#include "protocol/worker/completion.hpp"
-#include "protocol/worker/preconnector.hpp"
-#include "protocol/worker/state_receiver.hpp"
+#include "protocol/worker/round_worker.hpp"
+#include "protocol/worker/task_worker.hpp"
 
 namespace bw {
 
-// A worker holds some of a job's blocks, and takes each through the plan at its own pace. This
-// class owns the worker's parts, which are in worker/, and passes each event to the right ones.
+// A worker, as its host sees it. In a job that slides it runs the tasks that its node gives it, and
+// in any other it holds some blocks for as long as the placement says.
 //
 // The host feeds it events and calls step() for as long as there is work. It calls flush() after a
 // short while of that, and always before it sleeps.
 class Worker {
+  decltype(auto) visit(const auto& call) { return tasks_ ? call(*tasks_) : call(*rounds_); }
+  decltype(auto) visit(const auto& call) const { return tasks_ ? call(*tasks_) : call(*rounds_); }
+
  public:
   // The plan and the host must outlive the worker.
   Worker(const detail::Plan& plan, const Settings& settings, IncarnationId incarnation,
-         std::uint16_t slot, WorkerHost& host);
-  Worker(const Worker&) = delete;
+         std::uint16_t slot, WorkerHost& host) {
+    if (plan.slide) {
+      tasks_.emplace(plan, settings, incarnation, slot, host);
+    } else {
+      rounds_.emplace(plan, settings, incarnation, slot, host);
+    }
+  }
 
-  void on_node_message(ToWorker message);
-  void on_peer_message(PeerMessage message) { router_.on_message(std::move(message)); }
+  void on_node_message(ToWorker message) {
+    visit([&](auto& worker) { worker.on_node_message(std::move(message)); });
+  }
+  void on_peer_message(PeerMessage message) {
+    visit([&](auto& worker) { worker.on_peer_message(std::move(message)); });
+  }
   // A connection to one of that machine's workers has broken, so messages may have been lost.
-  void on_broken(IncarnationId peer) { router_.on_broken(peer); }
+  void on_broken(IncarnationId peer) {
+    visit([&](auto& worker) { worker.on_broken(peer); });
+  }
 
   // Runs one block until it has to wait, and then others until `slice` has passed. Returns false if
   // it stopped because no block could run.
-  bool step(Duration slice = {}) { return runner_.run_for(slice); }
+  bool step(Duration slice = {}) {
+    return visit([&](auto& worker) { return worker.step(slice); });
+  }
 
   // Sends the envelopes that have gathered, and a progress report if one is due. Returns when to
   // call it again if nothing else happens.
-  std::optional<Time> flush();
+  std::optional<Time> flush() {
+    return visit([](auto& worker) { return worker.flush(); });
+  }
+
+  // Whether another worker may be about to send what a block here waits for.
+  bool has_partners() const { return !tasks_ || tasks_->has_partners(); }
 
   // The rest is for the host's profile of the job.
 
-  // The last round that every block here has finished, if there are any blocks.
-  std::optional<Round> slowest() const { return reporter_.slowest(); }
-  Completion completion() const {
-    const bool has_begun = execution_ && execution_->sequence;
-    return completion_of(env_.plan, blocks_, has_begun ? &*execution_->sequence : nullptr);
+  // The last round that every block here has finished, if there are any blocks. In a job that
+  // slides, it is the round of the last window that was computed here.
+  std::optional<Round> slowest() const {
+    return visit([](const auto& worker) { return worker.slowest(); });
   }
-  // Whether nothing more will run in this epoch.
-  bool has_stopped() const { return is_halted(execution_) || blocks_.all_finished(); }
+  // That of a job that slides is empty, since only its coordinator knows how far it has come.
+  Completion completion() const { return rounds_ ? rounds_->completion() : Completion(); }
+  // Whether nothing more will run until the node says so.
+  bool has_stopped() const {
+    return visit([](const auto& worker) { return worker.has_stopped(); });
+  }
   // Passes on the time that each block has used since the last call.
   void take_costs(const std::function<void(BlockId, float seconds)>& take) {
-    load_meter_.take_costs(take);
+    visit([&](auto& worker) { worker.take_costs(take); });
   }
 
  private:
-  void on_config(WorkerConfig config);
-  void on_epoch(std::shared_ptr<const View> view);
-
-  const IncarnationId incarnation_;
-  WorkerEnvironment env_;
-  BlobSender sender_{env_};
-  Emitter emitter_{env_, sender_};
-  Spiller spiller_{env_.plan, env_.settings, env_.host, env_.host.spill_host()};
-  BlockTable blocks_{env_.plan};
-  BlockScheduler scheduler_{blocks_};
-  LoadMeter load_meter_{env_, blocks_};
-  MergeSampler merge_sampler_{env_, blocks_};
-  std::optional<Execution> execution_;  // empty while the worker has no blocks
-  Router router_{env_, blocks_, scheduler_, execution_};
-  Preconnector preconnector_{env_, blocks_};
-  StateReceiver receiver_{env_, blocks_, scheduler_, execution_};
-  CheckpointWriter checkpoints_{env_, blocks_, execution_, sender_};
-  ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,    spiller_,
-                             router_, checkpoints_, load_meter_, merge_sampler_};
-  BlockRunner runner_{env_,         blocks_,     scheduler_,     execution_, router_,  receiver_,
-                      checkpoints_, load_meter_, merge_sampler_, emitter_,   spiller_, reporter_};
+  std::optional<RoundWorker> rounds_;
+  std::optional<TaskWorker> tasks_;
 };
 
 }  // namespace bw

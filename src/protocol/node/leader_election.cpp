@@ -1,5 +1,7 @@
 #include "protocol/node/leader_election.hpp"
 
+#include "protocol/window_schedules.hpp"
+
 namespace bw {
 namespace {
 
@@ -331,6 +333,7 @@ void LeaderElection::bootstrap() {
   first.run = RunId(context_.self.instance.value);  // a process proposes no other first record
   first.fingerprint = context_.settings.fingerprint;
   first.generation = Generation(1);
+  first.schedules = window_schedules(context_.plan, context_.settings.schedule);
   first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});
   ledger_.propose(std::move(first));
 }

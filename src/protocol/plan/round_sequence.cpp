@@ -30,6 +30,9 @@ Effort effort_of(const detail::Plan& plan, std::uint32_t begin, std::uint32_t en
   return effort;
 }
 
+// How many of a cursor's iterations belong to no Loop of the plan.
+std::size_t outer_loops(const detail::Plan& plan) { return plan.slide ? 1 : 0; }
+
 const detail::Loop& loop_of(const detail::Plan& plan, const detail::EndLoop& end) {
   return std::get<detail::Loop>(plan.steps[end.begin]);
 }
@@ -88,13 +91,13 @@ void RoundSequence::forget_before(Round round) {
 
 float RoundSequence::fraction(Round round) const {
   const auto steps = static_cast<std::uint32_t>(plan_.steps.size());
-  const Effort effort = effort_of(plan_, 0, steps, at(round).start.cursor, 0);
+  const Effort effort = effort_of(plan_, 0, steps, at(round).start.cursor, outer_loops(plan_));
   return effort.total > 0 ? static_cast<float>(effort.done / effort.total) : 0;
 }
 
 float RoundSequence::fraction_after_sending(Round round) const {
   const auto steps = static_cast<std::uint32_t>(plan_.steps.size());
-  const Effort effort = effort_of(plan_, 0, steps, at(round).cursor, 0);
+  const Effort effort = effort_of(plan_, 0, steps, at(round).cursor, outer_loops(plan_));
   return effort.total > 0 ? static_cast<float>(std::min((effort.done + 0.5) / effort.total, 1.0))
                           : 1;
 }
@@ -102,7 +105,7 @@ float RoundSequence::fraction_after_sending(Round round) const {
 double RoundSequence::iterations_left(Round round) const {
   const Cursor& cursor = at(round).cursor;
   double iterations = 0;
-  std::size_t depth = 0;
+  std::size_t depth = outer_loops(plan_);
   for (std::uint32_t step = 0; step < cursor.step; ++step) {
     const auto* loop = std::get_if<detail::Loop>(&plan_.steps[step]);
     if (loop == nullptr || loop->end < cursor.step) continue;

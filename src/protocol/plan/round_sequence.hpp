@@ -46,13 +46,12 @@ struct RoundSpec {
   std::uint32_t result_stride = 0;
 
   // What a callback is told about its block: in a local step, or else in the round itself.
-  Block block_in(const detail::Plan& plan, BlockId block, Round round,
+  Block block_in(const Decomposition& decomposition, BlockId block, Round round,
                  const LocalStep* step) const {
     const PlanContext context = step != nullptr
                                     ? PlanContext(start.values, step->iteration, step->place)
                                     : PlanContext(start.values, cursor.iteration(), place);
-    Block described(plan.decomposition_in(step != nullptr ? step->window : cursor.window), block,
-                    round, context);
+    Block described(decomposition, block, round, context);
     if (step == nullptr) described.set_iterations(cursor.iterations);
     return described;
   }

@@ -41,10 +41,13 @@ class BlockScheduler {
   }
 
   // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
-  // and queue 4 is served before it. In a grid with windows that is always so.
+  // and queue 4 is served before it. In a grid with windows that is so from the start.
   void keep_in_step(Round round);
+  // Undoes that for a worker that has a whole window to itself, so that nobody waits for it.
+  void let_run_ahead() { in_step_until_ = {}; }
 
-  // The same for some rounds after the furthest block's, but the others may still run ahead to it.
+  // Keeps in step for some rounds after the furthest block's, but the others may still run ahead to
+  // it.
   void expect_checkpoint();
 
   // Queues a block behind all other work, and by `position` among the blocks that wait in this way.

@@ -12,7 +12,9 @@ class Emitter final : public detail::PieceSink {
  public:
   Emitter(const WorkerEnvironment& env, BlobSender& sender) : env_(env), sender_(sender) {}
 
-  Epoch epoch() const override { return env_.view->epoch; }
+  Epoch epoch() const override {
+    return (env_.window != nullptr ? env_.window->view_of_job : env_.view)->epoch;
+  }
 
   // Says which callback is about to run: the local step with this index, or else the round's own.
   static constexpr std::uint32_t after_local_steps = UINT32_MAX;

@@ -8,7 +8,8 @@ void Execution::begin_sequence(const LocalBlock& block, const Bytes* plan_state)
   BW_REQUIRE(!sequence);
   executor.guard(block, env_.committed(), [&] {
     sequence.emplace(env_.plan, env_.order, env_.schedules, env_.committed(),
-                     plan_state != nullptr ? from_bytes<PlanState>(*plan_state) : PlanState());
+                     plan_state != nullptr ? from_bytes<PlanState>(*plan_state)
+                                           : PlanState{env_.first_cursor()});
   });
 }
 

@@ -80,6 +80,7 @@ std::optional<Load> ProgressReporter::measure_load() const {
 // Measures a few blocks without copying them, so that the coordinator can tell what a checkpoint
 // would cost before it takes one.
 void ProgressReporter::sample_state_size() {
+  if (env_.window != nullptr) return;  // Its blocks are never saved.
   if (env_.settings.commit_every > 0 || blocks_.unloaded_count() > 0) return;
   const Time start = env_.host.now();
   const std::size_t count = std::min(blocks_in_size_sample, blocks_.size());

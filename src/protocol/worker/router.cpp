@@ -103,23 +103,6 @@ void Router::on_value(bool is_as_before) {
   scheduler_.wake_parked();
 }
 
-void Router::on_broken(IncarnationId peer) {
-  if (env_.view && env_.view->find_alive(peer)) unreachable_.insert(peer);
-}
-
-void Router::disconnect_evicted(const View& next) {
-  BW_REQUIRE(outgoing_.empty());
-  if (!env_.view) return;
-  for (const Member& member : env_.view->members) {
-    const IncarnationId peer = member.worker_group.incarnation;
-    if (member.alive && !next.find_alive(peer)) env_.host.hang_up(peer);
-  }
-  // After a rollback, nothing that was sent before it is missed.
-  const bool rolls_back = next.rolled_back > env_.view->epoch;
-  std::erase_if(unreachable_,
-                [&](IncarnationId peer) { return rolls_back || !next.find_alive(peer); });
-}
-
 void Router::begin_replay(Epoch known) {
   const Placement& placement = env_.view->placement;
   const bool has_restored_blocks = std::ranges::any_of(

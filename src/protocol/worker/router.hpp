@@ -5,6 +5,7 @@
 
 #include "protocol/worker/block_scheduler.hpp"
 #include "protocol/worker/execution.hpp"
+#include "protocol/worker/peer_watch.hpp"
 
 namespace bw {
 
@@ -34,11 +35,8 @@ class Router {
 
   // ---- Failures
 
-  void on_broken(IncarnationId peer);
-  // The live machines to which messages may have been lost.
-  const std::set<IncarnationId>& unreachable() const { return unreachable_; }
-  // Call this while the environment still has the old view.
-  void disconnect_evicted(const View& next);
+  PeerWatch& peers() { return peers_; }
+  const std::set<IncarnationId>& unreachable() const { return peers_.unreachable(); }
   // For a worker that keeps blocks in the new epoch. It sends the blocks that were restored after
   // the epoch `known` all that it had sent them, and expects them to repeat what they had sent.
   void begin_replay(Epoch known);
@@ -58,7 +56,7 @@ class Router {
   std::optional<Execution>& execution_;
   Batches outgoing_;
   std::vector<PeerMessage> early_messages_;
-  std::set<IncarnationId> unreachable_;
+  PeerWatch peers_{env_};
 };
 
 }  // namespace bw

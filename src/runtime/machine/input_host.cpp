@@ -74,9 +74,16 @@ bool InputHost::run_deferred() {
   return true;
 }
 
+void InputHost::enter_window(std::int64_t /*window*/,
+                             const std::shared_ptr<const Placement>& placement) {
+  if (placement == placement_) return;
+  placement_ = placement;
+  own_blocks_.reset();
+}
+
 void InputHost::on_view(std::shared_ptr<const View> view) {
   const std::shared_ptr<const View> before = std::exchange(view_, std::move(view));
-  own_blocks_.reset();
+  if (!job_.plan.slide) enter_window(0, {view_, &view_->placement});
   machine_ = view_->find_alive(incarnation_).value_or(machine_);
   for (std::size_t i = 0; before && i < before->members.size(); ++i) {
     const Member& was = before->members[i];
@@ -117,7 +124,8 @@ std::span<std::byte> InputHost::shared_memory() const {
 }
 
 std::optional<BlockId> InputHost::running_block() const {
-  if (std::this_thread::get_id() != thread_ || !is_running_blocks_) return std::nullopt;
+  if (std::this_thread::get_id() != thread_ || !is_running_blocks_ || !placement_)
+    return std::nullopt;
   return block_.load(std::memory_order_relaxed);
 }
 
@@ -131,11 +139,11 @@ std::set<std::string_view> InputHost::inspected_paths(const detail::Plan& plan) 
 bool InputHost::checks_file(const std::string& path) const { return checked_files_.contains(path); }
 
 std::uint16_t InputHost::machine_of(BlockId block) const {
-  return view_->placement.find(block).worker.machine.value;
+  return placement_->find(block).worker.machine.value;
 }
 
 bool InputHost::has_block(BlockId block) const {
-  const WorkerId worker = view_->placement.find(block).worker;
+  const WorkerId worker = placement_->find(block).worker;
   return worker.machine.value == machine() && worker.slot == slot_;
 }
 
@@ -148,7 +156,7 @@ detail::Peer InputHost::peer_on(std::uint16_t machine) const {
 std::span<const BlockId> InputHost::own_blocks() const {
   if (own_blocks_) return *own_blocks_;
   std::vector<BlockId> ids;
-  for (const Placement::Range& range : view_->placement.ranges) {
+  for (const Placement::Range& range : placement_->ranges) {
     if (range.worker != WorkerId{machine_, slot_}) continue;
     for (BlockId id = range.blocks.first; id < range.blocks.end; id = id + 1) ids.push_back(id);
   }

@@ -60,6 +60,9 @@ class InputHost final : public detail::WorkerContext {
     is_running_blocks_ ? void(deferred_.emplace_back(std::move(event))) : event();
   }
 
+  // As WorkerHost::enter_window.
+  void enter_window(std::int64_t window, const std::shared_ptr<const Placement>& placement);
+
   // These may be called at any time, even inside a callback.
   void on_view(std::shared_ptr<const View> view);
   void on_message(InputMessage message);
@@ -101,6 +104,7 @@ class InputHost final : public detail::WorkerContext {
   std::thread::id thread_ = std::this_thread::get_id();
   std::shared_ptr<const View> view_;  // may be newer than the protocol's
   MachineId machine_;
+  std::shared_ptr<const Placement> placement_;  // that view's, or that of the running window
   mutable std::optional<std::vector<BlockId>> own_blocks_;  // in that view, once they are asked for
   bool is_running_blocks_ = false;
   std::vector<std::function<void()>> deferred_;

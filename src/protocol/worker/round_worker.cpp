@@ -1,24 +1,17 @@
-#include "protocol/worker.hpp"
+#include "protocol/worker/round_worker.hpp"
 
 #include <algorithm>
 
 #include "base/require.hpp"
 
 namespace bw {
-namespace {
 
-std::optional<Time> earlier(std::optional<Time> one, std::optional<Time> other) {
-  if (!one || !other) return one ? one : other;
-  return std::min(*one, *other);
-}
+RoundWorker::RoundWorker(const detail::Plan& plan, const Settings& settings,
+                         IncarnationId incarnation, std::uint16_t slot, WorkerHost& host,
+                         WindowShare* window)
+    : incarnation_(incarnation), env_{plan, settings, host, BlockOrder(plan), {{}, slot}, window} {}
 
-}  // namespace
-
-Worker::Worker(const detail::Plan& plan, const Settings& settings, IncarnationId incarnation,
-               std::uint16_t slot, WorkerHost& host)
-    : incarnation_(incarnation), env_{plan, settings, host, BlockOrder(plan), {{}, slot}} {}
-
-void Worker::on_node_message(ToWorker message) {
+void RoundWorker::on_node_message(ToWorker message) {
   if (auto* config = std::get_if<WorkerConfig>(&message)) {
     on_config(std::move(*config));
   } else if (auto* restored = std::get_if<Restored>(&message)) {
@@ -29,7 +22,7 @@ void Worker::on_node_message(ToWorker message) {
   }
 }
 
-void Worker::on_config(WorkerConfig config) {
+void RoundWorker::on_config(WorkerConfig config) {
   router_.send_batches();  // under the epoch in which they were addressed
   BW_REQUIRE(config.generation >= env_.generation);
   // Only a restart takes a commit back, and that begins an epoch.
@@ -50,11 +43,11 @@ void Worker::on_config(WorkerConfig config) {
 
 // Starting, resuming, moving blocks, replay and rollback all look the same to a worker: it gets a
 // placement in which some blocks have been restored since the last epoch that it knew.
-void Worker::on_epoch(std::shared_ptr<const View> view) {
+void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   const Epoch known = env_.view ? env_.view->epoch : Epoch();
   const std::optional<MachineId> machine = view->find_alive(incarnation_);
   BW_REQUIRE(view->epoch > known && machine);
-  router_.disconnect_evicted(*view);
+  router_.peers().disconnect_evicted(*view);
   env_.view = std::move(view);
   env_.self.machine = *machine;
 
@@ -66,6 +59,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
                    env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
   scheduler_.on_epoch(env_.plan.decomposition);
+  if (env_.window != nullptr && blocks_.size() == env_.order.size()) scheduler_.let_run_ahead();
   // A machine that was evicted may be back in a moment, and gets blocks only at a checkpoint.
   std::set<MachineId> with_blocks;
   for (const Placement::Range& range : placement.ranges) with_blocks.insert(range.worker.machine);
@@ -92,7 +86,7 @@ void Worker::on_epoch(std::shared_ptr<const View> view) {
   receiver_.request_missing_states();
 }
 
-std::optional<Time> Worker::flush() {
+std::optional<Time> RoundWorker::flush() {
   if (!env_.view) return std::nullopt;
   router_.send_batches();
   if (!is_halted(execution_)) execution_->trim_history(blocks_.slowest());
