@@ -18,7 +18,7 @@ namespace {
 using namespace bw;
 using namespace bw::storage;
 
-const Post at_once = [](const Task& completion) { completion(); };
+const Post at_once = [](const storage::Task& completion) { completion(); };
 
 template <class Result>
 Result await(auto start) {
@@ -27,7 +27,7 @@ Result await(auto start) {
   return promise->get_future().get();
 }
 
-void time(std::string_view name, std::size_t repeats, const Task& body, const Task& before = {}) {
+void time(std::string_view name, std::size_t repeats, const storage::Task& body, const storage::Task& before = {}) {
   std::vector<double> ms;
   while (ms.size() < repeats) {
     if (before) before();
@@ -46,24 +46,24 @@ void time_store(const Path& dir, std::size_t count, std::size_t size) {
   std::vector<Hash> hashes(count);
   for (std::size_t i = 0; i < count; ++i) hashes[i] = hash_of(all.slice(i * size, size));
   std::unique_ptr<Store> store;
-  const Task clear = [&] {
+  const storage::Task clear = [&] {
     store.reset();
     std::filesystem::remove_all(dir);
     std::filesystem::create_directories(dir);
     sync_directory(dir);
   };
-  const Task bare = [&] {
+  const storage::Task bare = [&] {
     const File file(dir / "bare", O_WRONLY | O_CREAT);
     BW_REQUIRE(file.write(0, all.text()) && file.sync());
   };
-  const Task commit = [&] {
+  const storage::Task commit = [&] {
     store = open_store(dir, at_once);
     for (std::size_t i = 0; i < count; ++i) {
       store->put({hashes[i], all.slice(i * size, size)}, [](bool ok) { BW_REQUIRE(ok); });
     }
     BW_REQUIRE(await<bool>([&](auto done) { store->sync(done); }));
   };
-  const Task check = [&] {
+  const storage::Task check = [&] {
     store = open_store(dir, at_once);
     BW_REQUIRE(await<std::vector<Hash>>([&](auto done) { store->lacking(hashes, done); }).empty());
   };
@@ -87,7 +87,7 @@ void advance(Ledger& ledger, std::uint64_t& version) {
 }
 
 void time_ledger(Ledger& ledger, std::uint64_t& version) {
-  const Task swap = [&] { advance(ledger, version); };
+  const storage::Task swap = [&] { advance(ledger, version); };
   time("first swap", 1, swap);
   time("swap", 300, swap);
   time("swap beside a status", 300, swap, [&] { ledger.write_status(to_bytes(version)); });
@@ -99,7 +99,7 @@ void time_ledger(Ledger& ledger, std::uint64_t& version) {
 void time_etcd(const Path& dir) {
   fmt::print("etcd ledger\n");
   std::unique_ptr<EtcdCluster> cluster;
-  const Task start = [&] { cluster = EtcdCluster::start(dir); };
+  const storage::Task start = [&] { cluster = EtcdCluster::start(dir); };
   time("start a cluster", 9, start, [&] {
     cluster.reset();
     std::filesystem::remove_all(dir);
@@ -110,7 +110,7 @@ void time_etcd(const Path& dir) {
   time_ledger(*ledger, version);
   time("tend, all well", 100, [&] { cluster->supervise(); });
   std::size_t seat = 0;
-  const Task kill_next = [&] {
+  const storage::Task kill_next = [&] {
     for (const auto until = Clock::now() + std::chrono::seconds(1); Clock::now() < until;) {
       cluster->supervise();
       advance(*ledger, version);

@@ -79,7 +79,7 @@ void TaskWorker::run_small_task(const Task& task, std::int64_t window) {
   TaskDone done{running_ = task.id};
   const auto run_it = [&]<class What>(const What& what) {
     if constexpr (!std::is_same_v<What, task::Compute> && !std::is_same_v<What, task::Cancel>) {
-      for (Bytes& result : run(what)) done.results.push_back(Blob::of(std::move(result)));
+      for (Bytes& result : run(what)) done.results.push_back({Hash(), std::move(result)});
     }
   };
   env_.host.enter_window(window, nullptr);

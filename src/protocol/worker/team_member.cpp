@@ -155,7 +155,7 @@ void TeamMember::on_results(Computing& one, std::vector<BlockResult> results) {
     kept.at(result.position) = std::move(result.kept);
     seam.at(result.position) = std::move(result.seam);
   }
-  report_done(one, {Blob::of(to_bytes(kept)), Blob::of(to_bytes(seam))});
+  report_done(one, {{Hash(), to_bytes(kept)}, {Hash(), to_bytes(seam)}});
   cancel(one.id);
 }
 
