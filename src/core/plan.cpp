@@ -108,7 +108,7 @@ void Plan::check_once_in_each_window(std::string_view what) const {
 }
 
 std::string Plan::name_of_step(std::uint32_t index) const {
-  if (index >= steps.size()) return "gather";
+  if (index >= steps.size()) return slide ? "join" : "gather";
   if (step_names.contains(index)) return step_names.at(index);
   const Step& step = steps[index];
   if (const auto* work = std::get_if<Work>(&step)) return work->reads ? "read" : "each";

@@ -71,7 +71,9 @@ class WorkerContext {
   virtual bool checks_file(const std::string& path) const = 0;
 
   // The latest placement that this worker has heard of. Others may know an older or a newer one.
+  // In a job that slides it is that of the running block's window.
   virtual std::uint32_t epoch() const = 0;
+  virtual std::uint32_t placement_version() const { return epoch(); }  // changes with machine_of()
   virtual std::uint16_t machine() const = 0;
   virtual std::uint16_t machine_of(BlockId block) const = 0;
   virtual bool has_block(BlockId block) const = 0;  // on this very worker
@@ -79,6 +81,11 @@ class WorkerContext {
   virtual std::span<const BlockId> own_blocks() const = 0;
   // The worker of that machine which this one should ask, so that connections are few.
   virtual Peer peer_on(std::uint16_t machine) const = 0;
+
+  // In a job that slides, workers are in different windows. This is the one that this worker is in
+  // or has just left, and it has none once it has been idle for a while.
+  virtual bool slides() const { return false; }
+  virtual std::optional<std::int64_t> recent_window() const { return std::nullopt; }
 
   // To the InputService of the peer, over the job's transport. It may be lost.
   virtual void send(Peer to, Bytes header, Bytes payload) = 0;

@@ -157,6 +157,12 @@ void ChunkCache::reach_window(std::int64_t window) {
   shared_.table.reach_window(getpid(), window);
 }
 
+void ChunkCache::slide_to(std::optional<std::int64_t> window) {
+  if (std::exchange(window_, window) == window) return;
+  const Lock lock(shared_.monitor);
+  shared_.table.slide_to(getpid(), window);
+}
+
 Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t known_version) {
   Lock lock(shared_.monitor);
   if (Entry* entry = shared_.table.find_or_add(key_of(chunk))) {

@@ -50,6 +50,7 @@ class ChunkCache {
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
   void on_epoch(std::uint32_t epoch);  // cheap if it is not new
   void reach_window(std::int64_t window);
+  void slide_to(std::optional<std::int64_t> window);  // for one thread; cheap if it is not new
 
   // Returns that range of the chunk's bytes, and reads and decodes it as far as need be. It returns
   // null if the caller has to wait: the chunk is queued, another thread is at it, or room is being
@@ -116,6 +117,7 @@ class ChunkCache {
   FindArray find_array_;
   HugePageMapper huge_pages_;
   std::atomic<std::uint32_t> epoch_ = 0;
+  std::optional<std::int64_t> window_;
   bool is_abandoned_ = false;
 };
 

@@ -62,8 +62,10 @@ std::int64_t ChunkPlanner::window() const {
 }
 
 Lifetime ChunkPlanner::lifetime(const ChunkPart& part, bool is_whole_step) const {
-  if (!known_) return {};
+  if (worker_ == nullptr || !BlockMap::fits(variable_.shape, worker_->decomposition())) return {};
   const Box chunk = whole_chunk(part);
+  // What is read ahead for a window that is then dealt elsewhere must not stay for ever.
+  if (!known_) return {BlockMap(variable_.shape, worker_->decomposition()).last_window(chunk)};
   const std::int64_t last_window = known_->map.last_window(chunk);
   const bool comes_back =
       is_whole_step && bounds_ && part.box.cells() < bounds_->intersect(chunk).cells();
@@ -126,9 +128,11 @@ std::vector<ChunkPlanner::BlockBox> ChunkPlanner::predict_reads() {
   const Decomposition& decomposition = worker_->decomposition();
   const std::int64_t depth =
       std::clamp<std::int64_t>(predicted_cells / box_.cells(), 1, max_predicted_blocks);
+  // If the job slides, the next window may go to another machine.
+  const std::int64_t end = worker_->slides() ? window() + 1 : decomposition.window_count();
   std::vector<BlockBox> reads;
-  for (const auto [block, in_window] : known_->predictor.on_read(
-           {*block_, window()}, worker_->own_blocks(), decomposition.window_count(), depth)) {
+  for (const auto [block, in_window] :
+       known_->predictor.on_read({*block_, window()}, worker_->own_blocks(), end, depth)) {
     const Box bounds = decomposition.in_window(in_window).bounds(block);
     if (bounds.cells() > 0) reads.push_back({block, known_->map.widened(bounds)});
   }
@@ -160,8 +164,9 @@ Box ChunkPlanner::whole_chunk(const ChunkPart& part) const {
 
 const ChunkPlan& ChunkPlanner::plan(const ChunkPart& part) {
   std::map<ChunkKey, ChunkPlan>& plans = known_->plans;
-  const bool is_new_epoch = std::exchange(known_->epoch, worker_->epoch()) != worker_->epoch();
-  if (is_new_epoch || plans.size() > max_plans) plans.clear();
+  const std::uint32_t version = worker_->placement_version();
+  if (std::exchange(known_->placement_version, version) != version || plans.size() > max_plans)
+    plans.clear();
   const ChunkKey key{part.chunk.array->id(), part.chunk.index};
   if (const auto found = plans.find(key); found != plans.end()) return found->second;
 

@@ -19,7 +19,7 @@ class ChunkPlanner {
     friend class ChunkPlanner;
     struct OfVariable {
       BlockMap map;
-      std::uint32_t epoch = 0;
+      std::uint32_t placement_version = 0;
       std::map<ChunkKey, ChunkPlan> plans{};
       ReadPredictor predictor{};
     };

@@ -151,7 +151,7 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   const std::pair place(worker_->epoch(), planner.window());
   if (std::exchange(epoch_and_window_, place) == place) return;
   cache_.on_epoch(worker_->epoch());
-  cache_.reach_window(planner.window());
+  if (!worker_->slides()) cache_.reach_window(planner.window());
   network_->fetcher.forget_windows_before(planner.window() - 1);
 }
 
@@ -287,6 +287,7 @@ void ChunkReader::on_lost(std::uint16_t machine) {
 }
 
 std::optional<Duration> ChunkReader::step(bool is_idle) {
+  if (worker_->slides()) cache_.slide_to(worker_->recent_window());
   if (network_->server.step() || (is_idle && decoders_.stand_in())) return Duration();
   if (network_->server.has_pending() || (!decoders_.are_running() && read_ahead_.is_busy()))
     return poll_interval;

@@ -216,13 +216,18 @@ void ChunkTable::release(Entry& entry, std::int64_t cells, Demand demand) {
 }
 
 void ChunkTable::on_epoch(std::uint32_t epoch) {
-  if (epoch > epoch_) windows_.clear();
+  if (epoch > epoch_ && !slides_) windows_.clear();
   epoch_ = std::max(epoch_, epoch);
 }
 
 void ChunkTable::reach_window(int worker, std::int64_t window) {
   window_ = windows_[worker] = window;
   for (const auto& [other, its_window] : windows_) window_ = std::min(window_, its_window);
+}
+
+void ChunkTable::slide_to(int worker, std::optional<std::int64_t> window) {
+  slides_ = true;
+  window ? reach_window(worker, *window) : void(windows_.erase(worker));
 }
 
 void ChunkTable::trim() {

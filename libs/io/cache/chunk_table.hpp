@@ -142,6 +142,9 @@ class ChunkTable {
   void reach_window(int worker, std::int64_t window);
   // A new epoch forgets the workers' windows, as some may have no blocks now.
   void on_epoch(std::uint32_t epoch);
+  // Takes the place of reach_window() in a job that slides, whose workers keep their windows
+  // through an epoch, and say so when they have none.
+  void slide_to(int worker, std::optional<std::int64_t> window);
 
   // Drops the finished chunks, and gives unused pages back to the system.
   void trim();
@@ -170,6 +173,7 @@ class ChunkTable {
   Entry::Queue stored_;   // each is also among the finished or the wanted
   Entry::Queue spilled_;  // the finished ones first
   std::uint32_t epoch_ = 0;
+  bool slides_ = false;
   PoolMap<int, std::int64_t> windows_;  // by worker
   std::int64_t window_ = 0;             // the earliest of those
 };

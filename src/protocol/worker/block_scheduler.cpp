@@ -39,6 +39,11 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   }
 }
 
+void BlockScheduler::on_sliding_window(bool has_all_blocks) {
+  std::ranges::sort(unloaded_, {}, &LocalBlock::rank);
+  if (has_all_blocks) in_step_until_ = {};
+}
+
 void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
   if (std::exchange(block.queued, true)) return;
   if (!block.loaded()) {

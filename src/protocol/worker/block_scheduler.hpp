@@ -26,6 +26,9 @@ class BlockScheduler {
 
   // Starts over with the table's new blocks, and wakes them all.
   void on_epoch(const Decomposition& decomposition);
+  // Follows that in a job that slides. Its blocks are loaded in Morton order too, and they may run
+  // ahead if the worker has the whole window, since no other then waits for it.
+  void on_sliding_window(bool has_all_blocks);
 
   // These queue a block, unless it is queued already.
   void wake(LocalBlock& block) { enqueue(block, /*is_urgent=*/false); }
@@ -43,8 +46,6 @@ class BlockScheduler {
   // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
   // and queue 4 is served before it. In a grid with windows that is so from the start.
   void keep_in_step(Round round);
-  // Undoes that for a worker that has a whole window to itself, so that nobody waits for it.
-  void let_run_ahead() { in_step_until_ = {}; }
 
   // Keeps in step for some rounds after the furthest block's, but the others may still run ahead to
   // it.

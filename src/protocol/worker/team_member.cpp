@@ -63,7 +63,7 @@ void TeamMember::cancel(TaskId id) {
   if (one == nullptr) return;
   for (std::size_t member = 1; leads(*one) && member < one->task.team.size(); ++member)
     send(*one, member, TeamEnded{});
-  if (!one->has_finished) env_.host.leave_window(one->task.window);
+  if (!one->has_finished) env_.host.leave_window();
   std::erase_if(computing_, [&](const auto& entry) { return entry.second.id == id; });
 }
 
@@ -138,7 +138,7 @@ void TeamMember::on_finished(Computing& one, Progress& progress) {
   last_computed_ = round_of_window(one.task.window);
   progress.read_seconds += one.run->progress().read_seconds;
   one.run->take_costs([this](BlockId block, float seconds) { untaken_seconds_[block] += seconds; });
-  env_.host.leave_window(one.task.window);
+  env_.host.leave_window();
   if (leads(one)) return on_results(one, one.run->take_results());
   send(one, 0, ShareDone{one.run->take_results()});
   report_done(one, {});

@@ -74,17 +74,36 @@ bool InputHost::run_deferred() {
   return true;
 }
 
-void InputHost::enter_window(std::int64_t /*window*/,
-                             const std::shared_ptr<const Placement>& placement) {
-  if (placement == placement_) return;
-  placement_ = placement;
+void InputHost::set_placement(std::shared_ptr<const Placement> placement) {
+  const auto is_all_here = [this](const Placement& one) {
+    return std::ranges::all_of(one.ranges,
+                               [this](auto& range) { return range.worker.machine == machine_; });
+  };
+  if (!placement_ || !is_all_here(*placement_) || !is_all_here(*placement)) ++placement_version_;
+  placement_ = std::move(placement);
   own_blocks_.reset();
+}
+
+void InputHost::enter_window(std::int64_t window,
+                             const std::shared_ptr<const Placement>& placement) {
+  is_in_blocks_ = placement != nullptr;
+  if (!is_in_blocks_) return;
+  window_ = window;
+  left_window_at_.reset();
+  if (placement != placement_) set_placement(placement);
+}
+
+// A busy machine gives a worker its next window at once, and that may need the same chunks.
+std::optional<std::int64_t> InputHost::recent_window() const {
+  const bool is_idle = left_window_at_ && Clock::now() - *left_window_at_ > 1s;
+  return is_idle ? std::nullopt : std::optional(window_);
 }
 
 void InputHost::on_view(std::shared_ptr<const View> view) {
   const std::shared_ptr<const View> before = std::exchange(view_, std::move(view));
-  if (!job_.plan.slide) enter_window(0, {view_, &view_->placement});
   machine_ = view_->find_alive(incarnation_).value_or(machine_);
+  if (!slides()) set_placement({view_, &view_->placement});
+  if (!before) leave_window();  // The wait for the job to begin does not count as idleness.
   for (std::size_t i = 0; before && i < before->members.size(); ++i) {
     const Member& was = before->members[i];
     const Member& is = view_->members.at(i);
@@ -124,7 +143,7 @@ std::span<std::byte> InputHost::shared_memory() const {
 }
 
 std::optional<BlockId> InputHost::running_block() const {
-  if (std::this_thread::get_id() != thread_ || !is_running_blocks_ || !placement_)
+  if (std::this_thread::get_id() != thread_ || !is_running_blocks_ || !is_in_blocks_)
     return std::nullopt;
   return block_.load(std::memory_order_relaxed);
 }

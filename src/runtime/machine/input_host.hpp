@@ -60,8 +60,9 @@ class InputHost final : public detail::WorkerContext {
     is_running_blocks_ ? void(deferred_.emplace_back(std::move(event))) : event();
   }
 
-  // As WorkerHost::enter_window.
+  // As those of WorkerHost.
   void enter_window(std::int64_t window, const std::shared_ptr<const Placement>& placement);
+  void leave_window() { left_window_at_ = Clock::now(); }
 
   // These may be called at any time, even inside a callback.
   void on_view(std::shared_ptr<const View> view);
@@ -79,6 +80,9 @@ class InputHost final : public detail::WorkerContext {
   const Decomposition& decomposition() const override { return job_.plan.decomposition; }
   bool checks_file(const std::string& path) const override;
   std::uint32_t epoch() const override { return view_->epoch.value; }
+  std::uint32_t placement_version() const override { return placement_version_; }
+  bool slides() const override { return job_.plan.slide.has_value(); }
+  std::optional<std::int64_t> recent_window() const override;
   std::uint16_t machine() const override { return machine_.value; }
   std::uint16_t machine_of(BlockId block) const override;
   bool has_block(BlockId block) const override;
@@ -92,6 +96,7 @@ class InputHost final : public detail::WorkerContext {
  private:
   static std::set<std::string_view> inspected_paths(const detail::Plan& plan);
   bool run_deferred();
+  void set_placement(std::shared_ptr<const Placement> placement);
   void tell_of_loss(MachineId machine);
 
   HandleEvents handle_events_;
@@ -104,7 +109,11 @@ class InputHost final : public detail::WorkerContext {
   std::thread::id thread_ = std::this_thread::get_id();
   std::shared_ptr<const View> view_;  // may be newer than the protocol's
   MachineId machine_;
-  std::shared_ptr<const Placement> placement_;  // that view's, or that of the running window
+  std::shared_ptr<const Placement> placement_;  // that view's, or that of the latest window
+  std::uint32_t placement_version_ = 0;
+  bool is_in_blocks_ = true;  // rather than in a task that belongs to no block
+  std::int64_t window_ = 0;
+  std::optional<Clock::time_point> left_window_at_;
   mutable std::optional<std::vector<BlockId>> own_blocks_;  // in that view, once they are asked for
   bool is_running_blocks_ = false;
   std::vector<std::function<void()>> deferred_;
