@@ -21,7 +21,7 @@ Class = TypeVar("Class", bound=type)
 
 # The methods of Job whose arguments change neither the answer nor the saved work.
 NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run",
-             "self_contained"}
+             "self_contained", "slide"}
 _MAX_COPIED_BYTES = 1 << 20
 
 

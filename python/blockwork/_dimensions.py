@@ -246,19 +246,30 @@ class Dimensions:
     def workers_may_disagree(self, reachable: Iterable[Any]) -> bool:
         """Whether they could learn different things, if they began with different ones of these variables."""
         common: tuple[dict, dict] = {}, {}
+        for variable in self._variables_on_grid(reachable):
+            names = self._names_on_grid(variable)
+            labels = {name: self._labels(variable, name) for name in names}
+            try:
+                common = joined_lessons(common, ({name: axis for axis, name in enumerate(names)},
+                                                 {name: one for name, one in labels.items() if one is not None}))
+            except BadInput:
+                return True
+        return False
+
+    def learn_beforehand(self, reachable: Iterable[Any]) -> None:
+        """Leaves workers nothing to learn from these variables, and so nothing to disagree about."""
+        if not self.declared:
+            raise BadInput("the job's variables have their dimensions or coordinates in different orders: name the "
+                           "grid's axes, as in bw.Job(..., dims=('y', 'x'))")
+        for variable in self._variables_on_grid(reachable):
+            self.match(variable)
+
+    def _variables_on_grid(self, reachable: Iterable[Any]) -> Iterable[Any]:
         for value in reachable:
             is_dataset = isinstance(value, Mapping) and hasattr(type(value), "data_vars")
             for variable in value.data_vars.values() if is_dataset else [value] if _is_array(value) else []:
-                if not (names_of(variable) and self.spans(variable)):
-                    continue
-                names = self._names_on_grid(variable)
-                labels = {name: self._labels(variable, name) for name in names}
-                try:
-                    common = joined_lessons(common, ({name: axis for axis, name in enumerate(names)},
-                                                     {name: one for name, one in labels.items() if one is not None}))
-                except BadInput:
-                    return True
-        return False
+                if names_of(variable) and self.spans(variable):
+                    yield variable
 
     def order(self, source: Any) -> list[int]:
         """As `match`, by what is known so far, and without learning or checking."""

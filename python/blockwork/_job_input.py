@@ -153,14 +153,20 @@ class LastCheck:
     def __init__(self) -> None:
         self._input: JobInput | None = None
 
+    def _check(self) -> None:
+        assert self._input is not None
+        self._input.check_remote()
+
     def declare(self, plan: Any, grid: Grid, job_input: JobInput) -> None:
         def is_changed(lent: Any) -> bool:
             PlanContext(grid, lent).get(all_have_read)
-            assert self._input is not None
-            self._input.check_remote()
+            self._check()
             return False
 
-        if self._input is None and job_input.needs_last_step:  # a job may be run again
+        is_new = self._input is None and job_input.needs_last_step  # a job may be run again
+        if is_new and plan.slides():
+            plan.after_last_window(self._check)
+        elif is_new:
             plan.name_steps("check input")
             all_have_read: Merged[int] = Merged(grid, plan.merge(lambda state, lent: 0, max, _merging.hints(())))
             plan.close_when(plan.open_when(is_changed))

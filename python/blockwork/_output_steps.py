@@ -77,7 +77,7 @@ class OutputSteps:
         self._plan.set_provenance(_provenance.command(), self._settings, inputs)
 
     def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
-        scopes = [kind for kind, _ in self._open_scopes]
+        scopes = ["each_window" if kind == "slide" else kind for kind, _ in self._open_scopes]
         if self.grid.windows and scopes[:1] != ["each_window"]:
             raise BadInput("the grid has windows: declare write_field inside `with job.each_window():`")
         loops = scopes[1:] if scopes[:1] == ["each_window"] else scopes

@@ -6,6 +6,7 @@
 #include <nanobind/nanobind.h>
 
 #include <blockwork/blockwork.hpp>
+#include <blockwork/sliding.hpp>
 #include <optional>
 
 #include "base/interrupt.hpp"
@@ -23,6 +24,8 @@ struct Job : bw::Job<State> {
   static State& state(void* held) { return bw::detail::JobAccess::state<bw::Job<State>>(held); }
 
   std::uint32_t slot_count = 0;  // see Slot
+  std::optional<bw::Sliding<State>> sliding;
+  std::optional<bw::JoinedWindows<Value>> joined;
 };
 
 // A call guard that lets Ctrl-C end a wait for an object store, if it is to raise
@@ -47,6 +50,7 @@ nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);
 void bind_outputs(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
+void bind_sliding(nb::class_<Job>& job);
 void bind_statistics(nb::module_& module);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 

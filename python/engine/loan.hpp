@@ -32,4 +32,16 @@ nb::object call_for(const bw::Block& block, nb::handle callback, const auto&... 
   return call_back(callback, arguments..., Loan(block).object());
 }
 
+inline auto valuer(Callback value_of) {
+  return [value_of](State& state, const bw::Block& block) {
+    return Value{call_for(block, value_of, state.object())};
+  };
+}
+
+inline auto combiner(Callback combine) {
+  return [combine](const Value& earlier, const Value& later) {
+    return Value{call_back(combine, earlier.object, later.object)};
+  };
+}
+
 }  // namespace engine

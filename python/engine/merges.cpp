@@ -7,18 +7,6 @@
 namespace engine {
 namespace {
 
-auto valuer(Callback value_of) {
-  return [value_of](State& state, const bw::Block& block) {
-    return Value{call_for(block, value_of, state.object())};
-  };
-}
-
-auto combiner(Callback combine) {
-  return [combine](const Value& earlier, const Value& later) {
-    return Value{call_back(combine, earlier.object, later.object)};
-  };
-}
-
 auto receiver(Callback receive) {
   return [receive](State& state, const Value& merged, const bw::Block& block) {
     state.set(call_for(block, receive, state.object(), merged.object));

@@ -57,6 +57,7 @@ NB_MODULE(_engine, module) {
   auto job = engine::bind_plan(module);
   engine::bind_merges(module, job);
   engine::bind_outputs(module, job);
+  engine::bind_sliding(job);
   engine::bind_statistics(module);
   engine::bind_launch(module, job);
   engine::bind_label(module);

@@ -184,6 +184,11 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
                    const std::map<std::string, std::string>& settings, const Names& inputs) {
                   job.plan().provenance = {command, settings, inputs};
                 });
+  job_class.def("write_windows", [](Job& job, const Table& table, Callback rows_of) {
+    job.joined.value().write_table(table, [rows_of](Value& joined, const bw::Block& block) {
+      return call_for(block, rows_of, joined.object);
+    });
+  });
   job_class.def("write_field", write_field)
       .def("write_table", [](Job& job, const Table& table, Callback rows_of) {
         job.write_table(table, [rows_of](State& state, const bw::Block& block) {

@@ -23,10 +23,11 @@ struct Partial {
   BlockId first;
   BlockId last;
   Bytes value;
+  std::string_view unit = "block";
 
   std::string name() const {
-    return first == last ? fmt::format("block {}", first.value)
-                         : fmt::format("blocks {} to {}", first.value, last.value);
+    return first == last ? fmt::format("{} {}", unit, first.value)
+                         : fmt::format("{}s {} to {}", unit, first.value, last.value);
   }
 };
 
@@ -76,9 +77,10 @@ class Examiner {
         if (auto flaw = rest.size() >= 3 ? flaw_in_three(rest[0], rest[1], rest[2]) : std::nullopt)
           return flaw;
         if (i % 2 == 1) continue;
-        above.push_back(rest.size() == 1 ? rest[0]
-                                         : Partial{rest[0].first, rest[1].last,
-                                                   fold({rest[0].value, rest[1].value})});
+        above.push_back(rest.size() == 1
+                            ? rest[0]
+                            : Partial{rest[0].first, rest[1].last,
+                                      fold({rest[0].value, rest[1].value}), rest[0].unit});
       }
       level = std::move(above);
     }
@@ -160,6 +162,12 @@ class Examiner {
 std::vector<std::vector<Partial>> values_by_group(const detail::Plan& plan,
                                                   const detail::GroupMerge* along,
                                                   const MergeInput& input) {
+  if (input.step == plan.steps.size()) {
+    std::vector<Partial> windows;
+    for (const auto& [window, value] : input.values)
+      windows.push_back({window, window, value, "window"});
+    return {windows};
+  }
   std::vector<int> all_axes(plan.decomposition.axes());
   std::iota(all_axes.begin(), all_axes.end(), 0);
   const BlockGroups groups(plan.decomposition, along != nullptr ? along->axes : all_axes,
@@ -184,9 +192,12 @@ std::vector<Remark> examine_merges(const detail::Plan& plan,
     if (by_step.contains(input.step) && by_step[input.step].kind >= grouping) continue;
     const std::string name =
         name_of_step(plan, input.step, "a merge") + when(plan, input.step, input.iteration);
-    const detail::Step& step = plan.steps[input.step];
-    const auto* along = std::get_if<detail::GroupMerge>(&step);
-    Examiner examiner(along != nullptr ? along->merge : std::get<detail::Merge>(step));
+    const auto* along = input.step < plan.steps.size()
+                            ? std::get_if<detail::GroupMerge>(&plan.steps[input.step])
+                            : nullptr;
+    const detail::Merge merge =
+        along != nullptr ? along->merge : merge_at(plan, input.step).value();
+    Examiner examiner(merge);
     const std::vector<std::vector<Partial>> groups = values_by_group(plan, along, input);
     std::optional<Remark> flaw;
     try {

@@ -67,10 +67,9 @@ struct Difference {
 
 std::optional<Difference> first_difference(std::span<const Call> reference,
                                            std::span<const Call> run) {
-  const auto key = [](const Call& call) { return std::pair(call.serial, call.block); };
   for (const Call& call : run) {
-    const auto before = std::ranges::lower_bound(reference, key(call), {}, key);
-    if (before == reference.end() || key(*before) != key(call) || before->step != call.step) {
+    const auto before = std::ranges::lower_bound(reference, call.key(), {}, &Call::key);
+    if (before == reference.end() || before->key() != call.key() || before->step != call.step) {
       return {{call, "another way through the plan, so look at the conditions before it"}};
     }
     if (before->output != call.output) {
@@ -110,7 +109,8 @@ class Checker {
   Result run() {
     reference_ = attempt({"in one process", layout(1, 1), 0, {.keeps_values = true}});
     if (!reference_.result) throw JobFailed(reference_.failure);
-    const Tracing bounded{.max_calls = 2 * reference_.trace.calls.back().serial + 100};
+    const Tracing bounded{
+        .max_calls = 2 * std::ranges::max(reference_.trace.calls, {}, &Call::serial).serial + 100};
     check_merges();
 
     const std::uint32_t blocks = plan_.decomposition.block_count();
@@ -164,6 +164,8 @@ class Checker {
     detail::Plan plan = trace.wrap(plan_);
     plan.threads = 1;  // or else sums would be rounded differently from one trial to the next
     if (trial.stripe > 0) plan.hints = {.stripe = trial.stripe};
+    if (trial.stripe > 0 && plan.slide) plan.slide->hints.windows_at_once = 1;
+    if (plan.slide) plan.slide->hints.machines_per_window = 1;  // All are on this host.
     Run run;
     for (std::shared_ptr<Output>& output : plan.outputs) {
       output = run.outputs.emplace_back(std::make_shared<OutputDigest>(output->path()));
@@ -213,13 +215,15 @@ class Checker {
     if (const auto difference = first_difference(reference_.trace.calls, run.trace.calls)) {
       const auto& [call, what] = *difference;
       const std::string callback = name_of_callback(plan_, call);
-      const std::string story = fmt::format("for block {}{} it gave {}", call.block.value,
-                                            when(plan_, call.step, call.iteration), what);
+      const std::string where = (plan_.slide ? fmt::format(" of window {}", call.window) : "") +
+                                when(plan_, call.step, call.iteration);
+      const std::string story =
+          fmt::format("for block {}{} it gave {}", call.block.value, where, what);
       if (trial.tracing.restores_state && call.callback != Callback::load) {
         fail(
             fmt::format("the state does not survive saving: after it was saved and restored, {} "
                         "for block {}{} gave {}. Is every field saved?",
-                        callback, call.block.value, when(plan_, call.step, call.iteration), what));
+                        callback, call.block.value, where, what));
       }
       fail(
           fmt::format("{} is not deterministic: {} when run {}. Does it use a clock, unseeded "
@@ -241,9 +245,9 @@ class Checker {
   // it.
   void compare_results(const Trial& trial, const Result& result) {
     const MergedValues& before = reference_.result->values;
-    for (std::uint32_t step = 0; step < plan_.steps.size(); ++step) {
-      const auto* merge = std::get_if<detail::Merge>(&plan_.steps[step]);
-      if (merge == nullptr) continue;
+    for (std::uint32_t step = 0; step <= plan_.steps.size(); ++step) {
+      const std::optional<detail::Merge> merge = merge_at(plan_, step);
+      if (!merge) continue;
       const Bytes ours = result.values.bytes(merge->index);
       const Bytes theirs = before.bytes(merge->index);
       const auto is_equal = [&] {

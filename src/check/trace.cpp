@@ -10,6 +10,8 @@
 namespace bw::check {
 namespace {
 
+constexpr std::int64_t max_scanned_values_kept = 256;
+
 struct Entry {
   Call call;
   std::optional<Bytes> value;
@@ -44,7 +46,12 @@ struct Tracer {
                     block.iteration(),
                     block.round(),
                     digest_of(to_bytes(detail::split_while_writing(save))),
-                    output};
+                    output,
+                    plan.slide ? block.window() : 0};
+    write_down(call, value);
+  }
+
+  void write_down(const Call& call, const std::optional<Bytes>& value) const {
     const Bytes entry = to_bytes(to_bytes(Entry{call, value}).text());
     if (write(file, entry.data(), entry.size()) != std::ssize(entry.text())) {
       throw BadInput("cannot write the trace of --check; name a --dir with more room");
@@ -103,7 +110,8 @@ struct Tracer {
       std::optional<Bytes> kept;
       const auto make = [&](void* state) {
         value = inner.value_of(state, block);
-        if (tracing.keeps_values && std::has_single_bit(times)) kept = value;
+        const std::uint64_t windows = plan.slide ? block.window() + 1 : 1;
+        if (tracing.keeps_values && std::has_single_bit(times * windows)) kept = value;
         return digest_of(to_bytes(inner.split_floats(value)));
       };
       trace(held, block, Callback::value, make, kept);
@@ -126,6 +134,32 @@ struct Tracer {
       trace(held, block, Callback::gather,
             [&](void* state) { return digest_of(chunk = plan.gather(state, block)); });
       return chunk;
+    };
+  }
+
+  // What blocks give to a join is judged by what becomes of it, since equal values need not have
+  // equal bytes in an interpreter.
+  void wrap_slide(detail::Slide& slide) const {
+    for (const auto& [kind, member] :
+         {std::pair{Callback::seam, &slide.seam_of}, {Callback::kept, &slide.kept_of}}) {
+      if (!*member) continue;
+      *member = [*this, kind = kind, inner = *member](void* held, const Block& block) {
+        Bytes given;
+        plain(kind, [&](void* state, const Block&) { given = inner(state, block); })(held, block);
+        return given;
+      };
+    }
+    if (!slide.join) return;
+    slide.join = [*this](auto kept, auto seam, auto earlier, const Block& block) {
+      detail::JoinedWindow joined = plan.slide->join(kept, seam, earlier, block);
+      const bool is_kept = tracing.keeps_values && block.window() < max_scanned_values_kept;
+      write_down({.block = block.id(),
+                  .step = step,
+                  .callback = Callback::join,
+                  .output = digest_of(to_bytes(plan.slide->split_floats(joined.value))),
+                  .window = block.window()},
+                 is_kept ? std::optional(joined.value) : std::nullopt);
+      return joined;
     };
   }
 
@@ -164,6 +198,7 @@ detail::Plan Trace::wrap(const detail::Plan& plan) const {
     std::visit(tracer, wrapped.steps[tracer.step]);
   }
   if (plan.gather) tracer.wrap_gather(wrapped);
+  if (plan.slide) tracer.wrap_slide(*wrapped.slide);
   return wrapped;
 }
 
@@ -176,6 +211,11 @@ Trace::Contents Trace::read() const {
     const auto [call, value] = from_bytes<Entry>(Bytes::copy_of(encoded));
     contents.calls.push_back(call);
     if (!value) continue;
+    if (call.callback == Callback::join) {
+      contents.merges.try_emplace(UINT64_MAX, MergeInput{call.step})
+          .first->second.values[BlockId(call.window)] = *value;
+      continue;
+    }
     // Serial numbers differ between blocks after a merge whose result only some of them receive.
     for (auto key = std::uint64_t{call.step} << 32;; ++key) {
       const auto run =
@@ -183,17 +223,31 @@ Trace::Contents Trace::read() const {
       if (run->second.values.try_emplace(call.block, *value).second) break;
     }
   }
-  std::ranges::sort(contents.calls, {},
-                    [](const Call& call) { return std::pair(call.serial, call.block); });
+  std::ranges::sort(contents.calls, {}, &Call::key);
   return contents;
 }
 
+std::optional<detail::Merge> merge_at(const detail::Plan& plan, std::uint32_t step) {
+  if (step < plan.steps.size()) {
+    const auto* merge = std::get_if<detail::Merge>(&plan.steps[step]);
+    return merge != nullptr ? std::optional(*merge) : std::nullopt;
+  }
+  if (!plan.slide || !plan.slide->fold) return std::nullopt;
+  return detail::Merge{.index = plan.slide->merge_index,
+                       .fold = plan.slide->fold,
+                       .split_floats = plan.slide->split_floats};
+}
+
 std::string name_of_step(const detail::Plan& plan, std::uint32_t step, std::string_view kind) {
+  if (step == plan.steps.size()) return "the scan of the windows";
   return fmt::format("step {} ({})", step_number(plan, step), kind);
 }
 
 std::string name_of_callback(const detail::Plan& plan, const Call& call) {
   if (call.callback == Callback::gather) return "gather";
+  if (call.callback == Callback::seam) return "seam_of";
+  if (call.callback == Callback::kept) return "kept_of";
+  if (call.callback == Callback::join) return "the join, or what blocks give it,";
   constexpr std::array kinds = {"load",
                                 "each",
                                 "an exchange's send",

@@ -9,7 +9,18 @@
 
 namespace bw::check {
 
-enum class Callback : std::uint32_t { load, each, send, receive, value, outcome, gather };
+enum class Callback : std::uint32_t {
+  load,
+  each,
+  send,
+  receive,
+  value,
+  outcome,
+  gather,
+  seam,
+  kept,
+  join
+};
 
 // One call of a callback.
 struct Call {
@@ -23,9 +34,13 @@ struct Call {
   Round round;
   std::uint64_t state = 0;   // a digest of what it left
   std::uint64_t output = 0;  // and of its messages, or its value for a merge
+  std::int64_t window = 0;   // if the job slides, in which case the serials begin anew in each
+
+  auto key() const { return std::tuple(window, callback == Callback::join, serial, block); }
 };
 
-// The values that went into one run of a merge.
+// The values that went into one run of a merge. The scan of a job that slides counts as the step
+// after the last, and its values are by window.
 struct MergeInput {
   std::uint32_t step = 0;
   std::int64_t iteration = 0;
@@ -48,7 +63,7 @@ class Trace {
   detail::Plan wrap(const detail::Plan& plan) const;
 
   struct Contents {
-    std::vector<Call> calls;  // by serial and block. After a recovery, some are there twice
+    std::vector<Call> calls;                     // by key. After a recovery, some are there twice
     std::map<std::uint64_t, MergeInput> merges;  // by step, and then in the order of their runs
   };
   Contents read() const;
@@ -58,6 +73,9 @@ class Trace {
   Fd file_;
   Tracing tracing_;
 };
+
+// The step as a merge of all blocks, if it is one. See MergeInput for the step after the last.
+std::optional<detail::Merge> merge_at(const detail::Plan& plan, std::uint32_t step);
 
 // Steps are counted as the job declared them, leaving out loops and conditions.
 std::string name_of_step(const detail::Plan& plan, std::uint32_t step, std::string_view kind);

@@ -1,0 +1,73 @@
+// A job that slides. What blocks keep, their seams, joined windows and carries are all pickled.
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/vector.h>
+
+#include "loan.hpp"
+
+namespace engine {
+namespace {
+
+nb::list list_of(const std::vector<Value>& values) {
+  nb::list list;
+  for (const Value& value : values) list.append(value.object);
+  return list;
+}
+
+void join_windows(Job& job, const std::optional<nb::callable>& seam_of, Callback kept_of,
+                  Callback join) {
+  using Values = std::vector<Value>;
+  const auto alone = [join](Values& kept, const bw::Block& block) {
+    return Value{call_for(block, join, list_of(kept))};
+  };
+  const auto with_seams = [join](Values& kept, Values& seam, Values& earlier,
+                                 const bw::Block& block) {
+    return Value{call_for(block, join, list_of(kept), list_of(seam), list_of(earlier))};
+  };
+  bw::Sliding<State>& sliding = job.sliding.value();
+  job.joined = seam_of ? sliding.join(valuer(*seam_of), valuer(kept_of), with_seams)
+                       : sliding.join(valuer(kept_of), alone);
+}
+
+std::uint32_t scan_windows(Job& job, Callback value_of, nb::object initial, Callback combine,
+                           const std::optional<nb::callable>& receive) {
+  const auto value = [value_of](Value& joined, const bw::Block& block) {
+    return Value{call_for(block, value_of, joined.object)};
+  };
+  const auto tell = [receive](Value& joined, const Value& before, const bw::Block& block) {
+    joined.object = call_for(block, *receive, joined.object, before.object);
+  };
+  bw::JoinedWindows<Value>& windows = job.joined.value();
+  return (receive ? windows.scan(value, Value{initial}, combiner(combine), tell)
+                  : windows.merge(value, Value{initial}, combiner(combine)))
+      .index;
+}
+
+void after_last_window(Job& job, Callback call) {
+  auto& finish = job.plan().slide.value().finish;
+  finish = [call, rest = finish](const auto& state, const auto& carry, const bw::Block& block) {
+    if (rest) rest(state, carry, block);
+    if (block.window() + 1 == block.decomposition().window_count()) call_back(call);
+  };
+}
+
+}  // namespace
+
+void bind_sliding(nb::class_<Job>& job_class) {
+  using namespace nb::literals;
+  job_class
+      .def("open_slide",
+           [](Job& job, const std::vector<std::int64_t>& cuts, std::uint32_t windows_at_once,
+              std::uint32_t machines_per_window) {
+             job.sliding = bw::Sliding(job);
+             job.sliding->hints({cuts, windows_at_once, machines_per_window});
+           })
+      .def("close_slide", [](Job& job) { job.plan().slide->step_count = job.plan().steps.size(); })
+      .def("slides", [](Job& job) { return job.sliding.has_value(); })
+      .def("has_joined_windows", [](Job& job) { return job.joined.has_value(); })
+      .def("join_windows", join_windows, "seam_of"_a.none(), "kept_of"_a, "join"_a)
+      .def("scan_windows", scan_windows, "value_of"_a, "initial"_a, "combine"_a, "receive"_a.none())
+      .def("after_last_window", after_last_window);
+}
+
+}  // namespace engine
