@@ -9,6 +9,7 @@
 #include "protocol/coordinator/schedule_chooser.hpp"
 #include "protocol/coordinator/status_publisher.hpp"
 #include "protocol/ledger_view.hpp"
+#include "protocol/segments/dealer.hpp"
 
 namespace bw {
 
@@ -30,6 +31,7 @@ class Coordinator {
 
  private:
   void decide();
+  void deal(const ClusterSnapshot& cluster);
   std::optional<Record> next_record(const ClusterSnapshot& cluster);
   std::optional<Record> commit(const ClusterSnapshot& cluster);
   std::optional<Record> change_epoch(const ClusterSnapshot& cluster);
@@ -62,6 +64,7 @@ class Coordinator {
   ResultCollector result_;
   ReplySender replies_;
   StatusPublisher status_;
+  std::optional<Dealer> dealer_;  // in a job that slides, in the place of `commits_` and `moves_`
 };
 
 }  // namespace bw

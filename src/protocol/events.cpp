@@ -24,6 +24,7 @@ std::string_view name_of(Event event) {
     case Event::result_made: return "result-made";
     case Event::quarantine: return "quarantine";
     case Event::release: return "release";
+    case Event::duplicate: return "duplicate";
     case Event::node_started: return "node-started";
     case Event::takeover: return "takeover";
     case Event::takeover_with_votes: return "takeover-with-votes";
@@ -46,6 +47,7 @@ std::string_view name_of(Event event) {
     case Event::output_writer: return "output-writer";
     case Event::output_damaged: return "output-damaged";
     case Event::piece_lost: return "piece-lost";
+    case Event::edge_differs: return "edge-differs";
     case Event::connection_broke: return "connection-broke";
     case Event::log_over_budget: return "log-over-budget";
     case Event::spill: return "spill";

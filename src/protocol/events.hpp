@@ -27,7 +27,8 @@ enum class Event : std::uint8_t {
   round,        // Every block has finished one of the first rounds.
   result_made,  // Every part of the result has been made, and waits for its replicas.
   quarantine,
-  release,  // A quarantine ends.
+  release,    // A quarantine ends.
+  duplicate,  // Idle machines make another attempt at a segment.
 
   // Any node
   node_started,
@@ -52,6 +53,7 @@ enum class Event : std::uint8_t {
   output_writer,   // This machine is to write the output files.
   output_damaged,  // This machine's replica of the output is incomplete.
   piece_lost,      // The disk has lost output that was made here.
+  edge_differs,    // A segment took a seam or a carry that is not the one that counts.
 
   // Workers
   connection_broke,

@@ -107,7 +107,8 @@ bool keeps_every_schedule(const Record& before, const Record& next) {
 
 }  // namespace
 
-void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count) {
+void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count,
+                             bool slides) {
   if (!before.view) return;
   BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
@@ -123,7 +124,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
     BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
     BW_REQUIRE(places_blocks_only_in_the_launch(next));
-    BW_REQUIRE(restores_each_block_that_moves(*before.view, *next.view));
+    BW_REQUIRE(restores_each_block_that_moves(*before.view, *next.view) || slides);
   }
 }
 

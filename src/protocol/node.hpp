@@ -10,6 +10,7 @@
 #include "protocol/node/saver.hpp"
 #include "protocol/node/worker_watch.hpp"
 #include "protocol/relay.hpp"
+#include "protocol/segments/keeper.hpp"
 
 namespace bw {
 
@@ -62,12 +63,14 @@ class Node {
   Saver saver_;
   Restorer restorer_;
   OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  std::optional<Keeper> keeper_;  // in a job that slides
   std::optional<Coordinator> coordinator_;
 
   std::shared_ptr<const WorkerGroup> worker_group_;
   bool admitted_ = false;
   Epoch workers_epoch_;             // the last epoch that the workers were told of
   std::vector<Progress> progress_;  // by slot
+  Generation rolled_back_in_;
   std::vector<Crash> crashes_;
   // When one of this machine's workers lost its connection to another of them.
   std::optional<Time> workers_split_at_;

@@ -19,8 +19,8 @@ struct Settings {
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
 
-  // The most memory that a worker spends on keeping envelopes for replay. Beyond that, recovery is
-  // by rollback.
+  // The most memory that a worker spends on keeping envelopes for replay, and a node on keeping the
+  // seams of accepted segments. Beyond that, recovery is by rollback.
   std::uint64_t log_budget_bytes = std::uint64_t{256} << 20;
   std::uint64_t chunk_bytes = broadcast_chunk_bytes;
   // A node fetches no more saved states for a worker that has not yet taken this many bytes of
@@ -44,6 +44,9 @@ struct Settings {
   // before. One that has died since must not stop the program, any more than if it had died then.
   bool may_be_last_survivor = false;
   Ticket ticket{};  // unlike the rest, it is this process's own
+  // In a job that slides, a machine computes no further ahead while this much, for each window that
+  // it computes at a time, waits for earlier windows.
+  std::uint64_t max_waiting_bytes = std::uint64_t{256} << 20;
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.

@@ -141,6 +141,22 @@ struct Timeouts {
   // After SIGTERM a node asks for a commit, and stays this long to help with it.
   static constexpr Duration grace_to_save = 20s;
 
+  // ---- Jobs that slide
+
+  // A segment keeps a machine busy for about this long, so each costs the coordinator little.
+  constexpr Duration segment() const {
+    return std::max<Duration>(250ms, 2 * heartbeat_per_machine * machines);
+  }
+  // `--commit auto` leaves accepted windows unsaved for this long: 50 times what a commit costs.
+  static constexpr Duration prefix_unsaved(std::size_t machines) {
+    return std::min<Duration>(50 * commit_cost(machines), 3s);
+  }
+  // What it is taken to cost to give a task to a worker, and to set other machines to work.
+  static constexpr Duration min_task = 50us;
+  static constexpr Duration team_cost = 100ms;
+  // The dealer's decisions take time for each open segment, so with very many it makes fewer.
+  static constexpr Duration rest_per_open_segment = 10us;
+
   // ---- Replicas and the output
 
   // A request for blobs is repeated to the next source after this long, plus time for its bytes.

@@ -36,6 +36,8 @@ struct ClusterSnapshot {
   std::size_t replicas_needed(std::size_t targets) const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
+  // Whether some node has asked for one last commit.
+  bool is_about_to_stop() const;
 
   // Describes the record that this decision proposes. It is logged only if the ledger takes that.
   void note_if_recorded(Event event, std::string detail) const {

@@ -28,7 +28,8 @@ struct EpochChange {
   Health health;
   std::vector<bool> evicted;  // by machine, even if it has been admitted again since
   Kind kind = Kind::replay;
-  std::string why;  // the reasons, for the log
+  std::uint64_t lost_windows = 0;  // in a job that slides: those of the evicted machines
+  std::string why;                 // the reasons, for the log
 };
 
 }  // namespace bw

@@ -231,7 +231,8 @@ std::vector<LongCall> HealthMonitor::long_calls(const ClusterSnapshot& cluster) 
         peer.heartbeat->incarnation != member.worker_group.incarnation)
       continue;
     samples.push_back(
-        {machine, member.node.name, &peer.heartbeat->callbacks, has_blocks[machine.value]});
+        {machine, member.node.name, &peer.heartbeat->callbacks,
+         cluster.plan.slide ? peer.heartbeat->slide.is_computing : has_blocks[machine.value]});
   }
   return find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now);
 }

@@ -11,8 +11,22 @@ namespace {
 
 using Kind = EpochChange::Kind;
 
+// The dealer of a job that slides sees to the windows of evicted machines. Such a job goes back to
+// its commit only if no machine that has worked for it is left, or the analyst has asked for that.
+bool loses_every_window(const ClusterSnapshot& cluster, const EpochChange& change) {
+  bool is_any_left = false;
+  for (MachineId machine; machine.value < change.evicted.size(); machine = machine + 1) {
+    is_any_left = is_any_left || (cluster.view.member(machine).alive &&
+                                  !change.evicted[machine.value] && cluster.may_work(machine));
+  }
+  return !cluster.view.started() || !is_any_left ||
+         (change.lost_windows > 0 && cluster.settings.recovery == Recovery::rollback);
+}
+
 // If the work passes to another launch, no block stays where it is.
 BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& change) {
+  if (cluster.plan.slide)
+    return loses_every_window(cluster, change) ? cluster.every_block() : BlockRanges();
   const std::optional<LaunchId> launch = launch_for(cluster.record, change.view);
   const auto is_out_of_launch = [&](const Placement::Range& range) {
     return !may_work_for(launch, cluster.view.member(range.worker.machine).worker_group.ticket);
@@ -65,11 +79,11 @@ bool evicts_a_sound_machine(const ClusterSnapshot& cluster, const EpochChange& c
   return false;
 }
 
-Event event_for(const ClusterSnapshot& cluster, Kind kind, const BlockRanges& lost) {
+Event event_for(const ClusterSnapshot& cluster, Kind kind, bool loses_work) {
   if (!cluster.view.started()) return Event::start;
   if (kind == Kind::move) return Event::move_by_replay;
   if (kind == Kind::rollback) return Event::rollback;
-  return lost.empty() ? Event::epoch : Event::replay;
+  return loses_work ? Event::replay : Event::epoch;
 }
 
 }  // namespace
@@ -136,12 +150,15 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   next.start_over = StartOver::not_asked;
   next.outsiders.clear();
   next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
-  if (cluster.view.started() && (!lost.empty() || evicts_a_sound_machine(cluster, change))) {
+  const bool loses_work = !lost.empty() || change.lost_windows > 0;
+  if (cluster.view.started() && (loses_work || evicts_a_sound_machine(cluster, change))) {
     next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
-    next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
+    next.counters.blocks_moved += cluster.plan.slide
+                                      ? change.lost_windows * cluster.block_count()
+                                      : count_moved(cluster.view.placement, view.placement);
   }
   note_quarantines(cluster, change.health);
-  cluster.note_if_recorded(event_for(cluster, change.kind, lost), change.why);
+  cluster.note_if_recorded(event_for(cluster, change.kind, loses_work), change.why);
   next.health = std::move(change.health);
   next.view = std::make_shared<View>(std::move(view));
   return next;
@@ -149,9 +166,13 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
 
 Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
                                         const BlockRanges& lost, const Burdens& burdens) const {
-  if (lost.empty()) return cluster.view.placement;
+  if (lost.empty() && !cluster.plan.slide) return cluster.view.placement;
   const std::vector<Capacity> machines = capacities(cluster, change.view, change.health, burdens);
   const detail::Plan& plan = cluster.plan;
+  // No block of a job that slides has a place of its own. This one range only says that the job has
+  // started, and since when its work counts.
+  if (plan.slide)
+    return {{{cluster.every_block().front(), {machines.at(0).machine}, change.view.rolled_back}}};
   const Epoch epoch = change.view.epoch;
   return count_blocks(lost) == cluster.block_count()
              ? place_all(plan, machines, epoch)

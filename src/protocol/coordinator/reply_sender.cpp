@@ -48,9 +48,10 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;
     reply.output = contents.output.assignment_of(*peer.machine);
+    if (contents.dealer != nullptr) reply.deal = contents.dealer->deal_of(*peer.machine);
   }
   const auto gist = [](const HeartbeatReply& one) {
-    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output);
+    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output, one.deal);
   };
   // Replies that only repeat themselves fall due together, so that they share their batches.
   const Duration interval = context_.timeouts().heartbeat();

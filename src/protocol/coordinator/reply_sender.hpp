@@ -4,6 +4,7 @@
 
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
+#include "protocol/segments/dealer.hpp"
 
 namespace bw {
 
@@ -19,6 +20,7 @@ class ReplySender {
     bool ledger_unreachable = false;
     bool is_paused = false;
     Round slowest{};
+    const Dealer* dealer = nullptr;
   };
 
   explicit ReplySender(NodeContext& context) : context_(context) {}

@@ -41,7 +41,11 @@ StatusPublisher::StatusPublisher(NodeHost& host, const Record& record) : host_(h
 }
 
 void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& situation) {
-  const Progress total = known_progress(cluster);
+  Progress total = known_progress(cluster);
+  if (situation.dealer != nullptr) {
+    total.slowest = situation.dealer->position().round;
+    total.fraction = situation.dealer->position().fraction;
+  }
   std::string no_room = why_out_of_room(cluster);
   const bool is_paused = !situation.missing.empty() || !no_room.empty() ||
                          !situation.full_stores.empty() || situation.awaits_second_store ||
@@ -60,7 +64,9 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .state = state,
              .round = total.slowest.value_or(status_.round),
              .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
-             .saving = situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
+             .saving = situation.dealer != nullptr
+                           ? can_save(cluster) || !cluster.total
+                           : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
              .missing = situation.missing,
              .output_is_missing = !situation.missing.empty() && situation.is_output_missing,
              .silent = cluster.absences.silent,

@@ -3,6 +3,7 @@
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/coordinator/standstill.hpp"
+#include "protocol/segments/dealer.hpp"
 
 namespace bw {
 
@@ -20,6 +21,7 @@ class StatusPublisher {
     bool awaits_second_store = false;
     bool awaits_word = false;
     Standstill::Demands demands{};
+    const Dealer* dealer = nullptr;
   };
 
   StatusPublisher(NodeHost& host, const Record& record);

@@ -18,6 +18,10 @@ class PieceList {
   void on_new_workers();
 
   void add(Saved saved, std::function<void()> done);  // which is called once it is in the store
+  // For a job that slides. The piece is listed until the epoch ends or a commit covers it.
+  void add_stored(const OutputPiece& piece) {
+    entries_.push_back({record_.view->epoch, {}, piece});
+  }
   void serve(const PiecesWanted& request) const;
 
   // The store has been found not to have this blob.

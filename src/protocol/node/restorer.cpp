@@ -97,7 +97,7 @@ void Restorer::on_blob(Hash manifest, Hash hash, const Bytes& blob) {
   for (const auto& [slot, block] : claims.mapped()) {
     windows_[slot].fetching_bytes -= blob.size();
     windows_[slot].sent_bytes += blob.size();
-    context_.host.tell_worker(slot, Restored{record_.commit->generation, block, blob});
+    deliver_(slot, Restored{record_.commit->generation, block, blob});
   }
 }
 

@@ -9,7 +9,10 @@ namespace bw {
 // memory while that worker is busy.
 class Restorer {
  public:
-  explicit Restorer(NodeContext& context) : context_(context) {}
+  using Deliver = std::function<void(std::uint16_t slot, Restored)>;
+
+  Restorer(NodeContext& context, Deliver deliver)
+      : context_(context), deliver_(std::move(deliver)) {}
 
   void on_record(const Record& record);
   void on_wanted(std::uint16_t slot, const RestoreWanted& wanted);
@@ -41,6 +44,7 @@ class Restorer {
   bool has_room(std::uint16_t slot);
 
   NodeContext& context_;
+  Deliver deliver_;
   Record record_;
   std::map<Hash, Restore> restores_;         // by manifest
   std::map<std::uint16_t, Window> windows_;  // by slot

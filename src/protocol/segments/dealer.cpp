@@ -1,0 +1,204 @@
+#include "protocol/segments/dealer.hpp"
+
+#include "protocol/segments/dealing.hpp"
+#include "protocol/segments/lanes.hpp"
+#include "protocol/segments/scan_plan.hpp"
+
+namespace bw {
+namespace {
+
+// The first of a machine's accepted attempts whose pieces its heartbeat does not count.
+auto first_unlisted(const ClusterSnapshot& cluster, MachineId machine,
+                    const std::deque<AttemptReport>& accepted) {
+  const Heartbeat* heartbeat = cluster.current_heartbeat(cluster.view.member(machine));
+  const std::int64_t listed = heartbeat != nullptr ? heartbeat->slide.listed_through : 0;
+  return std::ranges::upper_bound(accepted, listed, {}, &AttemptReport::end);
+}
+
+}  // namespace
+
+Dealer::Dealer(Host& host, const Record& record, ReplicaPlanner& replicas,
+               const OutputDriver& output)
+    : host_(host),
+      table_(record),
+      committer_(host, replicas, output),
+      knows_all_attempts_(!record.view->started()),
+      position_{Round(table_.frontier())} {}
+
+void Dealer::on_record(const Record& before, const Record& after) {
+  if (!before.view || before.generation == after.generation) return;
+  table_.on_record(before, after);
+  committer_.on_record(before, after);
+  std::erase_if(helped_with_, [&](auto& entry) { return entry.second < committed_windows(after); });
+  deals_.clear();
+  rests_until_ = {};
+  has_lost_its_seam_ = false;
+  if (after.view->rolled_back == after.view->epoch && before.view->epoch != after.view->epoch) {
+    knows_all_attempts_ = true;
+    scan_from_ = 0;
+  }
+}
+
+void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
+                    const CheckpointHistory& history) {
+  const Record& record = cluster.record;
+  if (!cluster.view.started() || record.start_over || record.outcome || cluster.now < rests_until_)
+    return;
+  if (!knows_all_attempts_) {
+    if (!cluster.total) return measure(cluster);
+    table_.adopt(cluster);
+    knows_all_attempts_ = true;
+  }
+  table_.absorb(cluster);
+  accept(cluster);
+  committer_.consider(cluster, table_, history);
+
+  Hands hands(cluster, table_, burdens);
+  deal_lost_segments(cluster, table_, hands);
+  deal_new_segments(cluster, table_, hands);
+  deal_duplicates(cluster, table_, hands, host_);
+  write_deals(cluster, hands);
+  measure(cluster);
+
+  const Duration rest = Timeouts::rest_per_open_segment * std::ranges::distance(table_.open());
+  if (rest > Timeouts::tick) rests_until_ = cluster.now + rest;
+}
+
+void Dealer::accept(const ClusterSnapshot& cluster) {
+  while (!PrefixCommitter::holds_back(cluster, table_) && table_.accept_next(cluster)) {
+  }
+  if (table_.frontier() >= scan_from_ && table_.has_mismatch()) scan_from_ = table_.end();
+  const SegmentTable::Attempt* last = table_.last_accepted();
+  has_lost_its_seam_ = last != nullptr && last->report.is_trimmed && cluster.total &&
+                       cluster.absences.silent.empty();
+}
+
+void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
+  const std::int64_t total = cluster.plan.decomposition.window_count();
+  std::vector<Deal> deals;
+  for (const Member& member : cluster.view.members) {
+    deals.push_back(
+        {.incarnation = member.worker_group.incarnation, .is_last = table_.frontier() == total});
+  }
+  add_accepted(cluster, deals);
+  add_open(cluster, hands, deals);
+  for (const Hand& hand : hands.all()) {
+    const auto share = static_cast<std::int64_t>(std::ceil(hands.fair_share(hand)));
+    deals[hand.machine.value].windows_to_come =
+        hand.cores > 1 ? std::min({share, total - table_.end(), hand.cores}) : 0;
+  }
+  const auto& checkpoint = committer_.checkpoint();
+  if (checkpoint) deals[checkpoint->saver.value].save_at = checkpoint->end;
+  if (checkpoint || table_.frontier() == total) {
+    const std::int64_t end = checkpoint ? checkpoint->end : total;
+    for (const MachineId machine : readers_before(end, cluster))
+      deals[machine.value].check_through = end;
+  }
+
+  // A reply is sent at once if its deal is another object than before.
+  deals_.resize(deals.size());
+  for (std::size_t i = 0; i < deals.size(); ++i) {
+    if (!deals_[i] || *deals_[i] != deals[i])
+      deals_[i] = std::make_shared<Deal>(std::move(deals[i]));
+  }
+}
+
+void Dealer::add_accepted(const ClusterSnapshot& cluster, std::vector<Deal>& deals) const {
+  for (const auto& [machine, accepted] : table_.accepted()) {
+    for (auto one = first_unlisted(cluster, machine, accepted); one != accepted.end(); ++one) {
+      deals[machine.value].attempts.push_back(
+          {.id = one->id, .first = one->first, .end = one->end, .is_accepted = true});
+    }
+  }
+}
+
+// Of several attempts at a segment, the others take their values from the one that is furthest.
+void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
+                      std::vector<Deal>& deals) {
+  const auto leader_of = [&](const SegmentTable::Segment& segment) -> std::optional<MachineId> {
+    if (segment.attempts.empty() || !cluster.plan.slide->join) return std::nullopt;
+    return std::ranges::max_element(segment.attempts, {},
+                                    [&](const SegmentTable::Attempt& one) {
+                                      return std::pair(hands.is_alive(one), one.is_computed());
+                                    })
+        ->machine;
+  };
+  std::vector<ScanSegment> scanned;
+  for (const auto& [first, segment] : table_.open()) {
+    const std::optional<MachineId> leader = leader_of(segment);
+    if (!leader || table_.frontier() < scan_from_) break;
+    scanned.push_back({first, segment.number, *leader});
+  }
+  const std::vector<ScanPart> parts = plan_scan(scanned);
+
+  std::size_t index = 0;
+  std::optional<MachineId> predecessor;
+  if (const SegmentTable::Attempt* last = table_.last_accepted()) predecessor = last->machine;
+  for (const auto& [first, segment] : table_.open()) {
+    for (const SegmentTable::Attempt& attempt : segment.attempts) {
+      DealtAttempt dealt{attempt.report.id, first, segment.end, attempt.team};
+      for (const MachineId helper : attempt.helpers()) {
+        deals[helper.value].attempts.push_back(dealt);
+        helped_with_[helper] = std::max(helped_with_[helper], first);
+      }
+      dealt.predecessor = predecessor;
+      if (index == 0) dealt.must_take = table_.edge();
+      if (index < parts.size()) dealt.scan = parts[index];
+      deals[attempt.machine.value].attempts.push_back(std::move(dealt));
+    }
+    predecessor = leader_of(segment);
+    ++index;
+  }
+}
+
+// Each machine may have its own copy of the input.
+std::set<MachineId> Dealer::readers_before(std::int64_t end, const ClusterSnapshot& cluster) const {
+  std::set<MachineId> readers;
+  for (const auto& [machine, accepted] : table_.accepted()) {
+    if (accepted.front().first < end) readers.insert(machine);
+  }
+  for (const auto& [machine, window] : helped_with_) {
+    if (cluster.view.member(machine).alive && cluster.may_work(machine)) readers.insert(machine);
+  }
+  return readers;
+}
+
+// A new epoch accepts everything again, which is not shown as a setback.
+void Dealer::measure(const ClusterSnapshot& cluster) {
+  std::int64_t computed = table_.frontier();
+  for (const auto& [first, segment] : table_.open()) {
+    std::uint32_t most = 0;
+    for (const auto& attempt : segment.attempts) most = std::max(most, attempt.report.computed);
+    computed += most;
+  }
+  position_ = {
+      std::max(Round(table_.frontier()), cluster.total ? Round() : position_.round),
+      static_cast<float>(computed) / static_cast<float>(cluster.plan.decomposition.window_count())};
+}
+
+std::shared_ptr<const Deal> Dealer::deal_of(MachineId machine) const {
+  return machine.value < deals_.size() ? deals_[machine.value] : nullptr;
+}
+
+Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
+  const auto& checkpoint = committer_.checkpoint();
+  std::int64_t end = checkpoint ? checkpoint->end : table_.frontier();
+  for (const auto& [machine, accepted] : table_.accepted()) {
+    const auto unlisted = first_unlisted(cluster, machine, accepted);
+    if (unlisted != accepted.end()) end = std::min(end, unlisted->first);
+  }
+  return Round(end);
+}
+
+std::optional<Record> Dealer::commit(const ClusterSnapshot& cluster) {
+  if (!is_checkpoint_open()) return std::nullopt;
+  const std::int64_t end = committer_.checkpoint()->end;
+  const auto has_checked = [&](MachineId machine) {
+    const Heartbeat* heartbeat = cluster.current_heartbeat(cluster.view.member(machine));
+    return heartbeat != nullptr && heartbeat->slide.checked_through == end;
+  };
+  return committer_.advance(cluster,
+                            std::ranges::all_of(readers_before(end, cluster), has_checked));
+}
+
+}  // namespace bw

@@ -1,0 +1,23 @@
+#pragma once
+
+// Who is to work on what. These choices decide the speed of a job, and never its answer.
+
+#include "protocol/segments/hands.hpp"
+
+namespace bw {
+
+// Call them in this order.
+
+// Deals the segments whose machines have died or fallen silent, the lowest first.
+void deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands);
+
+// Makes segments of the next windows: first for lanes that are idle, and then for those that soon
+// will be, so that their machines can read ahead.
+void deal_new_segments(const ClusterSnapshot& cluster, SegmentTable& table, Hands& hands);
+
+// Has the machines that are still idle make another attempt at a segment, alone or as a team, if
+// they would clearly be the first to finish it.
+void deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands,
+                     Host& host);
+
+}  // namespace bw

@@ -1,0 +1,107 @@
+#include "protocol/segments/hands.hpp"
+
+#include "protocol/segments/lanes.hpp"
+
+namespace bw {
+namespace {
+
+// With so many open segments, a machine works on while a dead one is noticed, and while one that is
+// several times as slow gets through its queue.
+constexpr std::int64_t max_open_segments = 32;
+constexpr std::int64_t more_for_each_lane = 16;
+
+}  // namespace
+
+Seconds Hand::time_for(std::int64_t windows) const { return turn() * divide_up(windows, lanes); }
+
+bool Hand::has_room() const {
+  return !is_full && open < max_open_segments + more_for_each_lane * lanes;
+}
+
+Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens)
+    : cluster_(cluster), table_(table) {
+  std::vector<Seconds> times;
+  for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, burdens)) {
+    const Member& member = cluster.view.member(one.machine);
+    const PeerState* peer = cluster.replicas.peer(one.machine);
+    if (one.speed == 0 || peer == nullptr || !cluster.may_work(one.machine)) continue;
+    const Heartbeat& heartbeat = *peer->heartbeat;
+    if (heartbeat.incarnation != member.worker_group.incarnation || heartbeat.progress.failure)
+      continue;
+    const std::int64_t cores = usable_cores(member.worker_group);
+    hands_.push_back({.machine = one.machine,
+                      .cores = cores,
+                      .lanes = count_lanes(cluster.plan, cores),
+                      .window_time = Seconds(heartbeat.slide.window_seconds),
+                      .is_full = heartbeat.slide.is_full});
+    if (heartbeat.slide.window_seconds > 0) times.push_back(hands_.back().window_time);
+  }
+  if (!times.empty()) {
+    const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+    std::ranges::nth_element(times, median);
+    typical_ = *median;
+  }
+
+  std::int64_t left = cluster.plan.decomposition.window_count() - table.end();
+  for (const auto& [first, segment] : table.open()) {
+    std::int64_t uncomputed = segment.end - first;
+    for (const SegmentTable::Attempt& attempt : segment.attempts) {
+      uncomputed = std::min(uncomputed, attempt.count_uncomputed());
+      for (const WorkerId worker : attempt.team) {
+        if (Hand* hand = find(worker.machine)) hand->is_in_team = true;
+      }
+      if (Hand* hand = find(attempt.machine)) {
+        hand->uncomputed += attempt.count_uncomputed();
+        ++hand->open;
+      }
+    }
+    left += uncomputed;
+  }
+  double rate = 0;
+  for (Hand& hand : hands_) {
+    if (hand.window_time == Seconds()) hand.window_time = typical_.value_or(1min);
+    rate += hand.rate();
+  }
+  if (rate > 0) seconds_left_ = static_cast<double>(left) / rate;
+}
+
+Hand* Hands::find(MachineId machine) {
+  const auto hand = std::ranges::lower_bound(hands_, machine, {}, &Hand::machine);
+  return hand != hands_.end() && hand->machine == machine ? &*hand : nullptr;
+}
+
+std::vector<Hand*> Hands::idle(bool needs_room) {
+  std::vector<Hand*> found;
+  for (Hand& hand : hands_) {
+    if (hand.is_idle() && (hand.has_room() || !needs_room)) found.push_back(&hand);
+  }
+  std::ranges::stable_sort(found, std::greater(), &Hand::rate);
+  return found;
+}
+
+double Hands::fair_share(const Hand& hand) const {
+  return std::max(seconds_left_ * hand.rate() - static_cast<double>(hand.uncomputed), 0.0);
+}
+
+bool Hands::is_alive(const SegmentTable::Attempt& attempt) const {
+  const auto is_present = [&](MachineId one) { return cluster_.replicas.peer(one) != nullptr; };
+  return is_present(attempt.machine) &&
+         std::ranges::all_of(attempt.team, is_present, &WorkerId::machine);
+}
+
+// Each machine of a team has some workers in it, and each worker has some blocks.
+void Hands::deal(std::int64_t first, std::int64_t end, std::span<Hand* const> hands) {
+  hands = hands.first(std::min<std::size_t>(hands.size(), cluster_.block_count()));
+  std::vector<WorkerId> team;
+  for (Hand* hand : hands.size() > 1 ? hands : std::span<Hand* const>()) {
+    hand->is_in_team = true;
+    const std::int64_t workers = std::min(hand->cores, cluster_.block_count() / std::ssize(hands));
+    for (std::int64_t slot = 0; slot < workers; ++slot)
+      team.push_back({hand->machine, static_cast<std::uint16_t>(slot)});
+  }
+  hands.front()->uncomputed += end - first;
+  ++hands.front()->open;
+  table_.add_attempt(first, hands.front()->machine, std::move(team), cluster_.now);
+}
+
+}  // namespace bw

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/coordinator/capacity.hpp"
+#include "protocol/segments/segment_table.hpp"
+
+namespace bw {
+
+// A machine that may be dealt work, and what it has in hand.
+struct Hand {
+  MachineId machine;
+  std::int64_t cores = 1;
+  std::int64_t lanes = 1;
+  Seconds window_time{};        // on one of its cores
+  std::int64_t uncomputed = 0;  // windows
+  std::int64_t open = 0;        // attempts that are not accepted
+  bool is_full = false;
+  // A machine that is in a team is dealt nothing else, so that two teams never wait for each other.
+  bool is_in_team = false;
+
+  double rate() const { return static_cast<double>(cores) / window_time.count(); }  // a second
+  Seconds turn() const { return window_time * lanes / cores; }  // for a window in each lane
+  Seconds time_for(std::int64_t windows) const;
+  std::int64_t idle_lanes() const { return is_in_team ? 0 : std::max(lanes - uncomputed, 0L); }
+  bool is_idle() const { return idle_lanes() == lanes; }
+  // A machine without room is dealt only the lowest open segment.
+  bool has_room() const;
+};
+
+// The machines that may be dealt work, for one decision.
+class Hands {
+ public:
+  Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens);
+
+  std::vector<Hand>& all() { return hands_; }
+  Hand* find(MachineId machine);
+  std::vector<Hand*> idle(bool needs_room);  // the fastest first
+  // That of the median machine, or nothing before any window has been computed.
+  std::optional<Seconds> typical_window_time() const { return typical_; }
+  // How many more windows it should be dealt, if all machines are to end together.
+  double fair_share(const Hand& hand) const;
+  // Whether all of the attempt's machines are present.
+  bool is_alive(const SegmentTable::Attempt& attempt) const;
+
+  // Adds an attempt at the segment that begins at `first`. Several hands make a team.
+  void deal(std::int64_t first, std::int64_t end, std::span<Hand* const> hands);
+  void deal(std::int64_t first, std::int64_t end, Hand* hand) { deal(first, end, {&hand, 1}); }
+
+ private:
+  const ClusterSnapshot& cluster_;
+  SegmentTable& table_;
+  std::vector<Hand> hands_;  // by rising id
+  std::optional<Seconds> typical_;
+  double seconds_left_ = 0;  // of the job
+};
+
+}  // namespace bw

@@ -1,0 +1,75 @@
+#include "protocol/segments/prefix_committer.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/segments/lanes.hpp"
+
+namespace bw {
+namespace {
+
+// The whole job is not committed, since its outcome takes the place of that.
+bool has_prefix_to_save(const ClusterSnapshot& cluster, const SegmentTable& table) {
+  const SegmentTable::Attempt* last = table.last_accepted();
+  return last != nullptr && !last->report.is_trimmed && can_save(cluster) &&
+         table.frontier() < cluster.plan.decomposition.window_count();
+}
+
+}  // namespace
+
+void PrefixCommitter::on_record(const Record& before, const Record& after) {
+  if (before.generation != after.generation) checkpoint_.reset();
+  if (committed_windows(before) != committed_windows(after)) unsaved_since_.reset();
+}
+
+bool PrefixCommitter::holds_back(const ClusterSnapshot& cluster, const SegmentTable& table) {
+  const std::int64_t every = cluster.settings.commit_every;
+  return every > 0 && table.frontier() / every > committed_windows(cluster.record) / every &&
+         has_prefix_to_save(cluster, table);
+}
+
+void PrefixCommitter::consider(const ClusterSnapshot& cluster, const SegmentTable& table,
+                               const CheckpointHistory& history) {
+  if (table.frontier() == cluster.plan.decomposition.window_count()) checkpoint_.reset();
+  if (checkpoint_ || !has_prefix_to_save(cluster, table)) return;
+  if (!unsaved_since_) unsaved_since_ = cluster.now;
+  // After a failure the next may be near, and would cost the same work again.
+  const bool is_due =
+      cluster.settings.commit_every > 0
+          ? holds_back(cluster, table)
+          : cluster.now - *unsaved_since_ >= Timeouts::prefix_unsaved(cluster.view.count_alive()) ||
+                history.failures_since_commit > 0 || cluster.is_commit_at_risk();
+  if (!cluster.total || !(is_due || cluster.is_about_to_stop())) return;
+  checkpoint_ = {table.frontier(), table.last_accepted()->machine, table.edge()};
+  host_.note(Event::checkpoint, fmt::format("after round {}", table.frontier()));
+}
+
+std::optional<Record> PrefixCommitter::advance(const ClusterSnapshot& cluster, bool is_checked) {
+  if (!checkpoint_ || !can_save(cluster) || cluster.record.start_over) return std::nullopt;
+  const Heartbeat* saver = cluster.current_heartbeat(cluster.view.member(checkpoint_->saver));
+  if (saver == nullptr || !saver->shards) return std::nullopt;
+
+  const std::size_t needed = cluster.replicas_needed(cluster.replicas.targets().size());
+  Commit commit{.generation = cluster.record.generation,
+                .round = Round(checkpoint_->end),
+                .replicated = needed > 1,
+                .shards = *saver->shards,
+                .edge = checkpoint_->edge};
+  if (!replicas_.ensure_replicated(cluster.replicas, commit.shards.at(0), needed,
+                                   checkpoint_->saver, {0, 1}) ||
+      !is_checked)
+    return std::nullopt;
+  if (cluster.has_outputs()) {
+    commit.output = output_.synced_through(commit.round, cluster.heartbeats);
+    std::ranges::sort(commit.output.holders);
+    if (commit.output.holders.size() < needed) return std::nullopt;
+  }
+
+  cluster.note_if_recorded(Event::commit, fmt::format("round {}", commit.round.value));
+  Record next = cluster.record;
+  next.generation = next.generation + 1;
+  next.commit = std::make_shared<Commit>(std::move(commit));
+  ++next.counters.commits;
+  return next;
+}
+
+}  // namespace bw

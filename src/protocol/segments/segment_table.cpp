@@ -1,0 +1,161 @@
+#include "protocol/segments/segment_table.hpp"
+
+#include "base/require.hpp"
+#include "protocol/segments/lanes.hpp"
+
+namespace bw {
+namespace {
+
+using Stage = AttemptReport::Stage;
+
+bool is_lost(const SegmentTable::Attempt& attempt, const std::vector<bool>& is_gone) {
+  return is_gone[attempt.machine.value] || std::ranges::any_of(attempt.team, [&](WorkerId worker) {
+           return is_gone[worker.machine.value];
+         });
+}
+
+}  // namespace
+
+std::vector<MachineId> SegmentTable::Attempt::helpers() const {
+  std::vector<MachineId> others;
+  for (const WorkerId worker : team) {
+    if (worker.machine != machine && worker.slot == 0) others.push_back(worker.machine);
+  }
+  return others;
+}
+
+void SegmentTable::accept_anew(const Record& record) {
+  frontier_ = committed_windows(record);
+  edge_ = record.commit ? record.commit->edge : Edge();
+  epoch_ = record.view->epoch;
+  accepted_.clear();
+  absorbed_.clear();
+}
+
+void SegmentTable::on_record(const Record& before, const Record& after) {
+  const std::int64_t committed = committed_windows(after);
+  segments_.erase(segments_.begin(), segments_.lower_bound(committed));
+  for (auto& [machine, attempts] : accepted_) {
+    while (!attempts.empty() && attempts.front().first < committed) attempts.pop_front();
+  }
+  std::erase_if(accepted_, [](const auto& entry) { return entry.second.empty(); });
+  BW_REQUIRE(frontier_ >= committed || after.view->epoch != epoch_);
+  if (after.view->epoch == epoch_) return;
+
+  accept_anew(after);
+  // Another coordinator may have come and gone in between, and have committed other segments.
+  if (before.view->rolled_back != after.view->rolled_back || !segments_.contains(committed))
+    segments_.clear();
+  std::vector<bool> is_gone;
+  for (const Member& was : before.view->members) {
+    const Member& is = after.view->members[is_gone.size()];
+    is_gone.push_back(!is.alive || is.worker_group.incarnation != was.worker_group.incarnation);
+  }
+  for (auto& [first, segment] : segments_) {
+    std::erase_if(segment.attempts, [&](const Attempt& one) { return is_lost(one, is_gone); });
+    for (Attempt& attempt : segment.attempts) attempt.is_reported = false;
+  }
+}
+
+// Attempts that overlap without being of the same segment come from different coordinators, and
+// only one of them is kept. A team's attempt is of no use until it is computed, since the
+// heartbeats do not say who helps.
+void SegmentTable::adopt(const ClusterSnapshot& cluster) {
+  BW_REQUIRE(segments_.empty());
+  std::vector<Attempt> found;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    for (const AttemptReport& report : heartbeat.slide.attempts) {
+      if (!report.has_team || report.stage >= Stage::computed)
+        found.push_back({machine, {}, report, false, cluster.now});
+    }
+  }
+  std::ranges::stable_sort(found, {}, [](const Attempt& one) {
+    return std::pair(one.report.first, !one.is_computed());
+  });
+  for (const Attempt& attempt : found) {
+    const AttemptReport& report = attempt.report;
+    if (report.first > end()) {
+      // Its windows may be long, or each need a team.
+      const std::int64_t length = report.end - report.first;
+      while (report.first > end()) add_segment(std::min(end() + length, report.first));
+    }
+    if (report.first == end()) add_segment(report.end);
+    const auto segment = segments_.find(report.first);
+    if (segment != segments_.end() && segment->second.end == report.end)
+      segment->second.attempts.push_back(attempt);
+  }
+}
+
+void SegmentTable::absorb(const ClusterSnapshot& cluster) {
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    if (std::exchange(absorbed_[machine], heartbeat.serial) == heartbeat.serial) continue;
+    for (const AttemptReport& report : heartbeat.slide.attempts) {
+      const auto segment = segments_.find(report.first);
+      if (segment == segments_.end() || report.first < frontier_) continue;
+      std::vector<Attempt>& attempts = segment->second.attempts;
+      const auto attempt =
+          std::ranges::find(attempts, report.id, [](const Attempt& one) { return one.report.id; });
+      if (attempt == attempts.end()) continue;
+      BW_REQUIRE(attempt->machine == machine);
+      if (std::exchange(attempt->report, report) != report) attempt->changed_at = cluster.now;
+      attempt->is_reported = true;
+      if (attempt->is_computed()) attempt->team.clear();
+      if (report.stage == Stage::spoiled) attempts.erase(attempt);
+    }
+  }
+}
+
+void SegmentTable::add_segment(std::int64_t end) {
+  BW_REQUIRE(end > this->end());
+  segments_.emplace_hint(segments_.end(), this->end(), Segment{end, segments_made_++});
+}
+
+void SegmentTable::add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team,
+                               Time now) {
+  Segment& segment = segments_.at(first);
+  BW_REQUIRE(first >= frontier_ &&
+             std::ranges::count(segment.attempts, machine, &Attempt::machine) == 0);
+  const AttemptId id(std::uint64_t{epoch_.value} << 32 | ++attempts_dealt_);
+  segment.attempts.push_back({machine, std::move(team), {id, first, segment.end}, false, now});
+}
+
+bool SegmentTable::accept_next(const ClusterSnapshot& cluster) {
+  const auto segment = segments_.find(frontier_);
+  if (segment == segments_.end()) return false;
+  std::vector<Attempt>& attempts = segment->second.attempts;
+  const auto winner = std::ranges::find_if(attempts, [&](const Attempt& one) {
+    return one.is_reported && one.is_finished() && one.report.took == edge_ &&
+           cluster.replicas.peer(one.machine) != nullptr;
+  });
+  if (winner == attempts.end()) return false;
+  attempts = {*winner};
+  accepted_[attempts.front().machine].push_back(attempts.front().report);
+  edge_ = attempts.front().report.gives;
+  frontier_ = segment->second.end;
+  advanced_at_ = cluster.now;
+  return true;
+}
+
+bool SegmentTable::has_mismatch() const {
+  const auto segment = segments_.find(frontier_);
+  return segment != segments_.end() &&
+         std::ranges::any_of(segment->second.attempts, [&](const Attempt& one) {
+           return one.is_finished() && one.report.took != edge_;
+         });
+}
+
+const SegmentTable::Attempt* SegmentTable::last_accepted() const {
+  const auto next = segments_.lower_bound(frontier_);
+  return next == segments_.begin() ? nullptr : &std::prev(next)->second.attempts.front();
+}
+
+std::int64_t SegmentTable::count_lost(const std::vector<bool>& is_gone) const {
+  std::int64_t count = 0;
+  for (const auto& [first, segment] : segments_) {
+    const auto is = [&](const Attempt& one) { return is_lost(one, is_gone); };
+    if (std::ranges::any_of(segment.attempts, is)) count += segment.end - first;
+  }
+  return count;
+}
+
+}  // namespace bw
