@@ -31,7 +31,7 @@ std::vector<Laggard> find_laggards(const ClusterSnapshot& cluster, const Segment
       const std::int64_t windows = ahead[attempt.machine.value] += attempt.count_uncomputed();
       const Seconds expected = attempt.team.empty()
                                    ? (hand != nullptr ? *hand : usual).time_for(windows)
-                                   : usual.window_time / attempt.team.size() + Timeouts::team_cost;
+                                   : usual.window_time / attempt.team.size() + Seconds(Timeouts::team_cost);
       Seconds left = std::chrono::abs(expected - (cluster.now - attempt.changed_at));
       // Once computed, a segment waits for those before it, or else for its own machine or link.
       if (attempt.is_computed()) {

@@ -6,8 +6,6 @@
 namespace bw {
 namespace {
 
-using Stage = AttemptReport::Stage;
-
 bool is_lost(const SegmentTable::Attempt& attempt, const std::vector<bool>& is_gone) {
   return is_gone[attempt.machine.value] || std::ranges::any_of(attempt.team, [&](WorkerId worker) {
            return is_gone[worker.machine.value];
@@ -65,7 +63,7 @@ void SegmentTable::adopt(const ClusterSnapshot& cluster) {
   std::vector<Attempt> found;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     for (const AttemptReport& report : heartbeat.slide.attempts) {
-      if (!report.has_team || report.stage >= Stage::computed)
+      if (!report.has_team || report.stage >= AttemptReport::Stage::computed)
         found.push_back({machine, {}, report, false, cluster.now});
     }
   }
@@ -100,7 +98,7 @@ void SegmentTable::absorb(const ClusterSnapshot& cluster) {
       if (std::exchange(attempt->report, report) != report) attempt->changed_at = cluster.now;
       attempt->is_reported = true;
       if (attempt->is_computed()) attempt->team.clear();
-      if (report.stage == Stage::spoiled) attempts.erase(attempt);
+      if (report.stage == AttemptReport::Stage::spoiled) attempts.erase(attempt);
     }
   }
 }
