@@ -3,7 +3,7 @@ foreach(job probe_job gated_job flawed_job merge_job funnel_job saving_job spill
   target_link_libraries(${job} PRIVATE Blockwork::blockwork)
 endforeach()
 
-foreach(job sharing_job output_job)
+foreach(job sharing_job output_job sliding_job)
   add_executable(${job} ${job}.cpp)
   target_link_libraries(${job} PRIVATE Blockwork::io)
 endforeach()

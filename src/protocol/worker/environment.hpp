@@ -25,11 +25,11 @@ struct WorkerEnvironment {
   const BlockOrder order;
 
   WorkerId self{};
-  WindowShare* const window = nullptr;
   std::shared_ptr<const View> view{};  // null until the first configuration has arrived
   Generation generation{};
   std::optional<CommitName> commit{};
   Schedules schedules{};
+  WindowShare* const window = nullptr;
 
   // The round of the last commit. Without one, blocks start from the input, which is round 0.
   Round committed() const { return commit ? commit->round : Round(); }

@@ -9,7 +9,13 @@ namespace bw {
 RoundWorker::RoundWorker(const detail::Plan& plan, const Settings& settings,
                          IncarnationId incarnation, std::uint16_t slot, WorkerHost& host,
                          WindowShare* window)
-    : incarnation_(incarnation), env_{plan, settings, host, BlockOrder(plan), {{}, slot}, window} {}
+    : incarnation_(incarnation),
+      env_{.plan = plan,
+           .settings = settings,
+           .host = host,
+           .order = BlockOrder(plan),
+           .self = {{}, slot},
+           .window = window} {}
 
 void RoundWorker::on_node_message(ToWorker message) {
   if (auto* config = std::get_if<WorkerConfig>(&message)) {
@@ -47,7 +53,7 @@ void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   const Epoch known = env_.view ? env_.view->epoch : Epoch();
   const std::optional<MachineId> machine = view->find_alive(incarnation_);
   BW_REQUIRE(view->epoch > known && machine);
-  router_.peers().disconnect_evicted(*view);
+  router_.disconnect_evicted(*view);
   env_.view = std::move(view);
   env_.self.machine = *machine;
 

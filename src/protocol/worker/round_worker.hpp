@@ -23,7 +23,7 @@ class RoundWorker {
 
   void on_node_message(ToWorker message);
   void on_peer_message(PeerMessage message) { router_.on_message(std::move(message)); }
-  void on_broken(IncarnationId peer) { router_.peers().on_broken(peer); }
+  void on_broken(IncarnationId peer) { router_.on_broken(peer); }
   bool step(Duration slice = {}) { return runner_.run_for(slice); }
   std::optional<Time> flush();
   std::optional<Round> slowest() const { return reporter_.slowest(); }

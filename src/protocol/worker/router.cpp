@@ -103,6 +103,11 @@ void Router::on_value(bool is_as_before) {
   scheduler_.wake_parked();
 }
 
+void Router::disconnect_evicted(const View& next) {
+  BW_REQUIRE(outgoing_.empty());
+  peers_.disconnect_evicted(next);
+}
+
 void Router::begin_replay(Epoch known) {
   const Placement& placement = env_.view->placement;
   const bool has_restored_blocks = std::ranges::any_of(

@@ -35,7 +35,9 @@ class Router {
 
   // ---- Failures
 
-  PeerWatch& peers() { return peers_; }
+  // For these three, see PeerWatch.
+  void on_broken(IncarnationId peer) { peers_.on_broken(peer); }
+  void disconnect_evicted(const View& next);
   const std::set<IncarnationId>& unreachable() const { return peers_.unreachable(); }
   // For a worker that keeps blocks in the new epoch. It sends the blocks that were restored after
   // the epoch `known` all that it had sent them, and expects them to repeat what they had sent.

@@ -43,6 +43,7 @@ void TaskWorker::on_task(Task task) {
     } else if constexpr (std::is_same_v<What, task::Cancel>) {
       const auto is_it = [&](const auto& entry) { return entry.second.id == task.id; };
       if (std::erase_if(small_tasks_, is_it) == 0) teams_.cancel(task.id);
+      env_.host.tell_node(TaskDone{task.id});  // It shows that this worker is free, and not hung.
     } else if constexpr (std::is_same_v<What, task::CheckInput>) {
       small_tasks_.emplace(what.first, task);
     } else {

@@ -1,0 +1,127 @@
+"""Jobs that slide, against the same work done on the whole array."""
+
+import operator
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import blockwork as bw
+
+SST = xr.DataArray(np.random.default_rng(1).integers(0, 99, (23, 12, 12)), dims=("time", "lat", "lon"))
+
+
+def sliding_job(rereadable=None, **more):
+    job = bw.Job(SST.sizes, **dict(blocks=(23, 2, 3), windows=bw.Windows("time")) | more)
+    job.load(SST, rereadable)
+    return job
+
+
+@pytest.mark.parametrize("hints, faults", [
+    ({}, {}), (dict(windows_at_once=1), dict(machines=3, kill=["m1@3"])),
+    (dict(machines_per_window=2), dict(machines=4, kill=["m0@7"], commit="every"))])
+def test_fronts_that_are_new_since_the_snapshot_before(run, tmp_path, hints, faults):
+    job = sliding_job(ghost=(0, 0, 1), periodic="lon")
+    table = bw.Table(tmp_path / "fronts.csv", {"id": "i8", "time": "i8"})
+    with job.slide(**hints):
+        job.swap_ghosts()
+        job.each(lambda cells: np.abs(cells[:, :, 2:] - cells[:, :, :-2]))
+        steepest = job.merge(lambda slopes: slopes.max(), max)
+        job.each(lambda slopes, block: slopes > 0.8 * block.get(steepest))
+        job.write_field(tmp_path / "fronts.nc", front=lambda mask: mask.astype("i1"))
+
+    def count_new(kept, seam, earlier):
+        return {"count": sum(kept) - sum(int((now & then).sum()) for now, then in zip(seam, earlier))}
+
+    job.join_windows(lambda mask: int(mask.sum()), count_new, seam_of=lambda mask: mask)
+    counts = job.scan_windows(lambda new: [new["count"]], [], operator.add,
+                              lambda new, before: new.update(first=sum(before)))
+    job.write_windows(table, lambda new, block: {"id": new["first"] + np.arange(new["count"]),
+                                                 "time": np.full(new["count"], block.window)})
+    result = run(job, **faults)
+
+    slopes = abs(SST.roll(lon=-1) - SST.roll(lon=1))
+    fronts = slopes > 0.8 * slopes.max(["lat", "lon"])
+    new = (fronts & ~fronts.shift(time=1, fill_value=False)).sum(["lat", "lon"]).values
+    assert result.get(counts) == new.tolist()
+    assert pd.read_csv(tmp_path / "fronts.csv").to_dict("list") == {
+        "id": list(range(new.sum())), "time": np.arange(23).repeat(new).tolist()}
+    assert np.array_equal(xr.load_dataset(tmp_path / "fronts.nc").front, fronts)
+    assert result.recoveries >= len(faults.get("kill", ()))
+
+
+def test_loops_and_steps_of_the_library_cover_one_window(run):
+    job = bw.Job.like(SST, blocks={"time": 23, "lat": 3}, windows=bw.Windows("time", 4))
+    job.load(SST)
+    with job.slide():
+        with job.repeat(3):
+            job.each(lambda cells, block: cells + block.iteration)
+        median = job.quantile(None, 0.5)
+    job.join_windows(lambda cells, block: block.get(median), lambda kept: kept[:1])
+    medians = job.scan_windows(list, [], operator.add)
+    assert run(job).get(medians) == [np.median(SST[first:first + 4]) + 3 for first in range(0, 23, 4)]
+
+
+def test_seeds_differ_by_window_and_not_by_team(run):
+    def seeds(**hints):
+        job = bw.Job(blocks=(5, 2), windows=bw.Windows())
+        job.load(lambda block: [block.seed], rereadable=True)
+        with job.slide(**hints):
+            job.each(lambda seeds, block: seeds + [block.seed])
+        job.join_windows(list, lambda kept, block: sum(kept, [block.seed]))
+        every = job.scan_windows(list, [], operator.add)
+        return run(job, machines=hints.get("machines_per_window", 1)).get(every)
+
+    assert len(set(alone := seeds())) == 25
+    assert seeds(machines_per_window=2) == alone
+
+
+def test_a_sum_of_floats_is_taken_from_left_to_right(run):
+    terms = np.random.default_rng(2).normal(size=60) * 10.0 ** (np.arange(60) % 9)
+    job = bw.Job(blocks=60, windows=bw.Windows())
+    job.load(terms)
+    with job.slide():
+        pass
+    job.join_windows(lambda cells: float(cells[0]), lambda kept: kept[0])
+    total = job.scan_windows(lambda term: term, 0.0, operator.add)
+    assert run(job, machines=4).get(total) == terms.cumsum()[-1]
+
+
+def test_variables_in_other_orders_are_matched_by_name(run):
+    turned = SST.transpose("time", "lon", "lat")
+    job = sliding_job()
+    with job.slide():
+        job.each(lambda cells, block: block.read(SST) == block.read(turned))
+    job.join_windows(lambda same: same.all(), all)
+    same = job.scan_windows(bool, True, operator.and_)
+    assert run(job).get(same)
+
+
+def test_the_check_names_the_window(run):
+    job = sliding_job()
+    with job.slide():
+        job.each(lambda cells, block: os.getpid() if block.window == 4 else 0)
+    with pytest.raises(bw.JobFailed, match="not deterministic: for block 0 of window 4"):
+        job.run(check=True)
+
+
+@pytest.mark.parametrize("grid, after, message", [
+    (dict(rereadable=False), lambda job: None, "rereadable"),
+    (dict(windows=bw.Windows("lat")), lambda job: None, "slowest axis"),
+    (dict(periodic="time"), lambda job: job.join_windows(len, max, seam_of=len), "periodic"),
+    ({}, lambda job: job.order(range(138)), "order of one window's 6 blocks"),
+    ({}, lambda job: job.each(len), "no steps after"),
+    ({}, lambda job: job.gather(list), "cannot gather"),
+    ({}, lambda job: job.slide().__enter__(), "slides once"),
+    ({}, lambda job: job.scan_windows(len, 0, max), "join_windows first"),
+    ({}, lambda job: [job.join_windows(len, len) for _ in range(2)], "joined once"),
+    ({}, lambda job: job.join_windows(len, len) or [job.scan_windows(abs, 0, max) for _ in range(2)], "one scan")])
+def test_what_cannot_slide_is_refused(run, grid, after, message):
+    job = sliding_job(**grid)
+    with job.slide():
+        job.each(len)
+    with pytest.raises(bw.BadInput, match=message):
+        after(job)
+        run(job)
