@@ -145,7 +145,9 @@ std::string ProgressDisplay::details(const Status& status, const Completion& com
                                      const detail::InputCounters& input) const {
   const bool is_running = status.state == JobState::running;
   std::string text = is_running ? "" : summary(status);
-  if (is_running) text = fmt::format("{}/{} blocks", completion.blocks_done, completion.blocks);
+  if (is_running)
+    text = fmt::format("{}/{} {}", completion.blocks_done, completion.blocks,
+                       plan_.slide ? "windows" : "blocks");
   if (const std::int64_t bytes = input.bytes_used; bytes > 0)
     text += fmt::format(", {} read", decimal_size(bytes));
   if (!is_running) return text;
