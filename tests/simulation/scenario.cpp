@@ -145,12 +145,47 @@ Timeouts draw_timeouts(Random& random) {
   return timeouts;
 }
 
+void make_it_slide(Scenario& scenario) {
+  Random random(mix(scenario.seed, 1));
+  scenario.declare = random_sliding_job;
+  JobShape& job = scenario.job;
+  job.rereadable = true;
+  job.gathers = job.stays_hot = false;
+  const std::int64_t rows = job.grid.windows ? job.grid.windows->blocks : job.grid.blocks[0];
+  const std::int64_t windows = random.between(1, random.pick({3, 12, 40, 40, 120}));
+  job.grid.cells[0] = job.grid.blocks[0] = rows * windows;
+  job.grid.ghost = {0, 1};
+  job.grid.periodic[0] = false;
+  job.grid.windows = {.axis = 0, .blocks = rows};
+  if (Schedule& schedule = scenario.settings.schedule; !schedule.empty())
+    schedule = draw_schedule(random, rows * job.grid.blocks[1]);
+
+  job.slide_hints.windows_at_once = random.pick({0, 0, 0, 1, 2});
+  job.slide_hints.machines_per_window = random.pick({1, 1, 1, 1, 1, 1, 2, 3});
+  for (std::int64_t cut = random.one_in(4) ? 0 : windows; cut < windows;
+       cut += random.between(1, 9))
+    job.slide_hints.cuts.push_back(cut);
+  if (random.one_in(4)) scenario.settings.max_waiting_bytes = random.pick({0, 1000, 10'000});
+  for (Fault& fault : scenario.faults) {
+    if (fault.trigger == "call:restore" || fault.trigger == "call:gather")
+      fault.trigger = "checkpoint";
+    if (fault.trigger == "move") fault.trigger = "duplicate";
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed) {
   if (seed >= first_seed_with_launches) {
     Scenario scenario = draw_scenario(seed - first_seed_with_launches);
     scenario.hardware.draws_tickets = true;
+    return scenario;
+  }
+  if (seed >= first_seed_with_sliding) {
+    constexpr std::uint64_t count = (first_seed_with_launches - first_seed_with_sliding) / 2;
+    Scenario scenario = draw_scenario(seed % count);
+    scenario.hardware.draws_tickets = seed >= first_seed_with_sliding + count;
+    make_it_slide(scenario);
     return scenario;
   }
   Random random(mix(seed, 0));

@@ -29,6 +29,9 @@ inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 // From this seed on, within each eighth of a billion, a disk, the ledger or a firewall half works.
 inline constexpr std::uint64_t first_seed_with_a_partial_fault = 62'500'000;
+// From this seed on, the first ten billion scenarios come again with a job that slides; and then
+// once more, with one that is also not closed.
+inline constexpr std::uint64_t first_seed_with_sliding = 70'000'000'000;
 // From this seed on, the scenarios of all those seeds come again, with a job that is not closed.
 inline constexpr std::uint64_t first_seed_with_launches = 90'000'000'000;
 // From this seed on, a run is one of publishing/world.hpp instead.

@@ -206,6 +206,8 @@ void Keeper::look_ahead() {
   const std::int64_t lanes = count_lanes(context_.plan, runner_.cores());
   std::vector<std::int64_t> next;
   for (const auto& [first, work] : open_) {
+    // Each machine of a team would read the whole window.
+    if (!work.attempt.dealt().team.empty()) continue;
     for (std::int64_t window = work.attempt.next_queued();
          window < work.attempt.dealt().end && std::ssize(next) < lanes; ++window)
       next.push_back(window);

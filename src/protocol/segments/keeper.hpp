@@ -22,6 +22,7 @@ class Keeper {
   void on_given(const ValuesGiven& given);
   void tick();
 
+  bool is_idle() const { return open_.empty(); }
   void add_to(Heartbeat& heartbeat) const;
   void list_blobs(std::vector<Hash>& blobs) const;
   void for_each_transfer(const std::function<void(Transfer&)>& visit) {

@@ -30,6 +30,11 @@ inline bool is_new_commit(const Record* before, const Record& after) {
          (!before || !before->commit || before->commit->generation != after.commit->generation);
 }
 
+// In a job that slides, each window counts as one round.
+inline Round round_of(const Call& call, const detail::Plan& plan) {
+  return plan.slide ? round_of_window(call.block.window()) : call.block.round();
+}
+
 inline bool is_new_answer(const Record* before, const Record& after) {
   return after.outcome && after.outcome->kind == OutcomeKind::done && !(before && before->outcome);
 }
@@ -49,16 +54,22 @@ std::unique_ptr<Checker> check_staging(const Truth& truth);   // the same, besid
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
 std::unique_ptr<Checker> check_notes(const Truth& truth);     // the log is true
 std::unique_ptr<Checker> check_launches(const Truth& truth);  // no work of two launches is mixed
+std::unique_ptr<Checker> check_segments(const Truth& truth);  // each window that slides counts once
+std::unique_ptr<Checker> check_seams(const Truth& truth);     // and meets the attempt that counts
 std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
-  for (const auto make :
-       {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
-        check_lead, check_restores, check_garbage, check_staging, check_recovery, check_launches,
-        check_liveness, check_marks, check_notes}) {
+  const std::vector in_rounds{check_merges,   check_replicas, check_commits,  check_rounds,
+                              check_pauses,   check_outcomes, check_lead,     check_restores,
+                              check_garbage,  check_staging,  check_recovery, check_launches,
+                              check_liveness, check_marks,    check_notes};
+  const std::vector sliding{check_seams,    check_segments, check_replicas, check_commits,
+                            check_pauses,   check_outcomes, check_garbage,  check_staging,
+                            check_recovery, check_launches, check_liveness, check_marks,
+                            check_notes};
+  for (const auto make : truth.job.plan.slide ? sliding : in_rounds)
     checkers.push_back(make(truth));
-  }
   return checkers;
 }
 

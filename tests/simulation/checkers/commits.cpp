@@ -16,7 +16,8 @@ class Commits : public Checker {
       expect(after.commit && after.commit->round >= before->commit->round,
              "the commit of round {} was given up", before->commit->round.value);
     }
-    if (is_new_commit(before, after)) check_contents(*after.commit);
+    // segments.cpp and seams.cpp look into the commits of a job that slides.
+    if (is_new_commit(before, after) && !truth_.job.plan.slide) check_contents(*after.commit);
     if (after.commit) committed_when_begun_.try_emplace(after.view->epoch, after.commit->round);
     committed_when_begun_.try_emplace(after.view->epoch, std::nullopt);
   }
@@ -73,9 +74,11 @@ class Commits : public Checker {
 
   void on_call(const WorkerProcess& worker, const Call& call) override {
     const std::optional<Round> committed = committed_when_begun_.at(worker.view()->epoch);
-    expect(!committed || call.block.round() > *committed,
-           "block {} runs round {}, which is committed", call.block.id().value,
-           call.block.round().value);
+    // A duplicate may run on until its node hears of the commit.
+    if (truth_.job.plan.slide && worker.view()->rolled_back != worker.view()->epoch) return;
+    const Round round = round_of(call, truth_.job.plan);
+    expect(!committed || round > *committed, "block {} runs round {}, which is committed",
+           call.block.id().value, round.value);
   }
 
   std::map<Epoch, std::optional<Round>> committed_when_begun_;

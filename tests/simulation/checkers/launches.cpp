@@ -22,14 +22,24 @@ class Launches : public Checker {
       is_of_first_launch_.reset();
     }
     for (const Placement::Range& range : view.placement.ranges) {
-      const NodeProcess& node = process_of(view.member(range.worker.machine));
-      expect(node.has_word || node.booted <= began_at_,
-             "{} has blocks, but was started after their work began", node.name);
-      const bool is_first = is_of_first_launch(node);
-      expect(std::exchange(is_of_first_launch_, is_first).value_or(is_first) == is_first,
-             "{} shares the work with a process of another launch", node.name);
+      may_work(process_of(view.member(range.worker.machine)));
     }
     is_first_since_[world_.now()] = is_of_first_launch_.value_or(true);
+  }
+
+  // The placement of a job that slides does not say who works.
+  void on_call(const WorkerProcess& worker, const Call& /*call*/) override {
+    if (world_.hardware.draws_tickets && truth_.job.plan.slide &&
+        worker.view()->rolled_back == world_.ledger.record()->view->rolled_back)
+      may_work(*worker.machine.node());
+  }
+
+  void may_work(const NodeProcess& node) {
+    expect(node.has_word || node.booted <= began_at_,
+           "{} has blocks, but was started after their work began", node.name);
+    const bool is_first = is_of_first_launch(node);
+    expect(std::exchange(is_of_first_launch_, is_first).value_or(is_first) == is_first,
+           "{} shares the work with a process of another launch", node.name);
   }
 
   // A process with the word is like those whose work there was when it started.

@@ -79,8 +79,8 @@ class Liveness : public Checker {
   }
 
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
-    if (call.block.round() <= furthest_) return;
-    furthest_ = call.block.round();
+    if (round_of(call, truth_.job.plan) <= furthest_) return;
+    furthest_ = round_of(call, truth_.job.plan);
     advanced_at_ = world_.now();
   }
 

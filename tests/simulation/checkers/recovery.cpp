@@ -2,6 +2,7 @@
 // and the fast path leaves the survivors' blocks alone.
 
 #include "checkers/checker.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw::sim {
 namespace {
@@ -23,7 +24,7 @@ class Recoveries : public Checker {
       expect(may_roll_back(*before), "a rollback where a replay would do");
       return;
     }
-    if (view.epoch == old.epoch) return;
+    if (view.epoch == old.epoch || truth_.job.plan.slide) return;
     for (const Placement::Range& range : old.placement.ranges) {
       if (!view.find_alive(old.member(range.worker.machine).worker_group.incarnation)) continue;
       for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
@@ -78,14 +79,20 @@ class Recoveries : public Checker {
     const auto survives = [&](const Placement::Range& range) {
       return !is_victim(old.member(range.worker.machine));
     };
+    const auto may_go_on = [&](const Member& member) {
+      return member.alive && !is_victim(member) &&
+             may_work_for(before.launch, member.worker_group.ticket);
+    };
     const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
     return settings.recovery == Recovery::rollback || replay_is_suspect ||
            settings.log_budget_bytes < Settings().log_budget_bytes ||
-           std::ranges::none_of(old.placement.ranges, survives);
+           (truth_.job.plan.slide ? std::ranges::none_of(old.members, may_go_on)
+                                  : std::ranges::none_of(old.placement.ranges, survives));
   }
 
   // A block runs each callback once for each time that the placement has it restored.
   void on_call(const WorkerProcess& worker, const Call& call) override {
+    if (truth_.job.plan.slide) return on_call_in_window(worker, call);
     const BlockId block = call.block.id();
     const Placement::Range& range = worker.view()->placement.find(block);
     expect(worker.view()->member(range.worker.machine).worker_group.incarnation ==
@@ -100,6 +107,18 @@ class Recoveries : public Checker {
     expect(first_time || last->second < place, "{} runs block {} in round {} again", worker.name,
            block.value, call.block.round().value);
     last->second = place;
+  }
+
+  // A death, the coordinator's included, costs no window that another machine has finished.
+  void on_call_in_window(const WorkerProcess& worker, const Call& call) {
+    const std::tuple key(worker.incarnation, worker.view()->rolled_back, call.block.window());
+    if (call.kind == Call::Kind::conclude && call.state == nullptr) finished_.insert(key);
+    const EventCounts& events = world_.events();
+    if (call.kind != Call::Kind::load || !only_deaths() || events.contains("edge-differs") ||
+        events.contains("duplicate"))
+      return;
+    expect(!finished_.contains(key), "{} computes window {} again", worker.name,
+           call.block.window());
   }
 
   // A machine on which a callback has thrown is evicted, to try the block on another.
@@ -123,6 +142,7 @@ class Recoveries : public Checker {
 
   std::optional<Time> started_at_;
   std::set<std::size_t> throwers_;
+  std::set<std::tuple<IncarnationId, Epoch, std::int64_t>> finished_;  // windows
   std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;

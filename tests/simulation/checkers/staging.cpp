@@ -33,7 +33,8 @@ class Staging : public Checker {
       return true;
     });
     const auto is_named = [&](const StagedPiece& piece) { return named.contains(piece.hash); };
-    expect(!is_done || std::ranges::all_of(staged, is_named),
+    // The pieces of a segment's other attempts stay until the job's last cleaning.
+    expect(!is_done || truth_.job.plan.slide || std::ranges::all_of(staged, is_named),
            "a piece that no log names is kept until the end");
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "jobs/model.hpp"
+#include "jobs/trail.hpp"
 #include "operator.hpp"
 #include "scenario.hpp"
 
@@ -40,6 +41,11 @@ class Truth : public Observer {
   std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
   // Whether the log with this head holds exactly what these phases emit, in order.
   bool is_log_of(Hash head, std::span<const Phase> phases) const;
+
+  // For a job that slides. The last two are of the record's answer, or else of its commit.
+  SavedEdge edge_of(const Commit& commit) const;
+  Trail trail_of(const Record& record) const;  // empty if its windows do not meet
+  bool has_output_of(const Record& record, std::span<const Phase> phases) const;
 
  private:
   void on_record(const Record* before, const Record& after) override;

@@ -1,8 +1,10 @@
 #include "jobs/job.hpp"
 
+#include <blockwork/sliding.hpp>
 #include <set>
 
 #include "core/hash.hpp"
+#include "jobs/trail.hpp"
 
 namespace bw::sim {
 namespace {
@@ -89,6 +91,23 @@ class Author {
     if (random_.one_in(5)) work();
     if (shape_.writes_output && (detail::plan_of(job_).outputs.empty() || random_.one_in(3)))
       write_table();
+    return finish();
+  }
+
+  DeclaredJob sliding_plan() {
+    choose_order_and_hints();
+    odd_window_ = random_.below(job_.decomposition().window_count());
+    Sliding<Tile> sliding = slide(job_, [&] {
+      job_.each([](Tile& tile, const Block& block) { tile.loud = mix(tile.loud, block.window()); });
+      misbehave();
+      if (shape_.lingers) linger();
+      if (shape_.flaw == Flaw::rolls_dice) roll_dice();
+      depth_ = random_.pick({1, 2, 2});
+      for (auto left = random_.below(3); left > 0; --left) any_step();
+    });
+    sliding.hints(shape_.slide_hints);
+    if (random_.one_in(2)) sliding.look_ahead([](const Box& /*cells*/) {});
+    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(8)) join_windows(sliding);
     return finish();
   }
 
@@ -331,15 +350,59 @@ class Author {
     readable_.resize(readable_outside);
   }
 
+  // ---- Where windows meet
+
+  // In a job that slides, each window has rolls of its own, and its join counts as one more block.
+  static BlockId roller(const Block& block, BlockId id, bool slides = true) {
+    return id + (slides ? block.window() * (block.decomposition().block_count() + 1) : 0);
+  }
+
+  void join_windows(Sliding<Tile>& sliding) {
+    struct Joined {
+      Trail value;
+      std::uint64_t row = 0;
+    };
+    const auto join = [rolls = shape_.flaw == Flaw::rolls_dice && random_.one_in(2),
+                       &mischief = mischief_](std::vector<Tile>& kept, std::vector<Bytes>& seam,
+                                              std::vector<Bytes>& earlier, const Block& block) {
+      Joined joined{{{{block.window(), digest(earlier), digest(seam)}}}, digest(kept)};
+      for (std::size_t i = 0; i < kept.size(); ++i) {
+        if (!kept[i].rolls.empty())
+          joined.value.rolls[roller(block, BlockId(kept[i].fuel))] = kept[i].rolls;
+      }
+      const BlockId own = roller(block, BlockId(kept.size()));
+      if (rolls) joined.value.rolls[own] = {mischief.roll(own, 0)};
+      return joined;
+    };
+    const auto kept_of = [](Tile& tile, const Block& block) {
+      tile.fuel = block.id().value;
+      tile.field = {};
+      return tile;
+    };
+    const auto append = [rounds = random_.one_in(8)](Trail& earlier, Trail later) {
+      std::ranges::copy(later.windows, std::back_inserter(earlier.windows));
+      earlier.rolls.merge(later.rolls);
+      if (rounds) earlier.rounded = mix(earlier.rounded, later.rounded);
+    };
+    auto windows = sliding.join([](Tile& tile) { return to_bytes(tile.loud); }, kept_of, join);
+    windows.scan([](Joined& joined) { return joined.value; }, Trail{.rounded = 3}, append,
+                 [](Joined& joined, const Trail& before) {
+                   joined.row = mix(digest(joined), digest(before));
+                 });
+    if (!shape_.writes_output) return;
+    windows.write_table(tables_.at(random_.below(2)),
+                        [](Joined& joined) { return Words(joined.row % 3, joined.row); });
+  }
+
   // ---- Flaws
 
   // In all blocks or only one, and showing at once or only at the next merge.
   void roll_dice() {
     const auto member = random_.pick({&Tile::loud, &Tile::silent});
-    job_.each([member, all = random_.one_in(2), culprit = shape_.culprit, &mischief = mischief_](
-                  Tile& tile, const Block& block) {
+    job_.each([member, all = random_.one_in(2), slides = odd_window_.has_value(),
+               culprit = shape_.culprit, &mischief = mischief_](Tile& tile, const Block& block) {
       if (!all && block.id() != culprit) return;
-      tile.rolls.push_back(mischief.roll(block.id(), tile.rolls.size()));
+      tile.rolls.push_back(mischief.roll(roller(block, block.id(), slides), tile.rolls.size()));
       tile.*member = mix(tile.*member, tile.rolls.back());
     });
     if (member == &Tile::silent && random_.one_in(2)) {
@@ -356,13 +419,16 @@ class Author {
         [](Rolls& earlier, Rolls later) { earlier.merge(later); });
   }
 
-  void misbehave() { in_culprit(&Mischief::misbehave); }
-  void linger() { in_culprit(&Mischief::linger); }
+  void misbehave() {
+    in_culprit(&Mischief::misbehave, shape_.seed % 2 == 0 ? odd_window_ : std::nullopt);
+  }
+  void linger() { in_culprit(&Mischief::linger, odd_window_); }
 
-  void in_culprit(void (Mischief::*deed)()) {
-    job_.each([deed, culprit = shape_.culprit, &mischief = mischief_](Tile&, const Block& block) {
-      if (block.id() == culprit) (mischief.*deed)();
-    });
+  void in_culprit(void (Mischief::*deed)(), std::optional<std::int64_t> window) {
+    job_.each(
+        [deed, window, culprit = shape_.culprit, &mischief = mischief_](Tile&, const Block& block) {
+          if (block.id() == culprit && (!window || block.window() == window)) (mischief.*deed)();
+        });
   }
 
   // ---- The rest
@@ -414,6 +480,7 @@ class Author {
   Job<Tile> job_;
   StagedPieces staged_ = std::make_shared<std::vector<StagedPiece>>();
   std::array<RawTable, 2> tables_{RawTable("one", nullptr), RawTable("other", staged_)};
+  std::optional<std::int64_t> odd_window_;  // in which the culprit acts; only in a job that slides
   int depth_ = 0;
   std::vector<Reader> readable_;  // merges that have surely run by this point of the plan
   std::map<std::uint32_t, Reader> merges_;
@@ -435,6 +502,10 @@ Schedule draw_schedule(Random& random, std::uint32_t blocks) {
 
 DeclaredJob random_job(const JobShape& shape, Mischief& mischief) {
   return Author(shape, mischief).random_plan();
+}
+
+DeclaredJob random_sliding_job(const JobShape& shape, Mischief& mischief) {
+  return Author(shape, mischief).sliding_plan();
 }
 
 DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief) {

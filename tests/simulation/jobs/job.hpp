@@ -48,6 +48,7 @@ struct JobShape {
   bool gathers = false;  // a list, to which some blocks give nothing, and others their ballast too
   bool writes_output = false;  // to two tables, here and there in the plan
   bool is_every_block_a_culprit = false;
+  SlideHints slide_hints{};
 };
 
 using StagedPieces = std::shared_ptr<std::vector<StagedPiece>>;
@@ -66,6 +67,9 @@ Schedule draw_schedule(Random& random, std::uint32_t blocks);
 
 // A random plan. To cover a new kind of step, add it to the table in job.cpp and to model.cpp.
 DeclaredJob random_job(const JobShape& shape, Mischief& mischief);
+
+// A random plan that slides. If its windows meet, the value of their scan is a Trail.
+DeclaredJob random_sliding_job(const JobShape& shape, Mischief& mischief);
 
 // Two exchanges through faces, a merge, and a step that reads it. If it writes output, one block
 // in 64 gives a row after each exchange.

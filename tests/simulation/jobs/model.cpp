@@ -26,13 +26,7 @@ class Model final : private detail::PieceSink {
   explicit Model(const DeclaredJob& job) : job_(job), plan_(job.plan) {}
 
   History run() {
-    for (std::uint32_t id = 0; id < plan_.decomposition.block_count(); ++id) {
-      states_.push_back(plan_.load(block(BlockId(id))));
-    }
-    while (step_ < plan_.steps.size()) {
-      step_ = std::visit([&](const auto& step) { return take(step); }, plan_.steps[step_]);
-    }
-    for_each_block(Kind::work, [](void*, const Block&) {});
+    plan_.slide ? slide(*plan_.slide) : load_and_take_steps();
     for (std::size_t place = 0; plan_.gather && place < states_.size(); ++place) {
       const Bytes chunk = plan_.gather(states_[at(place).value].get(), block(at(place)));
       if (!chunk.empty()) history_.back().result_chunks.push_back(chunk);
@@ -41,6 +35,41 @@ class Model final : private detail::PieceSink {
   }
 
  private:
+  void load_and_take_steps() {
+    states_.clear();
+    for (std::uint32_t id = 0; id < plan_.decomposition.block_count(); ++id) {
+      states_.push_back(plan_.load(block(BlockId(id))));
+    }
+    for (step_ = 0; step_ < plan_.steps.size();) {
+      step_ = std::visit([&](const auto& step) { return take(step); }, plan_.steps[step_]);
+    }
+    for_each_block(Kind::work, [](void*, const Block&) {});
+  }
+
+  // The loop at the top of detail/slide.hpp.
+  void slide(const detail::Slide& slide) {
+    Bytes carry = slide.initial;
+    std::vector<Bytes> earlier;
+    for (std::int64_t window = 0; window < plan_.decomposition.window_count(); ++window) {
+      window_ = plan_.decomposition.in_window(window);
+      iterations_ = {window};
+      load_and_take_steps();
+      if (!slide.join) continue;
+      std::vector<Bytes> seam;
+      std::vector<Bytes> kept;
+      for (std::size_t place = 0; place < states_.size(); ++place) {
+        seam.push_back(slide.seam_of(states_[at(place).value].get(), block(at(place))));
+        kept.push_back(slide.kept_of(states_[at(place).value].get(), block(at(place))));
+      }
+      Block first = block(at(0));
+      const auto [state, value] = slide.join(kept, seam, std::exchange(earlier, seam), first);
+      first.set_sink(this);
+      slide.finish(state, carry, first);
+      history_.back().emitted = std::move(std::exchange(emitted_, {})[at(0)]);
+      history_.back().carry = carry = slide.fold(std::array{carry, value});
+    }
+  }
+
   // Each returns the step that comes next.
   std::uint32_t take(const detail::Work& work) {
     for_each_block(Kind::work, work.run);
@@ -194,6 +223,7 @@ class Model final : private detail::PieceSink {
   void for_each_block(Kind kind, const auto& callback) {
     history_.push_back(
         {kind, step_, iterations_.back(), std::exchange(idle_rounds_, 0), {}, {}, merged_});
+    history_.back().window = window_.window();
     if (kind != Kind::work) iteration_is_idle_ = false;
     for (std::size_t id = 0; id < states_.size(); ++id) {
       history_.back().states.push_back(digest_state(plan_, states_[id].get()));
@@ -271,6 +301,7 @@ History run_model(const Declare& declare, const JobShape& shape, const Rolls& ro
 std::vector<Round> number_rounds(const History& history, const detail::Plan& plan,
                                  const Schedules& schedules) {
   std::vector<Round> rounds;
+  if (plan.slide) return rounds;  // where a window is a round
   Round done;
   for (const Phase& phase : history) {
     done = done + phase.idle_rounds;

@@ -24,6 +24,9 @@ struct Phase {
   MergedDigests merged;
   std::vector<Bytes> result_chunks{};   // at the end: of the gathered list, in the declared order
   std::vector<EmittedPiece> emitted{};  // for the outputs, in the declared order
+  // These two are for a job that slides. Only the last phase of each window has its carry.
+  std::int64_t window = 0;
+  Bytes carry{};
 };
 
 // The last phase stands for the end, with a step beyond the plan's.

@@ -96,6 +96,18 @@ void wrap(detail::GroupMerge& along, std::uint32_t step, Watcher show) {
 // Loops and conditions touch no block.
 void wrap(auto& /*step*/, std::uint32_t /*index*/, Watcher /*show*/) {}
 
+// These take time, and suffer from a bad machine, as a step of the window's first block would.
+void wrap(detail::Slide& slide, std::uint32_t step, Watcher show) {
+  slide.join = [=, join = slide.join](auto kept, auto seam, auto earlier, const Block& block) {
+    show({Kind::value, step, block, nullptr});
+    return join(kept, seam, earlier, block);
+  };
+  slide.finish = [=, finish = slide.finish](auto& state, auto& carry, const Block& block) {
+    show({Kind::conclude, step, block, nullptr});
+    finish(state, carry, block);
+  };
+}
+
 }  // namespace
 
 void watch(detail::Plan& plan, World& world, Duration cost) {
@@ -108,6 +120,7 @@ void watch(detail::Plan& plan, World& world, Duration cost) {
     world.event("call:restore", &world.running->machine);
     return restore(saved);
   };
+  if (plan.slide && plan.slide->join) wrap(*plan.slide, plan.steps.size(), show);
   if (plan.gather) {
     plan.gather = [&world, gather = plan.gather](void* state, const Block& block) {
       world.event("call:gather", &world.running->machine);

@@ -122,6 +122,8 @@ void WorkerProcess::hang_up(IncarnationId peer) {
   }
 }
 
+void WorkerProcess::check_input() { world_.tell(&Observer::on_input_compared); }
+
 SpillHost* WorkerProcess::spill_host() {
   return world_.hardware.memory_short_one_in > 0 ? &spill_disk_ : nullptr;
 }

@@ -45,7 +45,7 @@ class WorkerProcess final : public Process, private WorkerHost {
   void enter_callback(BlockId block, Round round) override;
   void enter_step(std::uint32_t step) override { mark_.site.step = step; }
   void leave_callback() override { in_callback_ = false; }
-  void check_input() override {}
+  void check_input() override;
   bool has_room_for_log(std::uint64_t) override { return true; }
   SpillHost* spill_host() override;
 
