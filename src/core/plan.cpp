@@ -91,8 +91,9 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
 Site Plan::next_site() const {
-  return {static_cast<std::uint32_t>(steps.size()),
-          static_cast<std::uint32_t>(std::ranges::count_if(steps, is_open<Loop>))};
+  // The windows of a job that slides count as its outermost loop.
+  const auto loops = std::ranges::count_if(steps, is_open<Loop>) + (slide ? 1 : 0);
+  return {static_cast<std::uint32_t>(steps.size()), static_cast<std::uint32_t>(loops)};
 }
 
 void Plan::check_once_in_each_window(std::string_view what) const {
@@ -107,7 +108,7 @@ void Plan::check_once_in_each_window(std::string_view what) const {
 }
 
 std::string Plan::name_of_step(std::uint32_t index) const {
-  if (index >= steps.size()) return "gather";
+  if (index >= steps.size()) return slide ? "join" : "gather";
   if (step_names.contains(index)) return step_names.at(index);
   const Step& step = steps[index];
   if (const auto* work = std::get_if<Work>(&step)) return work->reads ? "read" : "each";

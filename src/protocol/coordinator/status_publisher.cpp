@@ -41,7 +41,11 @@ StatusPublisher::StatusPublisher(NodeHost& host, const Record& record) : host_(h
 }
 
 void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& situation) {
-  const Progress total = known_progress(cluster);
+  Progress total = known_progress(cluster);
+  if (situation.dealer != nullptr) {
+    total.slowest = situation.dealer->position().round;
+    total.fraction = situation.dealer->position().fraction;
+  }
   std::string no_room = why_out_of_room(cluster);
   const bool is_paused = !situation.missing.empty() || !no_room.empty() ||
                          !situation.full_stores.empty() || situation.awaits_second_store ||
@@ -55,25 +59,27 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
   if (status_.full_stores.empty() && !situation.full_stores.empty())
     host_.note(Event::no_room, "the job is paused, since no store takes its result");
 
-  status_ = {
-      .epoch = cluster.view.epoch,
-      .sequence = status_.sequence + 1,
-      .state = state,
-      .round = total.slowest.value_or(status_.round),
-      .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
-      .saving = situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
-      .missing = situation.missing,
-      .missing_logs = situation.missing.empty() ? std::vector<LogId>() : situation.missing_logs,
-      .silent = cluster.absences.silent,
-      .reached = cluster.detector.count_reached(cluster.view),
-      .checkpoints = situation.checkpoints.policy().history(),
-      .full_stores = situation.full_stores,
-      .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
-      .no_room = std::move(no_room),
-      .heard = cluster.detector.count_heard(),
-      .cannot_write = situation.cannot_write,
-      .awaits_second_store = situation.awaits_second_store,
-      .awaits_word = situation.awaits_word};
+  status_ = {.epoch = cluster.view.epoch,
+             .sequence = status_.sequence + 1,
+             .state = state,
+             .round = total.slowest.value_or(status_.round),
+             .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
+             .saving = situation.dealer != nullptr
+                           ? can_save(cluster) || !cluster.total
+                           : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
+             .missing = situation.missing,
+             .missing_logs = situation.missing_logs,
+             .silent = cluster.absences.silent,
+             .reached = cluster.detector.count_reached(cluster.view),
+             .checkpoints = situation.checkpoints.policy().history(),
+             .full_stores = situation.full_stores,
+             .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
+             .no_room = std::move(no_room),
+             .heard = cluster.detector.count_heard(),
+             .cannot_write = situation.cannot_write,
+             .awaits_second_store = situation.awaits_second_store,
+             .awaits_word = situation.awaits_word};
+  if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
   } else {
