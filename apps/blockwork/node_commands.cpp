@@ -27,7 +27,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
       ->required();
   app.add_option("--listen", texts.listen, "HOST or HOST:PORT")->required();
   app.add_option("--advertise", texts.advertise, "the host that others dial, if it differs");
-  app.add_option("--ports", texts.ports, "FROM:TO, one for each worker and the node (any)");
+  app.add_option("--ports", texts.ports, "FROM:TO, one for each worker, and two more (any)");
   app.add_option("--store", node.dir, "a directory on this machine's own disk")->required();
   app.add_option("--logs", texts.logs, "a directory for the logs of all machines (in --store)");
   // See RunOptions::share_with for why there is none by default.

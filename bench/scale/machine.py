@@ -22,6 +22,7 @@ from disk_floor import disk_floor
 from link_floor import link_floor
 
 MAX_DISK_SAMPLE_BYTES = 2 << 30
+PACKED_SHARE = 0.27  # of a catalog's bytes, as its rows travel: see journal/packed-rows.md
 MAX_NOTES_OF_A_KIND = 200  # from one machine in one run
 
 
@@ -101,12 +102,12 @@ def examine_catalog(options, job, folder, note):
     if options.keep_snapshots:
         rows = rows_of_snapshots(catalog, *map(int, options.keep_snapshots.split(":")))
         (options.scratch / f"{job}.csv.gz").write_bytes(gzip.compress(rows, 1))
-    stored = sum(path.stat().st_size for path in folder.glob("store/*/pack-*"))
+    packed = round(size * PACKED_SHARE)
     shutil.rmtree(folder)
     os.sync()
     sample = min(size, MAX_DISK_SAMPLE_BYTES)
     note("disk-floor", seconds=round(disk_floor(options.scratch / "floor", sample) * size / sample, 2))
-    note("link-floor", seconds=round(link_floor(options.ledger, stored), 2), stored_bytes=stored)
+    note("link-floor", seconds=round(link_floor(options.ledger, packed), 2), packed_bytes=packed)
 
 
 def notes_in(logs):

@@ -78,6 +78,11 @@ class Liveness : public Checker {
            std::ranges::any_of(after.commit->shards, is_lost) && searches_.emplace(from, to).second;
   }
 
+  // After the end the result's holders fetch the stripes, in some seeds only one piece at a time.
+  void on_event(std::string_view event, Machine* /*machine*/) override {
+    if (event == "writer:took-after-the-end") advanced_at_ = world_.now();
+  }
+
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
     if (round_of(call, truth_.job.plan) <= furthest_) return;
     furthest_ = round_of(call, truth_.job.plan);
