@@ -55,7 +55,7 @@ int main(int argc, char** argv) try {
   const std::vector<std::string>& words = options.arguments;
   const auto number = [&](int i) { return static_cast<std::uint32_t>(std::stoul(words.at(i))); };
   const std::string flaw = words.size() > 6 ? words[6] : "";
-  const bw::Variable u = bw::Dataset::open({words.at(0)}).variable("u");
+  const bw::Variable u = bw::Dataset({words.at(0)}).variable("u");
 
   bw::Job<Tile> job(options, {.cells = u.shape(),
                               .blocks = {number(1), 2, 4},
