@@ -45,8 +45,7 @@ class OutputWriter {
   // Called with each piece once, in order. Calls may come from different threads, one at a time.
   virtual void write(const Bytes& piece) = 0;
 
-  // Returns once it has no more need of the staged files of those pieces that Output::contents_of
-  // could take for others.
+  // Returns once it has no more need of the staged files of the pieces that it has been given.
   virtual void catch_up() {}
 
   // The job is done and every piece has been written: completes, syncs and checks the file, and
@@ -59,7 +58,8 @@ class OutputWriter {
 };
 
 // For a table whose chunks the blocks make themselves. Job::write_table then keeps a block's pieces
-// until a scan has numbered the rows, and has them sent on by a redistribution.
+// until a scan has numbered the rows, and has them sent on by a redistribution. A job that slides
+// emits its pieces as they are, and then the writer makes the chunks.
 class RowChunker {
  public:
   // All count rows from the start of the table.
@@ -89,10 +89,16 @@ struct OutputContext {
   std::vector<std::string> dropped_jobs{};
 };
 
-// A piece whose bytes a worker has stored beside the output, in place of sending them.
-struct StagedPiece {
+// Where and when a piece was emitted.
+struct PieceOrigin {
   Epoch epoch;  // the worker's, at that time
   BlockId block;
+  std::int64_t window = 0;
+};
+
+// A piece whose bytes a worker has stored beside the output, in place of sending them.
+struct StagedPiece {
+  PieceOrigin origin;
   Hash hash;  // of what Output::stage returned for it
 };
 
@@ -121,7 +127,7 @@ class Output {
 
   // Called in a worker with each piece that it emits, and returns what the log is to hold. If what
   // is stored beside the output outlasts any machine, that is only a note of where the bytes are.
-  virtual Bytes stage(Bytes piece, Epoch /*epoch*/, BlockId /*block*/) { return piece; }
+  virtual Bytes stage(Bytes piece, const PieceOrigin& /*origin*/) { return piece; }
   // A block that runs again stages the same bytes under another name. If this gives one hash for
   // both pieces, a writer that has had the first can go on without the second.
   virtual std::optional<Hash> contents_of(const Bytes& /*piece*/) const { return std::nullopt; }

@@ -11,6 +11,7 @@
 
 #include "protocol/output_log.hpp"
 #include "protocol/publishing/attempts.hpp"
+#include "protocol/staged_piece.hpp"
 #include "runtime/system.hpp"
 #include "storage/store/store_reader.hpp"
 
@@ -18,7 +19,8 @@ namespace bw {
 
 class OutputFiles {
  public:
-  OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine);
+  OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine,
+              GarbageRule garbage = GarbageRule());
   OutputFiles(const OutputFiles&) = delete;
   ~OutputFiles();  // removes the temporary files
 
@@ -66,8 +68,9 @@ class OutputFiles {
   Attempts attempts_;
   std::string attempt_;        // in which the writers are
   std::vector<bool> is_kept_;  // by output; empty if none is
-  // The epoch for which garbage has been removed, unless the log has lost pieces since.
-  std::optional<Epoch> collected_;
+  const GarbageRule garbage_;
+  // The stage for which garbage has been removed, unless the log has lost pieces since.
+  std::optional<GarbageRule::Stage> collected_;
 
   std::mutex mutex_;
   std::condition_variable_any head_changed_;

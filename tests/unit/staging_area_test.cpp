@@ -64,7 +64,7 @@ class Launcher {
     const void* const column = values.data();
     table_->encode({&column, 1}, values.size(), [&](const Bytes& one) { made.push_back(one); });
     std::vector<Bytes> log;
-    const auto emit = [&](const Bytes& one) { log.push_back(table_->stage(one, epoch, {})); };
+    const auto emit = [&](const Bytes& one) { log.push_back(table_->stage(one, {epoch, {}})); };
     if (const RowChunker* chunker = table_->row_chunker()) {
       detail::RoutedBuffers buffers(1);
       RoutedOutbox<Bytes> outbox(buffers);
@@ -360,8 +360,8 @@ TEST_P(Staging, AFilesNameTellsWhichPieceOfTheLogItIs) {
   const std::vector<Bytes> log = launcher.emit(Epoch(2));
   const std::size_t files = staged_files().size();
   launcher.output().remove_pieces_if([&](const StagedPiece& piece) {
-    EXPECT_EQ(std::ranges::count(log, piece.hash, hash_of), piece.epoch == Epoch(2) ? 1 : 0);
-    return piece.epoch == Epoch(1);
+    EXPECT_EQ(std::ranges::count(log, piece.hash, hash_of), piece.origin.epoch == Epoch(2) ? 1 : 0);
+    return piece.origin.epoch == Epoch(1);
   });
   EXPECT_EQ(2 * staged_files().size(), files);
   launcher.write(log)->publish();
@@ -454,14 +454,31 @@ TEST(StagedPiece, IsGarbageIfMadeBeforeItsBlocksRestoreAndNotCommitted) {
   const Record record{.view = std::make_shared<View>(view)};
   const Hash committed{1, 1};
   const auto is_it = [&](int epoch, int block, Hash hash = {2, 2}) {
-    return is_garbage({Epoch(epoch), BlockId(block), hash}, record, {committed});
+    return GarbageRule().is_garbage({{Epoch(epoch), BlockId(block)}, hash}, record, {committed});
   };
   EXPECT_TRUE(is_it(2, 1));
   EXPECT_FALSE(is_it(2, 1, committed));
   EXPECT_FALSE(is_it(3, 1));
   EXPECT_FALSE(is_it(4, 1));  // the record is stale
   EXPECT_FALSE(is_it(2, 0));
-  EXPECT_FALSE(is_garbage({}, {.view = std::make_shared<View>()}, {}));
+  EXPECT_FALSE(GarbageRule().is_garbage({}, {.view = std::make_shared<View>()}, {}));
+}
+
+TEST(StagedPiece, OfAJobThatSlidesIsGarbageOnlyOnceACommitHasPassedItOver) {
+  View view{.epoch = Epoch(3)};
+  view.placement.append({{BlockId(0), BlockId(1)}, {}, Epoch(3)});
+  Record record{.view = std::make_shared<View>(view)};
+  const Hash committed{1, 1};
+  const auto is_it = [&](int epoch, int window, Hash hash = {2, 2}) {
+    return GarbageRule(true).is_garbage({{Epoch(epoch), {}, window}, hash}, record, {committed});
+  };
+  EXPECT_FALSE(is_it(1, 0));
+  record.commit = std::make_shared<Commit>(Commit{.round = Round(5)});
+  EXPECT_TRUE(is_it(1, 4));
+  EXPECT_TRUE(is_it(3, 4));  // a duplicate that lost
+  EXPECT_FALSE(is_it(1, 4, committed));
+  EXPECT_FALSE(is_it(1, 5));
+  EXPECT_FALSE(is_it(4, 4));  // the record is stale, and the job may have started again
 }
 
 TEST(Provenance, HasNoSecrets) {

@@ -24,7 +24,7 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
 // `index` is that of the output in the plan.
 inline EmitPiece emitter(Output& output, std::uint32_t index, const Block& block) {
   return [&output, index, &block](Bytes piece) {
-    block.emit(index, output.stage(std::move(piece), block.epoch(), block.id()));
+    block.emit(index, output.stage(std::move(piece), {block.epoch(), block.id(), block.window()}));
   };
 }
 

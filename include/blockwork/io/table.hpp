@@ -1,6 +1,7 @@
 #pragma once
 
-// A table that a job writes while it runs, as CSV, NetCDF or Zarr. Link with Blockwork::io.
+// A table that a job writes while it runs, as CSV, Parquet, NetCDF or Zarr. Link with
+// Blockwork::io.
 //
 //   bw::TableOutput<Peak> peaks("peaks.csv", "peak");
 //   peaks.column("id", &Peak::id);
@@ -15,9 +16,11 @@
 namespace bw {
 
 struct ColumnOptions {
-  Attributes attributes{};  // CSV has no place for them
-  // For a column of integers: CSV gets the label of each value in place of the value. A value that
-  // has none fails the job.
+  // CSV has no place for them. In Parquet, a column of 64-bit integers is one of timestamps if its
+  // "units" are "milliseconds since 1970-01-01", or microseconds or nanoseconds.
+  Attributes attributes{};
+  // For a column of integers: CSV and Parquet get the label of each value in place of the value. A
+  // value that has none fails the job.
   std::map<std::int64_t, std::string> labels{};
   // CSV gets a float64 in nine significant digits, like a float32. By default it gets as many as
   // are needed to read the same number back, which is several times slower.
@@ -35,9 +38,9 @@ struct Column {
 // The file of a table whose columns are known only at run time. Most programs use TableOutput.
 class TableFile : public Output {
  public:
-  // The format follows from the end of `path`: .csv, .nc or .zarr. The last two hold a variable for
-  // each column, along `dimension`. Throws BadInput for another outcome, or if it cannot be
-  // written.
+  // The format follows from the end of `path`: .csv, .parquet, .nc or .zarr. The last two hold a
+  // variable for each column, along `dimension`. Throws BadInput for another ending, or if it
+  // cannot be written.
   static std::shared_ptr<TableFile> make(const std::string& path, std::string dimension,
                                          Attributes attributes = {});
 
@@ -49,6 +52,8 @@ class TableFile : public Output {
   // points to `count` adjacent values for each column.
   virtual void encode(std::span<const void* const> columns, std::size_t count,
                       const EmitPiece& emit) const = 0;
+  // The most rows that encode() should be given at once. It is only advice.
+  virtual std::size_t rows_per_batch() const { return 16384; }  // these stay in the cache
 
   // How many rows the finished file has. It is known wherever Job::run's `finish` is called.
   virtual std::int64_t row_count() const = 0;
@@ -82,6 +87,9 @@ class TableOutput {
   // These two are for Job::write_table.
   std::shared_ptr<Output> output() const { return file_; }
   void encode(std::span<const Row> rows, const EmitPiece& emit) const {
+    // The batches are of one size, so that the last is no sliver.
+    const std::size_t batches = 1 + (rows.empty() ? 0 : rows.size() - 1) / file_->rows_per_batch();
+    const std::size_t rows_per_batch = (rows.size() + batches - 1) / batches;
     for (std::size_t first = 0; first < rows.size(); first += rows_per_batch) {
       const auto batch = rows.subspan(first, std::min(rows_per_batch, rows.size() - first));
       std::vector<Bytes> values;
@@ -95,7 +103,6 @@ class TableOutput {
 
  private:
   using Extractor = std::function<Bytes(std::span<const Row>)>;
-  static constexpr std::size_t rows_per_batch = 16384;  // they stay in the processor's cache
 
   std::shared_ptr<TableFile> file_;
   std::shared_ptr<std::vector<Extractor>> extractors_ = std::make_shared<std::vector<Extractor>>();

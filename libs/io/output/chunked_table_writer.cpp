@@ -27,7 +27,10 @@ class ChunkedTableWriter final : public DraftWriter {
     if ((is_here && unread_.size() == 1) || unread_.size() == 4 * readers_) read_rows();
   }
 
-  void catch_up() override { read_rows(); }
+  void catch_up() override {
+    read_rows();
+    pool_.wait_for_all();
+  }
 
   // Only the last chunk may be left unfinished, and it must reach to the last row.
   Draft& complete() override {

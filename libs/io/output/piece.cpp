@@ -11,8 +11,7 @@ namespace {
 
 // What the log holds in place of the parts.
 struct Receipt {
-  Epoch epoch;
-  BlockId block;
+  PieceOrigin origin;
   std::string folder;
   std::uint64_t serial = 0;  // with the folder, it makes the piece's hash unlike any other's
   std::vector<std::pair<std::uint64_t, Hash>> parts;  // the size and the checksum of each
@@ -29,8 +28,9 @@ struct LoggedPiece {
 // The name has the hash by which the log knows the piece, so the log's index alone tells which
 // files it needs.
 std::string name_of_file(const Receipt& receipt, Hash piece, std::size_t index) {
-  return fmt::format("{}/{}-{}-{:016x}{:016x}.{}", receipt.folder, receipt.epoch.value,
-                     receipt.block.value, piece.high, piece.low, index);
+  return fmt::format("{}/{}-{}-{}-{:016x}{:016x}.{}", receipt.folder, receipt.origin.epoch.value,
+                     receipt.origin.block.value, receipt.origin.window, piece.high, piece.low,
+                     index);
 }
 
 std::string prefix_of_folders(RunId run) {
@@ -43,13 +43,15 @@ std::optional<StagedPiece> piece_of_file(const std::string& file, RunId run) {
   if (!file.starts_with(prefix_of_folders(run))) return std::nullopt;
   std::uint64_t epoch = 0;
   std::uint64_t block = 0;
+  std::int64_t window = 0;
   Hash hash;
   // NOLINTNEXTLINE(cert-err34-c): only our own names are in the area
-  if (std::sscanf(file.c_str(), "%*[^/]/%" SCNu64 "-%" SCNu64 "-%16" SCNx64 "%16" SCNx64, &epoch,
-                  &block, &hash.high, &hash.low) != 4) {
+  if (std::sscanf(file.c_str(),
+                  "%*[^/]/%" SCNu64 "-%" SCNu64 "-%" SCNd64 "-%16" SCNx64 "%16" SCNx64, &epoch,
+                  &block, &window, &hash.high, &hash.low) != 5) {
     return std::nullopt;
   }
-  return StagedPiece{Epoch(epoch), BlockId(block), hash};
+  return StagedPiece{{Epoch(epoch), BlockId(block), window}, hash};
 }
 
 Bytes make_piece(Bytes header, std::vector<Bytes> parts, Use use) {
@@ -70,9 +72,11 @@ Piece open_piece(const Bytes& piece) {
   return opened;
 }
 
-std::optional<Hash> contents_of_copy(const Bytes& piece) {
+std::optional<Hash> contents_of_staged(const Destination& destination, const Bytes& piece) {
   const auto logged = from_bytes<LoggedPiece>(piece);
-  if (!logged.receipt || logged.use != Use::copy) return std::nullopt;
+  if (!logged.receipt || (logged.use == Use::adopt && !destination.is_in_bucket())) {
+    return std::nullopt;
+  }
   return hash_of(to_bytes(logged.header, logged.receipt->parts, logged.receipt->contents));
 }
 
@@ -92,13 +96,13 @@ void fail_for_bad_part(const Destination& destination, const Part& part, std::si
       destination.path(), part.file, bytes_found == 0 ? "missing" : "damaged"));
 }
 
-Bytes PieceStager::stage(const Destination& destination, Bytes piece, Epoch epoch, BlockId block) {
+Bytes PieceStager::stage(const Destination& destination, Bytes piece, const PieceOrigin& origin) {
   StagingArea& area = destination.area();
   if (!area.is_shared()) return piece;
   auto logged = from_bytes<LoggedPiece>(piece);
   if (logged.use == Use::copy && !area.is_worth_copying(piece.size())) return piece;
   if (folder_.empty()) folder_ = prefix_of_folders(destination.context().run) + random_word();
-  Receipt& receipt = logged.receipt.emplace(Receipt{epoch, block, folder_, pieces_++, {}});
+  Receipt& receipt = logged.receipt.emplace(Receipt{origin, folder_, pieces_++, {}});
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
   for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));
   if (logged.use == Use::copy) {

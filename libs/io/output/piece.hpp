@@ -39,15 +39,16 @@ Bytes read_part(const Destination& destination, const Part& part);
 class PieceStager {
  public:
   // Returns the piece as it is if its parts must travel, as they also do if the storage is full.
-  Bytes stage(const Destination& destination, Bytes piece, Epoch epoch, BlockId block);
+  Bytes stage(const Destination& destination, Bytes piece, const PieceOrigin& origin);
 
  private:
   std::string folder_;
   std::uint64_t pieces_ = 0;
 };
 
-// For Output::contents_of. Parts that are adopted stay in use, so they have none.
-std::optional<Hash> contents_of_copy(const Bytes& piece);
+// For Output::contents_of. Parts that are adopted in a folder have none. A draft that kept its
+// links to the earlier files would need room for both, and linking the new ones costs little.
+std::optional<Hash> contents_of_staged(const Destination& destination, const Bytes& piece);
 
 // The piece that a staged file belongs to, from the file's name. Nothing if it is another run's,
 // whose commit may need it.

@@ -52,12 +52,12 @@ class StagedOutput : public Interface, public detail::Sealed {
     destination_.area().on_members(members);
   }
 
-  Bytes stage(Bytes piece, Epoch epoch, BlockId block) override {
-    return stager_.stage(destination_, std::move(piece), epoch, block);
+  Bytes stage(Bytes piece, const PieceOrigin& origin) override {
+    return stager_.stage(destination_, std::move(piece), origin);
   }
 
   std::optional<Hash> contents_of(const Bytes& piece) const final {
-    return contents_of_copy(piece);
+    return contents_of_staged(destination_, piece);
   }
 
   void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) final {

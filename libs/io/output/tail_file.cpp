@@ -71,7 +71,7 @@ class TailOutput final : public StagedOutput<Output> {
   Bytes description() const override { return to_bytes(std::uint64_t{recipe_.max_bytes}); }
 
   // The rows stay in the log, so a resume can make the file again.
-  Bytes stage(Bytes piece, Epoch /*epoch*/, BlockId /*block*/) override { return piece; }
+  Bytes stage(Bytes piece, const PieceOrigin& /*origin*/) override { return piece; }
 
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
     return std::make_unique<TailWriter>(destination_, recipe_, attempt);

@@ -96,7 +96,8 @@ void Attempts::clean_up(Epoch epoch) noexcept {
   try_to([&] { fence_others(epoch); });
   for (const std::shared_ptr<Output>& output : outputs_) {
     try_to([&] {
-      output->remove_pieces_if([&](const StagedPiece& piece) { return piece.epoch <= epoch; });
+      output->remove_pieces_if(
+          [&](const StagedPiece& piece) { return piece.origin.epoch <= epoch; });
     });
     output->clean_up(/*is_over=*/true);
   }

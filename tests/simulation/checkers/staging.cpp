@@ -26,14 +26,16 @@ class Staging : public Checker {
       expect(!removed_.contains(piece.hash), "the log names a piece that has been removed");
       named.insert(piece.hash);
     }
+    const GarbageRule rule(truth_.job.plan.slide.has_value());
     std::erase_if(staged, [&](const StagedPiece& piece) {
-      if (!is_garbage(piece, after, named)) return false;
+      if (!rule.is_garbage(piece, after, named)) return false;
       world_.event("check:staged-garbage", nullptr);
       removed_.insert(piece.hash);
       return true;
     });
     const auto is_named = [&](const StagedPiece& piece) { return named.contains(piece.hash); };
-    expect(!is_done || std::ranges::all_of(staged, is_named),
+    // A job that slides may end with windows that no commit covers. The publisher removes theirs.
+    expect(!is_done || truth_.job.plan.slide || std::ranges::all_of(staged, is_named),
            "a piece that no log names is kept until the end");
   }
 

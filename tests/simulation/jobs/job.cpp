@@ -45,10 +45,11 @@ class RawTable {
     void prepare(const OutputContext& /*context*/) override {}
     std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return nullptr; }
     void clean_up(bool /*is_over*/) noexcept override {}
-    Bytes stage(Bytes piece, Epoch epoch, BlockId block) override {
-      if (!staged || epoch == Epoch()) return piece;  // the serial model has no epochs
-      Bytes named = to_bytes(from_bytes<std::uint64_t>(piece), epoch, block, ++serial);
-      staged->push_back({epoch, block, hash_of(named)});
+    Bytes stage(Bytes piece, const PieceOrigin& origin) override {
+      if (!staged || origin.epoch == Epoch()) return piece;  // the serial model has no epochs
+      Bytes named =
+          to_bytes(from_bytes<std::uint64_t>(piece), origin.epoch, origin.block, ++serial);
+      staged->push_back({origin, hash_of(named)});
       return named;
     }
 

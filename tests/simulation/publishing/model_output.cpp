@@ -95,7 +95,7 @@ bool ModelOutput::is_occupied() const {
 void ModelOutput::remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) {
   if (!launcher_.reaches_call()) return;
   for (const auto& [epoch, chunk] : std::set(area().pieces)) {
-    if (!is_garbage({epoch, BlockId(chunk), {}}) || !launcher_.reaches_call()) continue;
+    if (!is_garbage({{epoch, BlockId(chunk)}, {}}) || !launcher_.reaches_call()) continue;
     area().pieces.erase({epoch, chunk});
     const Job& job = launcher_.world.jobs[launcher_.job];
     const JobRecord& record = job.record;
