@@ -34,7 +34,8 @@ void add_table_steps(Plan& plan, const std::shared_ptr<Output>& output, const En
                      RowNumbers& (*numbers_of)(void*)) {
   const std::uint32_t index = plan.add_output(output);
   plan.describe("write_table", index, std::string(encode.target_type().name()));
-  const RowChunker* chunker = output->row_chunker();
+  // A window that slides does not know how many rows the earlier ones have written.
+  const RowChunker* chunker = plan.slide ? nullptr : output->row_chunker();
   if (chunker == nullptr) {
     return plan.add(Work{[=](void* state, const Block& block) {
       encode(state, block, emitter(*output, index, block));

@@ -37,6 +37,7 @@ struct Profile {
   std::vector<Cost> costs;  // of the blocks that have run on this host
   std::vector<Step> steps;  // the plan's, then the gather, then the load
   std::map<std::string, std::int64_t> input_counts;
+  bool slides = false;  // so that no machine holds any block for long
 
   static std::optional<Profile> read(const fs::path& file);  // nothing if it is damaged
   void write(const fs::path& logs) const;                    // errors are ignored, as for any log

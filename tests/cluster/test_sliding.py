@@ -66,7 +66,7 @@ def test_the_schedule_applies_to_the_blocks_of_a_window(jobs, option, schedule):
     check(jobs, outcome := job.outcome(), in_window=2)
     assert outcome["schedules"] == [schedule]
     assert json.loads(blockwork("status", job.dir, "--json").stdout)["progress"] == 1
-    assert blockwork("report", job.dir, cwd=jobs.folder).returncode == 0
+    assert blockwork("report", job.dir, "-o", jobs.folder / "report.html").returncode == 0
 
 
 def test_a_failure_names_its_window(jobs):

@@ -64,6 +64,18 @@ def test_loops_and_steps_of_the_library_cover_one_window(run):
     assert run(job).get(medians) == [np.median(SST[first:first + 4]) + 3 for first in range(0, 23, 4)]
 
 
+@pytest.mark.parametrize("name", ["rows.zarr", "rows.nc"])
+def test_blocks_write_rows_in_the_order_of_windows_steps_and_blocks(run, tmp_path, name):
+    job = sliding_job()
+    table = bw.Table(tmp_path / name, {"number": "i8"})
+    with job.slide(machines_per_window=2), job.repeat(2):
+        job.write_table(table, lambda cells, block: {"number": [13 * block.window + 6 * block.iteration + block.id]})
+    job.join_windows(len, len)
+    job.write_windows(table, lambda joined, block: {"number": [13 * block.window + 12]})
+    run(job)
+    assert xr.load_dataset(tmp_path / name).number.values.tolist() == list(range(13 * 23))
+
+
 def test_seeds_differ_by_window_and_not_by_team(run):
     def seeds(**hints):
         job = bw.Job(blocks=(5, 2), windows=bw.Windows())

@@ -171,7 +171,7 @@ void add_blocks(Json& history, const bw::Status& status, const Logs& logs) {
   }
   for (const double spent : seconds) history["block_ns"].push_back(std::llround(spent * 1e9));
   history["placement"] = Json::array();
-  if (!status.record) return;
+  if (!status.record || logs.profiles[0].slides) return;
   for (const bw::Placement::Range& run : status.record->view->placement.ranges) {
     history["placement"].push_back({run.blocks.end.value, run.worker.machine.value});
   }

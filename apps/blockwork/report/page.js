@@ -144,7 +144,7 @@ function showMachines() {
   fillTable("machines", ["machine", "workers", "blocks", "memory, at most", "spilled", "each worker was busy for", ""],
             job.machines.map((machine, index) => [
     machine.name + (quarantined.includes(machine.name) ? " (quarantined)" : machine.alive ? "" : " (lost)"),
-    machine.workers, count(blocks[index]),
+    machine.workers, job.placement?.length ? count(blocks[index]) : "–",
     machine.peak_bytes ? `${size(machine.peak_bytes)} of ${size(machine.limit_bytes)}` : "–",
     machine.spilled_bytes ? size(machine.spilled_bytes) : "–",
     sum(machine.activities) ? duration(busySeconds(machine)) : "–",
