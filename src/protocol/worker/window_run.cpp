@@ -83,8 +83,8 @@ void WindowRun::tell_node(FromWorker message) {
   if (auto* saved = std::get_if<Saved>(&message)) {
     const auto& piece = std::get<Saved::Piece>(saved->what);
     on_piece_({id_, place_in_log(piece.place), piece.output, std::move(saved->blob)});
-  } else {
-    progress_ = std::get<Progress>(std::move(message));
+  } else if (auto* progress = std::get_if<Progress>(&message)) {
+    progress_ = std::move(*progress);
     BW_REQUIRE(!progress_.replay_invalid);
   }
 }

@@ -40,6 +40,7 @@ class Recoveries : public Checker {
   }
 
   void on_event(std::string_view event, Machine* machine) override {
+    if (!first_struck_) first_struck_ = truth_.faults.last_struck();
     if (event == "call:throw") throwers_.insert(machine->index);
     if (event != "envelope-differs" && event != "envelope-unexpected" && event != "value-differs")
       return;
@@ -111,14 +112,19 @@ class Recoveries : public Checker {
 
   // A death, the coordinator's included, costs no window that another machine has finished.
   void on_call_in_window(const WorkerProcess& worker, const Call& call) {
-    const std::tuple key(worker.incarnation, worker.view()->rolled_back, call.block.window());
-    if (call.kind == Call::Kind::conclude && call.state == nullptr) finished_.insert(key);
+    const std::pair key(worker.view()->rolled_back, call.block.window());
+    if (call.kind == Call::Kind::conclude && call.state == nullptr)
+      finished_.try_emplace(key, worker.machine.index, worker.busy_until());
     const EventCounts& events = world_.events();
-    if (call.kind != Call::Kind::load || !only_deaths() || events.contains("edge-differs") ||
-        events.contains("duplicate"))
+    if (call.kind != Call::Kind::load || !finished_.contains(key) || !only_deaths() ||
+        truth_.scenario.job.flaw != Flaw::none || events.contains("duplicate") ||
+        events.contains("edge-differs"))
       return;
-    expect(!finished_.contains(key), "{} computes window {} again", worker.name,
-           call.block.window());
+    // A team's window is lost with any of its machines until the dealer has heard of it.
+    const auto [machine, time] = finished_.at(key);
+    expect(truth_.faults.victims().contains(machine) ||
+               (first_struck_ && time + 500ms > *first_struck_),
+           "{} computes window {} again", worker.name, call.block.window());
   }
 
   // A machine on which a callback has thrown is evicted, to try the block on another.
@@ -142,7 +148,9 @@ class Recoveries : public Checker {
 
   std::optional<Time> started_at_;
   std::set<std::size_t> throwers_;
-  std::set<std::tuple<IncarnationId, Epoch, std::int64_t>> finished_;  // windows
+  std::optional<Time> first_struck_;
+  // Where and when each window was first finished, since each rollback.
+  std::map<std::pair<Epoch, std::int64_t>, std::pair<std::size_t, Time>> finished_;
   std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;

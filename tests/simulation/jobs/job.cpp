@@ -108,7 +108,16 @@ class Author {
     });
     sliding.hints(shape_.slide_hints);
     if (random_.one_in(2)) sliding.look_ahead([](const Box& /*cells*/) {});
-    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(8)) join_windows(sliding);
+    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(8))
+      join_windows(sliding, random_.one_in(8));
+    return finish();
+  }
+
+  DeclaredJob plain_sliding_plan() {
+    Sliding<Tile> sliding =
+        slide(job_, [&] { in_culprit(&Mischief::linger, shape_.lingers ? 5 : -1); });
+    sliding.hints(shape_.slide_hints);
+    join_windows(sliding, /*rounds=*/false);
     return finish();
   }
 
@@ -358,7 +367,7 @@ class Author {
     return id + (slides ? block.window() * (block.decomposition().block_count() + 1) : 0);
   }
 
-  void join_windows(Sliding<Tile>& sliding) {
+  void join_windows(Sliding<Tile>& sliding, bool rounds) {
     struct Joined {
       Trail value;
       std::uint64_t row = 0;
@@ -380,7 +389,7 @@ class Author {
       tile.field = {};
       return tile;
     };
-    const auto append = [rounds = random_.one_in(8)](Trail& earlier, Trail later) {
+    const auto append = [rounds](Trail& earlier, Trail later) {
       std::ranges::copy(later.windows, std::back_inserter(earlier.windows));
       earlier.rolls.merge(later.rolls);
       if (rounds) earlier.rounded = mix(earlier.rounded, later.rounded);
@@ -507,6 +516,10 @@ DeclaredJob random_job(const JobShape& shape, Mischief& mischief) {
 
 DeclaredJob random_sliding_job(const JobShape& shape, Mischief& mischief) {
   return Author(shape, mischief).sliding_plan();
+}
+
+DeclaredJob plain_sliding_job(const JobShape& shape, Mischief& mischief) {
+  return Author(shape, mischief).plain_sliding_plan();
 }
 
 DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief) {
