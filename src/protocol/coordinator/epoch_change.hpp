@@ -28,8 +28,8 @@ struct EpochChange {
   Health health;
   std::vector<bool> evicted;  // by machine, even if it has been admitted again since
   Kind kind = Kind::replay;
-  std::uint64_t lost_windows = 0;  // in a job that slides: those of the evicted machines
-  std::string why;                 // the reasons, for the log
+  bool loses_windows = false;  // in a job that slides: an evicted machine had some
+  std::string why;             // the reasons, for the log
 };
 
 }  // namespace bw

@@ -20,7 +20,7 @@ bool loses_every_window(const ClusterSnapshot& cluster, const EpochChange& chang
                                   !change.evicted[machine.value] && cluster.may_work(machine));
   }
   return !cluster.view.started() || !is_any_left ||
-         (change.lost_windows > 0 && cluster.settings.recovery == Recovery::rollback);
+         (change.loses_windows && cluster.settings.recovery == Recovery::rollback);
 }
 
 // If the work passes to another launch, no block stays where it is.
@@ -150,12 +150,10 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   next.start_over = StartOver::not_asked;
   next.outsiders.clear();
   next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
-  const bool loses_work = !lost.empty() || change.lost_windows > 0;
+  const bool loses_work = !lost.empty() || change.loses_windows;
   if (cluster.view.started() && (loses_work || evicts_a_sound_machine(cluster, change))) {
     next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
-    next.counters.blocks_moved += cluster.plan.slide
-                                      ? change.lost_windows * cluster.block_count()
-                                      : count_moved(cluster.view.placement, view.placement);
+    next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
   }
   note_quarantines(cluster, change.health);
   cluster.note_if_recorded(event_for(cluster, change.kind, loses_work), change.why);

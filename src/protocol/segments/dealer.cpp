@@ -23,6 +23,7 @@ Dealer::Dealer(Host& host, const Record& record, ReplicaPlanner& replicas,
       table_(record),
       committer_(host, replicas, output),
       knows_all_attempts_(!record.view->started()),
+      blocks_moved_(record.counters.blocks_moved),
       position_{Round(table_.frontier())} {}
 
 void Dealer::on_record(const Record& before, const Record& after) {
@@ -54,7 +55,7 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
   committer_.consider(cluster, table_, history);
 
   Hands hands(cluster, table_, burdens);
-  deal_lost_segments(cluster, table_, hands);
+  blocks_moved_ += deal_lost_segments(cluster, table_, hands) * cluster.block_count();
   deal_new_segments(cluster, table_, hands);
   deal_duplicates(cluster, table_, hands, host_);
   write_deals(cluster, hands);

@@ -32,9 +32,12 @@ class Dealer {
   bool is_checkpoint_open() const { return committer_.checkpoint().has_value(); }
   // Whether the next segment needs a seam that has been dropped, so that the job must roll back.
   bool has_lost_its_seam() const { return has_lost_its_seam_; }
-  std::int64_t count_lost(const std::vector<bool>& evicted) const {
-    return table_.count_lost(evicted);
+  // Whether these machines had any work, as far as it knows.
+  bool loses_work(const std::vector<bool>& evicted) const {
+    return knows_all_attempts_ ? table_.has_attempt_on(evicted)
+                               : std::ranges::count(evicted, true) > 0;
   }
+  std::uint64_t blocks_moved() const { return blocks_moved_; }  // that have been dealt again
   const Position& position() const { return position_; }
 
  private:
@@ -57,6 +60,7 @@ class Dealer {
   std::vector<std::shared_ptr<const Deal>> deals_;  // by machine
   bool has_lost_its_seam_ = false;
   Time rests_until_{};
+  std::uint64_t blocks_moved_;
   Position position_;
 };
 

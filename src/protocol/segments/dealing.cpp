@@ -123,32 +123,41 @@ class NewSegments {
 
 }  // namespace
 
-void deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands) {
+std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table,
+                                Hands& hands) {
   const std::int64_t machines = machines_per_window(cluster, hands);
+  std::int64_t dealt = 0;
   for (const auto& [first, segment] : table.open()) {
     const auto& attempts = segment.attempts;
+    for (const SegmentTable::Attempt& attempt : attempts) {
+      Hand* hand = hands.find(attempt.machine);
+      if (hand != nullptr && attempt.report.stage == AttemptReport::Stage::queued)
+        hand->free_in += hand->window_time * (segment.end - first) / hand->cores;
+    }
     if (std::ranges::any_of(attempts, [&](const auto& one) { return hands.is_alive(one); }))
       continue;
     const bool is_lowest = first == table.frontier();
     if (machines > 1) {
       const std::vector<Hand*> idle = hands.idle(/*needs_room=*/!is_lowest);
-      if (std::ssize(idle) < machines) return;
+      if (std::ssize(idle) < machines) break;
       hands.deal(first, segment.end, std::span(idle).first(machines));
+      dealt += segment.end - first;
       continue;
     }
     // A machine works on its lowest windows first, so this goes ahead of whatever it has queued.
-    const auto done_after = [&](const Hand* hand) {
-      return static_cast<double>(hand->uncomputed + 1) / hand->rate();
-    };
+    const auto done_after = [](const Hand* hand) { return hand->free_in + hand->turn(); };
     Hand* best = nullptr;
     for (Hand& hand : hands.all()) {
       const bool has_room = hand.has_room() && hand.uncomputed < 2 * wanted_in_hand(cluster, hand);
       if (hand.is_in_team || !(has_room || is_lowest)) continue;
       if (best == nullptr || done_after(&hand) < done_after(best)) best = &hand;
     }
-    if (best == nullptr) return;
+    if (best == nullptr) break;
     hands.deal(first, segment.end, best);
+    best->free_in += best->window_time * (segment.end - first) / best->cores;
+    dealt += segment.end - first;
   }
+  return dealt;
 }
 
 void deal_new_segments(const ClusterSnapshot& cluster, SegmentTable& table, Hands& hands) {

@@ -8,8 +8,10 @@ namespace bw {
 
 // Call them in this order.
 
-// Deals the segments whose machines have died or fallen silent, the lowest first.
-void deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands);
+// Deals the segments whose machines have died or fallen silent, the lowest first. Returns the
+// number of their windows.
+std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table,
+                                Hands& hands);
 
 // Makes segments of the next windows: first for lanes that are idle, and then for those that soon
 // will be, so that their machines can read ahead.

@@ -19,12 +19,15 @@ bool Hand::has_room() const {
 }
 
 Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens)
-    : cluster_(cluster), table_(table) {
+    : cluster_(cluster),
+      table_(table),
+      patience_(cluster.detector.worst_congestion().scaled_for_congestion(
+          cluster.settings.timeouts.after_break())) {
   std::vector<Seconds> times;
   for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, burdens)) {
     const Member& member = cluster.view.member(one.machine);
     const PeerState* peer = cluster.replicas.peer(one.machine);
-    if (one.speed == 0 || peer == nullptr || !cluster.may_work(one.machine)) continue;
+    if (one.speed == 0 || !answers(one.machine) || !cluster.may_work(one.machine)) continue;
     const Heartbeat& heartbeat = *peer->heartbeat;
     if (heartbeat.incarnation != member.worker_group.incarnation || heartbeat.progress.failure)
       continue;
@@ -41,6 +44,11 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
     std::ranges::nth_element(times, median);
     typical_ = *median;
   }
+  double rate = 0;
+  for (Hand& hand : hands_) {
+    if (hand.window_time == Seconds()) hand.window_time = typical_.value_or(1min);
+    rate += hand.rate();
+  }
 
   std::int64_t left = cluster.plan.decomposition.window_count() - table.end();
   for (const auto& [first, segment] : table.open()) {
@@ -53,14 +61,16 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
       if (Hand* hand = find(attempt.machine)) {
         hand->uncomputed += attempt.count_uncomputed();
         ++hand->open;
+        if (attempt.report.stage == AttemptReport::Stage::begun) {
+          hand->free_in = std::min<Seconds>(hand->free_in,
+                                            abs(hand->turn() - (cluster.now - attempt.changed_at)));
+        }
       }
     }
     left += uncomputed;
   }
-  double rate = 0;
   for (Hand& hand : hands_) {
-    if (hand.window_time == Seconds()) hand.window_time = typical_.value_or(1min);
-    rate += hand.rate();
+    if (hand.idle_lanes() > 0 || hand.free_in == Seconds::max()) hand.free_in = {};
   }
   if (rate > 0) seconds_left_ = static_cast<double>(left) / rate;
 }
@@ -83,10 +93,18 @@ double Hands::fair_share(const Hand& hand) const {
   return std::max(seconds_left_ * hand.rate() - static_cast<double>(hand.uncomputed), 0.0);
 }
 
+// A second attempt is cheap, so it is made long before the machine would be evicted. Until it is
+// finished nothing later can be committed, and the next death would cost all the more.
+bool Hands::answers(MachineId machine) const {
+  const PeerState* peer = cluster_.replicas.peer(machine);
+  return peer != nullptr &&
+         !(peer->suspected_since &&
+           cluster_.now - std::max(peer->heard_at, *peer->suspected_since) > patience_);
+}
+
 bool Hands::is_alive(const SegmentTable::Attempt& attempt) const {
-  const auto is_present = [&](MachineId one) { return cluster_.replicas.peer(one) != nullptr; };
-  return is_present(attempt.machine) &&
-         std::ranges::all_of(attempt.team, is_present, &WorkerId::machine);
+  return answers(attempt.machine) &&
+         std::ranges::all_of(attempt.team, [&](WorkerId one) { return answers(one.machine); });
 }
 
 // Each machine of a team has some workers in it, and each worker has some blocks.

@@ -10,9 +10,10 @@ struct Hand {
   MachineId machine;
   std::int64_t cores = 1;
   std::int64_t lanes = 1;
-  Seconds window_time{};        // on one of its cores
-  std::int64_t uncomputed = 0;  // windows
-  std::int64_t open = 0;        // attempts that are not accepted
+  Seconds window_time{};             // on one of its cores
+  std::int64_t uncomputed = 0;       // windows
+  std::int64_t open = 0;             // attempts that are not accepted
+  Seconds free_in = Seconds::max();  // until its first lane is free
   bool is_full = false;
   // A machine that is in a team is dealt nothing else, so that two teams never wait for each other.
   bool is_in_team = false;
@@ -38,7 +39,7 @@ class Hands {
   std::optional<Seconds> typical_window_time() const { return typical_; }
   // How many more windows it should be dealt, if all machines are to end together.
   double fair_share(const Hand& hand) const;
-  // Whether all of the attempt's machines are present.
+  // Whether all of the attempt's machines answer.
   bool is_alive(const SegmentTable::Attempt& attempt) const;
 
   // Adds an attempt at the segment that begins at `first`. Several hands make a team.
@@ -46,8 +47,11 @@ class Hands {
   void deal(std::int64_t first, std::int64_t end, Hand* hand) { deal(first, end, {&hand, 1}); }
 
  private:
+  bool answers(MachineId machine) const;
+
   const ClusterSnapshot& cluster_;
   SegmentTable& table_;
+  Duration patience_;
   std::vector<Hand> hands_;  // by rising id
   std::optional<Seconds> typical_;
   double seconds_left_ = 0;  // of the job

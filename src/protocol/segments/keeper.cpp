@@ -174,7 +174,7 @@ void Keeper::supply(Attempt& attempt) {
 }
 
 // A window has one worker, unless there is no room for so many windows, or too few are left to keep
-// all cores busy. For the second of those reasons it waits for at most a quarter of the cores.
+// all cores busy.
 void Keeper::start_computing() {
   const std::int64_t cores = runner_.cores();
   const std::int64_t lanes = count_lanes(context_.plan, cores);
@@ -192,8 +192,7 @@ void Keeper::start_computing() {
       const std::int64_t left = count_queued() + windows_to_come_;
       const auto share = static_cast<std::int64_t>(
           std::bit_ceil(static_cast<std::uint64_t>(divide_up(cores, left))));
-      const std::int64_t least =
-          std::max(cores / lanes, std::min({share, std::max<std::int64_t>(cores / 4, 2), cores}));
+      const std::int64_t least = std::clamp(share, cores / lanes, cores);
       if (free < std::min(least, blocks)) return;
       const std::int64_t free_lanes = lanes - runner_.count_computing();
       attempt.compute_next(std::min(std::max(least, free / std::min(left, free_lanes)), blocks));

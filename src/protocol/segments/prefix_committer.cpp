@@ -14,6 +14,15 @@ bool has_prefix_to_save(const ClusterSnapshot& cluster, const SegmentTable& tabl
          table.frontier() < cluster.plan.decomposition.window_count();
 }
 
+// Soon after a failure the next may be near, so `--commit auto` then commits more often.
+Seconds time_unsaved(const ClusterSnapshot& cluster, const CheckpointHistory& history) {
+  constexpr int commits_between_failures = 10;
+  const Seconds usual = Timeouts::prefix_unsaved(cluster.view.count_alive());
+  if (cluster.is_commit_at_risk()) return {};
+  if (history.failures.empty()) return usual;
+  return std::min(usual, (history.run_time - history.failures.back()) / commits_between_failures);
+}
+
 }  // namespace
 
 void PrefixCommitter::on_record(const Record& before, const Record& after) {
@@ -32,12 +41,9 @@ void PrefixCommitter::consider(const ClusterSnapshot& cluster, const SegmentTabl
   if (table.frontier() == cluster.plan.decomposition.window_count()) checkpoint_.reset();
   if (checkpoint_ || !has_prefix_to_save(cluster, table)) return;
   if (!unsaved_since_) unsaved_since_ = cluster.now;
-  // After a failure the next may be near, and would cost the same work again.
-  const bool is_due =
-      cluster.settings.commit_every > 0
-          ? holds_back(cluster, table)
-          : cluster.now - *unsaved_since_ >= Timeouts::prefix_unsaved(cluster.view.count_alive()) ||
-                history.failures_since_commit > 0 || cluster.is_commit_at_risk();
+  const bool is_due = cluster.settings.commit_every > 0
+                          ? holds_back(cluster, table)
+                          : cluster.now - *unsaved_since_ >= time_unsaved(cluster, history);
   if (!cluster.total || !(is_due || cluster.is_about_to_stop())) return;
   checkpoint_ = {table.frontier(), table.last_accepted()->machine, table.edge()};
   host_.note(Event::checkpoint, fmt::format("after round {}", table.frontier()));

@@ -147,13 +147,11 @@ const SegmentTable::Attempt* SegmentTable::last_accepted() const {
   return next == segments_.begin() ? nullptr : &std::prev(next)->second.attempts.front();
 }
 
-std::int64_t SegmentTable::count_lost(const std::vector<bool>& is_gone) const {
-  std::int64_t count = 0;
-  for (const auto& [first, segment] : segments_) {
-    const auto is = [&](const Attempt& one) { return is_lost(one, is_gone); };
-    if (std::ranges::any_of(segment.attempts, is)) count += segment.end - first;
-  }
-  return count;
+bool SegmentTable::has_attempt_on(const std::vector<bool>& machines) const {
+  return std::ranges::any_of(segments_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.attempts,
+                               [&](const Attempt& one) { return is_lost(one, machines); });
+  });
 }
 
 }  // namespace bw

@@ -60,8 +60,7 @@ class SegmentTable {
   }
   // The accepted attempts of each machine, by rising window.
   const std::map<MachineId, std::deque<AttemptReport>>& accepted() const { return accepted_; }
-  // The windows that would have to be dealt again without the machines that are marked.
-  std::int64_t count_lost(const std::vector<bool>& is_gone) const;
+  bool has_attempt_on(const std::vector<bool>& machines) const;
 
  private:
   void accept_anew(const Record& record);

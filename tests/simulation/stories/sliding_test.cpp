@@ -73,7 +73,7 @@ TEST(Sliding, TwentyFourMachinesTakeLittleMoreThanTheirShareOfTheWork) {
 
 TEST(Sliding, TheCoresOfOneMachineShareItsLastWindows) {
   for (const std::int64_t windows : {1, 5, 9, 20})
-    EXPECT_LT(Story(long_record(1, windows, 8s, 8)).took(), windows * 1s + 2s) << windows;
+    EXPECT_LT(Story(long_record(1, windows, 8s, 8)).took(), windows * 1050ms + 2s) << windows;
 }
 
 TEST(Sliding, MachinesShareAWindowIfThereAreFewWindows) {
