@@ -1,5 +1,7 @@
 #include <blockwork/detail/callbacks.hpp>
 
+#include "core/scopes.hpp"
+
 namespace bw::detail {
 namespace {
 
@@ -25,8 +27,7 @@ std::uint32_t next_serial() {
 }
 
 void Plan::check_may_load() const {
-  if (load || std::ranges::any_of(steps, is_open<Loop>) ||
-      std::ranges::any_of(steps, is_open<When>)) {
+  if (load || has_open_scope(*this)) {
     throw BadInput(
         "a job loads once, before its first step, and not in a loop or a condition: read more "
         "input in each(), or make a new job");
@@ -94,6 +95,11 @@ Site Plan::next_site() const {
   // The windows of a job that slides count as its outermost loop.
   const auto loops = std::ranges::count_if(steps, is_open<Loop>) + (slide ? 1 : 0);
   return {static_cast<std::uint32_t>(steps.size()), static_cast<std::uint32_t>(loops)};
+}
+
+bool has_open_scope(const Plan& plan) {
+  return std::ranges::any_of(plan.steps, is_open<Loop>) ||
+         std::ranges::any_of(plan.steps, is_open<When>);
 }
 
 void Plan::check_once_in_each_window(std::string_view what) const {

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <blockwork/algorithms/field.hpp>
+#include <blockwork/algorithms/sliding_tracks.hpp>
 #include <map>
 #include <random>
 
@@ -110,13 +111,16 @@ Answer flood_fill(const Problem& problem) {
   return answer;
 }
 
-void take_results(Labelling& labelling, const Problem& problem, Answer& answer) {
+void take_regions(Labelling& labelling, const Problem& problem, Answer& answer) {
   for (const auto& [id, cells, track, sum] : Regions<std::int64_t>::take(labelling)) {
     if (problem.options.track_axis == 0 && !answer.regions.empty()) {
       EXPECT_GT(id, answer.regions.rbegin()->first);
     }
     EXPECT_TRUE(answer.regions.insert({id, {cells, track, sum}}).second);
   }
+}
+
+void take_labels(Labelling& labelling, const Problem& problem, Answer& answer) {
   if (!problem.options.keep_labels) return;
   const Array<std::int64_t> labels = labelling.take_labels().to_array();
   if (labels.box().cells() == 0) return;
@@ -124,6 +128,14 @@ void take_results(Labelling& labelling, const Problem& problem, Answer& answer) 
     for (int axis = 0; axis < cell.size(); ++axis) cell[axis] += labels.box().lower[axis];
     answer.labels[problem.index_of(cell)] = labels[cell];
   });
+}
+
+void expect_as_flood_fill(const Answer& answer, const Problem& problem) {
+  const Answer expected = flood_fill(problem);
+  EXPECT_EQ(answer.regions, expected.regions);
+  if (problem.options.keep_labels) {
+    EXPECT_EQ(answer.labels, expected.labels);
+  }
 }
 
 struct Cost {
@@ -151,15 +163,54 @@ Cost expect_flood_fills_answer(const Problem& problem) {
       }
     });
     rig.run(exchanges);
-    rig.each([&](Labelling& labelling, const Block&) { take_results(labelling, problem, answer); });
+    rig.each([&](Labelling& labelling, const Block&) {
+      take_regions(labelling, problem, answer);
+      take_labels(labelling, problem, answer);
+    });
   }
   rig.each([](Labelling& left, const Block&) { EXPECT_EQ(to_bytes(left), to_bytes(Labelling())); });
-  const Answer expected = flood_fill(problem);
-  EXPECT_EQ(answer.regions, expected.regions);
-  if (problem.options.keep_labels) {
-    EXPECT_EQ(answer.labels, expected.labels);
+  expect_as_flood_fill(answer, problem);
+  return {exchanges.size(), rig.peak_bytes(), answer.regions.size()};
+}
+
+void label_kinds(Job<Labelling>& job, const Problem& problem) {
+  const auto index_of = [&](const Labelling&, const Coords& at) { return problem.index_of(at); };
+  const auto kind_of = [&](const Labelling&, const Coords& cell) {
+    return problem.kinds[problem.index_of(cell)];
+  };
+  connected_components(job, std::identity(), kind_of, index_of, std::plus(), problem.options);
+}
+
+Job<Labelling> job_for(const Problem& problem) {
+  Job<Labelling> job({}, problem.grid);
+  job.load([](const Block&) { return Labelling(); }, Rereadable());
+  return job;
+}
+
+void expect_flood_fills_answer_by_sliding(const Problem& problem) {
+  Answer answer{.labels = std::vector<std::int64_t>(problem.kinds.size(), -2)};
+  Job<Labelling> job = job_for(problem);
+  Sliding<Labelling> sliding = slide(job, [&] {
+    label_kinds(job, problem);
+    job.each([&](Labelling& labelling) { take_labels(labelling, problem, answer); });
+  });
+  join_tracks(sliding, std::identity());
+  detail::Slide& declared = detail::plan_of(job).slide.value();
+  declared.finish = [&](const Bytes& state, const Bytes& carry, const Block&) {
+    auto window = from_bytes<Labelling>(state);
+    finish_tracks(window, from_bytes<OpenTracks>(carry));
+    take_regions(window, problem, answer);
+  };
+  const std::vector<Bytes> values = slide_serially(detail::plan_of(job));
+  expect_as_flood_fill(answer, problem);
+
+  // A carry that the scan predicts from the values of segments must have the bytes of the real one.
+  for (std::size_t end = 3; end <= values.size(); ++end) {
+    const std::span prefix = std::span(values).first(end);
+    EXPECT_EQ(declared.fold(std::array{declared.fold(prefix.first(end / 2)),
+                                       declared.fold(prefix.subspan(end / 2))}),
+              declared.fold(prefix));
   }
-  return {exchanges.size(), rig.peak_bytes(), expected.regions.size()};
 }
 
 Problem random_problem(std::uint32_t seed) {
@@ -191,6 +242,15 @@ Problem random_problem(std::uint32_t seed) {
   return problem;
 }
 
+void add_random_breaks(Problem& problem, std::uint32_t seed) {
+  std::mt19937 random(seed);
+  for (int axis = 0; axis < problem.grid.cells.size(); ++axis) {
+    for (auto count = random() % 4; count > 0; --count) {
+      problem.options.breaks[axis].push_back(random() % problem.grid.cells[axis]);
+    }
+  }
+}
+
 TEST(Labelling, AgreesWithAFloodFillOnRandomGrids) {
   for (std::uint32_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -202,14 +262,43 @@ TEST(Labelling, ConnectsNothingAcrossBreaksAndEndsTracksThere) {
   for (std::uint32_t seed = 0; seed < 700 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Problem problem = random_problem(seed);
-    std::mt19937 random(seed + 1);
-    for (int axis = 0; axis < problem.grid.cells.size(); ++axis) {
-      for (auto count = random() % 4; count > 0; --count) {
-        problem.options.breaks[axis].push_back(random() % problem.grid.cells[axis]);
-      }
-    }
+    add_random_breaks(problem, seed + 1);
     expect_flood_fills_answer(problem);
   }
+}
+
+TEST(Labelling, WindowsThatSlideAgreeWithAFloodFill) {
+  for (std::uint32_t seed = 0; seed < 700 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem = random_problem(seed);
+    const int axis = problem.options.track_axis.value_or(0);
+    problem.options.track_axis = axis;
+    problem.grid.periodic[axis] = false;
+    problem.grid.windows = {.axis = axis, .blocks = std::array{1, 1, 2, 3, 12}[seed % 5]};
+    if (seed % 3 > 0) problem.grid.windows->max_block_cells = seed % 3;
+    if (seed % 2 > 0) add_random_breaks(problem, seed + 1);
+    expect_flood_fills_answer_by_sliding(problem);
+  }
+}
+
+TEST(Labelling, RefusesToSlideInAWayThatWouldCutTracks) {
+  Problem problem{{.cells = {4, 3}, .blocks = {4, 1}, .windows = Windows()}, {.track_axis = 0}};
+  problem.fill([](const Coords&) { return 1; });
+  const auto run = [&](const auto& declare) {
+    Job<Labelling> job = job_for(problem);
+    Sliding<Labelling> sliding = slide(job, [&] { declare(job); });
+    join_tracks(sliding, std::identity());
+    slide_serially(detail::plan_of(job));
+  };
+  const auto label = [&](Job<Labelling>& job) { label_kinds(job, problem); };
+  const auto take_early = [&](Job<Labelling>& job) {
+    label(job);
+    job.each([](Labelling& labelling) { labelling.take_regions(); });
+  };
+  EXPECT_NO_THROW(run(label));
+  EXPECT_THROW(run(take_early), BadInput);
+  EXPECT_THROW(run([&](Job<Labelling>& job) { job.repeat(2, [&] { label(job); }); }), BadInput);
+  EXPECT_THROW(run([](Job<Labelling>&) {}), BadInput);
 }
 
 TEST(Labelling, ARegionThatWindsThroughEveryBlockTakesLogarithmicRounds) {

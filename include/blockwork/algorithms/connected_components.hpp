@@ -73,7 +73,12 @@ class Labelling {
 
   // After the last round, each region is held by exactly one block, which need not be near it. With
   // tracks along the first axis, the ids rise from block to block. Otherwise they are in no order.
+  // Inside slide(), regions with tracks are not finished, and this throws BadInput.
   std::vector<RegionTable> take_regions();
+
+  // After the last round, gives each table that the block holds other measures, in any format. A
+  // job that slides can so make them smaller before they wait for their tracks.
+  void replace_measures(const std::function<Bytes(const RegionTable&)>& measures_of);
 
   // The id of the region of each of the block's cells, or `no_label`. Job::write_field takes it as
   // it is, and to_array makes it dense. Throws std::logic_error without `keep_labels`.
@@ -130,7 +135,8 @@ Regroup regroup_by(auto combine) {
 class Labeller {
  public:
   // Throws BadInput for options that make no sense on this grid. If the grid has windows, they must
-  // lie along the track axis, and all the steps must be inside Job::each_window.
+  // lie along the track axis, and all the steps must be inside Job::each_window or slide(). For
+  // the latter, see sliding_tracks.hpp.
   Labeller(const Decomposition& decomposition, const ComponentOptions& options, Regroup regroup);
 
   // The layout of each of the block's snapshots. Without tracks, the whole block is one snapshot.
@@ -155,12 +161,12 @@ class Labeller {
 
   // Adds the exchanges to a job. `member` is a pointer to a Labelling in the state, or a function
   // that returns a reference to one. If the grid has windows, it throws BadInput unless it is
-  // directly inside Job::each_window.
+  // directly inside Job::each_window or slide().
   template <class State>
   void declare_rounds(Job<State>& job, auto member) const {
-    detail::plan_of(job).check_once_in_each_window("labelling");
+    const std::vector<Exchange> rounds = exchanges_in(detail::plan_of(job));
     detail::plan_of(job).describe("components", options(), detail::offset_of(member));
-    for (const Exchange& exchange : exchanges()) {
+    for (const Exchange& exchange : rounds) {
       job.template exchange<Bytes>(
           exchange.links,
           [member, send = exchange.send](State& state, Outbox<Bytes>& outbox, const Block& block) {
@@ -175,6 +181,7 @@ class Labeller {
 
  private:
   const ComponentOptions& options() const;
+  std::vector<Exchange> exchanges_in(const detail::Plan& plan) const;
 
   std::shared_ptr<const components::Settings> settings_;
 };

@@ -41,6 +41,14 @@ struct Predecessor {
   std::optional<Tracks> tracks;
 };
 
+// In a job that slides, what a block has of a snapshot at one end of its window. It stays empty if
+// no track can cross that end.
+struct SeamPart {
+  std::optional<BlockId> holder;           // this block, if it has cells of the snapshot
+  Bytes runs;                              // of those cells, packed
+  std::optional<Renumbering> renumbering;  // if it is the snapshot's collector
+};
+
 struct BlockState {
   std::vector<OwnSnapshot> snapshots;
   std::map<std::int64_t, Collected> collected;  // by snapshot, or by level of the tree
@@ -51,9 +59,13 @@ struct BlockState {
   Box bounds;  // of the labels, if they are kept
   std::vector<LabelledRuns> labelled;
 
-  // Only these two are kept from one window to the next.
+  // In each_window, only these two are kept from one window to the next.
   Bytes runs_before;                       // packed, in a block that begins a window
   std::optional<Predecessor> predecessor;  // in the last collector of a window
+
+  // In a job that slides. If both would be of the same snapshot, only the last is filled.
+  SeamPart first_of_window;
+  SeamPart last_of_window;
 };
 
 }  // namespace bw::components

@@ -13,6 +13,11 @@ Labeller::Exchange border_exchange(const SharedSettings& settings);
 Exchanges tree_exchanges(const SharedSettings& settings);
 Exchanges collector_exchanges(const SharedSettings& settings);
 
+// Where a block keeps its part of this snapshot for the join of windows that slide. Null if the job
+// does not slide, or if no track can lead from that snapshot into another window.
+SeamPart* seam_part_of(BlockState& state, std::int64_t snapshot, const Block& block,
+                       const Settings& settings);
+
 // The links for a list of pairs of a sender and a receiver.
 Links links_of(std::uint32_t block_count, const std::vector<std::pair<BlockId, BlockId>>& pairs);
 

@@ -4,6 +4,7 @@
 
 #include "algorithms/components/exchanges.hpp"
 #include "algorithms/components/zones.hpp"
+#include "core/scopes.hpp"
 
 namespace bw {
 
@@ -26,9 +27,19 @@ void Labelling::transfer(Reader& in) { in(*state_); }
 std::vector<RegionTable> Labelling::take_regions() {
   std::vector<RegionTable> tables;
   for (auto& [key, collected] : std::exchange(state_->collected, {})) {
+    if (std::ranges::any_of(collected.table.tracks, [](std::int64_t entry) { return entry < 0; })) {
+      throw BadInput(
+          "inside slide(), tracks are not known yet: take the regions after join_tracks()");
+    }
     if (!collected.table.regions.empty()) tables.push_back(std::move(collected.table));
   }
   return tables;
+}
+
+void Labelling::replace_measures(const std::function<Bytes(const RegionTable&)>& measures_of) {
+  for (auto& [key, collected] : state_->collected) {
+    if (!collected.table.regions.empty()) collected.table.measures = measures_of(collected.table);
+  }
 }
 
 SparseArray<std::int64_t> Labelling::take_labels() {
@@ -104,6 +115,23 @@ void Labeller::add_snapshot(Labelling& labelling, const Block& block, std::vecto
 std::vector<Labeller::Exchange> Labeller::exchanges() const {
   return settings_->options.track_axis ? components::collector_exchanges(settings_)
                                        : components::tree_exchanges(settings_);
+}
+
+std::vector<Labeller::Exchange> Labeller::exchanges_in(const detail::Plan& plan) const {
+  if (!plan.slide) {
+    plan.check_once_in_each_window("labelling");
+    return exchanges();
+  }
+  if (plan.slide->step_count || detail::has_open_scope(plan)) {
+    throw BadInput(
+        "labelling links each window to the last, so it must run once in each: declare it directly "
+        "inside slide(), and not in a further loop or condition");
+  }
+  auto settings = std::make_shared<components::Settings>(*settings_);
+  settings->slides = true;
+  Labeller sliding = *this;
+  sliding.settings_ = std::move(settings);
+  return sliding.exchanges();
 }
 
 ComponentOptions detail::with_breaks_of(const Field* field, const Decomposition& decomposition,

@@ -20,6 +20,7 @@
 //                  tree of collectors (tree.cpp), and a region stays where it becomes complete.
 //                  With tracks, each snapshot has one collector (collectors.hpp).
 // 4. tracks.hpp    The collectors of consecutive snapshots link their regions (tracking.cpp).
+// 5. sliding_tracks.cpp  In a job that slides, each window is then linked to the one before.
 
 #include <blockwork/algorithms/connected_components.hpp>
 
@@ -57,6 +58,7 @@ struct Settings {
   Decomposition decomposition;
   ComponentOptions options;  // with the breaks in order
   Regroup regroup;
+  bool slides = false;  // so no block keeps anything from one window to the next
   // The forward steps that cross a border between blocks. Each pair of neighboring cells is found
   // once, by the block that such a step leads to.
   std::vector<Step> directions;

@@ -94,20 +94,32 @@ class Tracking {
 
   // Links each of the collector's snapshots to the one before. Afterwards every region either knows
   // its track, or points to an ancestor in the last snapshot of the previous collector.
-  void link(BlockState& state, Inbox<Bytes>& inbox, const Block& /*block*/) const {
-    Predecessor predecessor;
-    for (const auto [from, bytes] : inbox) predecessor = from_bytes<Predecessor>(bytes);
+  // In a job that slides, the first snapshot of a window has none before it yet.
+  void link(BlockState& state, const Predecessor& predecessor, const Block& block) const {
+    const int axis = *settings_->options.track_axis;
     const Renumbering* before = &predecessor.renumbering;
     const Tracks* tracks_before = predecessor.tracks ? &*predecessor.tracks : nullptr;
     for (auto& [snapshot, now] : state.collected) {
-      if (settings_->is_break(*settings_->options.track_axis, snapshot)) now.overlaps.clear();
-      now.tracks =
-          Tracks(now.table.regions, std::exchange(now.overlaps, {}), *before, now.renumbering);
+      if (settings_->is_break(axis, snapshot)) now.overlaps.clear();
+      const bool waits_for_join =
+          settings_->slides && snapshot == block.decomposition().window_bounds().lower[axis];
+      now.tracks = waits_for_join ? Tracks::unlinked(now.table.regions.size())
+                                  : Tracks(now.table.regions, std::exchange(now.overlaps, {}),
+                                           *before, now.renumbering);
       if (tracks_before != nullptr) now.tracks.follow(*tracks_before);
       before = &now.renumbering;
       tracks_before = &now.tracks;
     }
   }
+
+  void receive_predecessor(BlockState& state, Inbox<Bytes>& inbox, const Block& block) const {
+    Predecessor predecessor;
+    for (const auto [from, bytes] : inbox) predecessor = from_bytes<Predecessor>(bytes);
+    link(state, predecessor, block);
+  }
+
+  // Otherwise no collector has a predecessor, and they need no round to link their snapshots.
+  bool has_predecessors() const { return !settings_->slides || collectors_.longest_chain() > 1; }
 
   void send_tracks(BlockState& state, Outbox<Bytes>& outbox, std::int64_t distance) const {
     if (state.collected.empty()) return;
@@ -133,14 +145,18 @@ class Tracking {
     for (auto& [snapshot, collected] : state.collected) collected.tracks.follow(combined);
   }
 
-  void finish(BlockState& state) const {
+  void finish(BlockState& state, const Block& block) const {
     if (state.collected.empty()) return;
+    if (!has_predecessors()) link(state, {}, block);
     auto& [last_snapshot, last] = *state.collected.rbegin();
-    if (collectors_.precedes_next_window(last_snapshot)) {
+    if (!settings_->slides && collectors_.precedes_next_window(last_snapshot)) {
       state.predecessor = {last_snapshot, std::move(last.renumbering), last.tracks};
     }
     for (auto& [snapshot, collected] : state.collected) {
-      collected.table.tracks = collected.tracks.take_ids();
+      if (SeamPart* part = seam_part_of(state, snapshot, block, *settings_)) {
+        part->renumbering = std::move(collected.renumbering);
+      }
+      collected.table.tracks = collected.tracks.take_entries();
       collected = {std::move(collected.table)};
     }
   }
@@ -176,7 +192,10 @@ Exchanges collector_exchanges(const SharedSettings& settings) {
     };
     add(pairs, send, &Tracking::keep_labels);
   }
-  add(collectors.collectors_apart(1, true), &Tracking::send_predecessor, &Tracking::link);
+  if (tracking->has_predecessors()) {
+    add(collectors.collectors_apart(1, !settings->slides), &Tracking::send_predecessor,
+        &Tracking::receive_predecessor);
+  }
   for (std::int64_t distance = 1; distance < collectors.longest_chain(); distance *= jump_ways) {
     pairs.clear();
     for (std::int64_t jump = 1; jump < jump_ways; ++jump) {
@@ -192,7 +211,7 @@ Exchanges collector_exchanges(const SharedSettings& settings) {
   all.back().receive = [tracking, receive = all.back().receive](
                            Labelling& labelling, Inbox<Bytes>& inbox, const Block& block) {
     receive(labelling, inbox, block);
-    tracking->finish(labelling.state());
+    tracking->finish(labelling.state(), block);
   };
   return all;
 }
