@@ -16,6 +16,8 @@ namespace detail {
 void open_slide(Plan& plan);
 // Gives the plan a scan that carries nothing, which JoinedWindows::scan may replace.
 void begin_join(Plan& plan);
+// Whether the step that is declared next lies inside a loop or a condition.
+bool has_open_scope(const Plan& plan);
 
 // A value that is bytes already is passed on without a copy.
 template <class T>

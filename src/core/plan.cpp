@@ -1,6 +1,5 @@
 #include <blockwork/detail/callbacks.hpp>
-
-#include "core/scopes.hpp"
+#include <blockwork/sliding.hpp>
 
 namespace bw::detail {
 namespace {

@@ -1,10 +1,10 @@
 #include <blockwork/algorithms/label.hpp>
 #include <blockwork/io/adjacency.hpp>
 #include <blockwork/io/series.hpp>
+#include <blockwork/sliding.hpp>
 
 #include "algorithms/components/exchanges.hpp"
 #include "algorithms/components/zones.hpp"
-#include "core/scopes.hpp"
 
 namespace bw {
 
