@@ -11,27 +11,17 @@
 namespace census {
 namespace {
 
-// A window is as short as keeps the workers busy, so that the same memory is used over and over.
-// They need several blocks each to even out their loads. And one block collects each snapshot, so a
-// window with few snapshots would end with most workers waiting.
-constexpr std::int64_t stripes_per_worker = 8;
-constexpr std::int64_t max_workers_per_snapshot = 4;
-// This takes a worker two or three seconds, which is longer than a silent death goes unnoticed.
-constexpr std::int64_t max_window_cells_per_worker = 1 << 28;
-constexpr std::int64_t window_cells_per_worker = 1 << 22;
-constexpr std::int64_t batch_cells_per_worker = 1 << 21;
-constexpr std::int64_t computed_batch_cells_per_worker = 1 << 23;  // which are never all in memory
+std::int64_t tune(const char* name, std::int64_t usual) {
+  return std::getenv(name) ? std::atoll(std::getenv(name)) : usual;
+}
+
+// A window is one snapshot, unless that would be too little work for the tasks that it takes.
+const std::int64_t min_window_cells = 1LL << tune("T_WINDOW", 21);
+
+const std::int64_t batch_cells_per_worker = 1LL << tune("T_BATCH", 21);
 constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 23;
-
-// Over a network, every round that crosses machines takes milliseconds. So a window takes a second
-// or two, and holds whole snapshots on each machine, whose batches then stay inside it. If there
-// are too few snapshots for that, batches are large too.
-constexpr std::int64_t window_cells_per_networked_worker = 1 << 27;
-constexpr std::int64_t batch_cells_per_networked_worker = 1 << 22;
+// Over a network, every round that crosses machines takes milliseconds.
 constexpr std::int64_t batch_cells_across_machines = 1 << 25;
-
-// The cost of passing compressed chunks or ghosts between machines, where the whole run costs 1.
-constexpr double cost_of_divided_rows = 0.15;
 
 // False if it is down to one unit already.
 bool halve(std::int64_t& count, std::int64_t unit) {
@@ -57,15 +47,21 @@ class Chooser {
     const std::int64_t block_levels = longest_between(edges_along(grid_, depth_axis));
     Portion portion = wanted_window();
     portion.levels = request_.batch_levels.value_or(fewest_levels(block_levels));
-    if (!request_.window_snapshots) shrink_to_whole_chunks(portion);
+    portion.windows =
+        std::min(tune("T_ONCE", cores_), divide_up(window_count(portion), resources_.machines));
+    shrink_to_whole_chunks(portion);
     const Portion unsplit = portion;
     if (!request_.window_snapshots) {
       split_chunks_to_fit(portion);
       portion.rows = best_rows(portion);
     }
+    grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
+    bw::SlideHints hints{cuts(), static_cast<std::uint32_t>(portion.windows),
+                         static_cast<std::uint32_t>(portion.machines)};
+    portion.machines = std::max(portion.machines, resources_.machines / window_count(portion));
+    team_cores_ = cores_ * portion.machines / portion.windows;
     if (!request_.batch_levels) portion.levels = best_levels(portion, block_levels);
     portion.levels = std::min(portion.levels, block_levels);
-    grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
     const bool is_given = request_.window_snapshots || request_.batch_levels;
     memory_.check(portion, is_given ? ", or a smaller --window or --batch" : "");
     return {.grid = grid_,
@@ -73,13 +69,14 @@ class Chooser {
             .batch_levels = portion.levels,
             .batches = divide_up(block_levels, portion.levels),
             .batches_ahead = memory_.batches_ahead(portion),
-            .stripe = stripe_for(portion),
-            .group = static_cast<std::uint32_t>(resources_.over_network ? per_snapshot(grid_.blocks)
-                                                                        : 0),
+            .hints = std::move(hints),
             .memory_bytes = memory_.expected_bytes(portion),
             .cache_megabytes = memory_.cache_megabytes(portion),
             .warning = memory_.describe_spilling(portion, unsplit)};
   }
+
+  // How many cores will share a window of the layout that has been chosen.
+  std::int64_t team_cores() const { return team_cores_; }
 
  private:
   Portion wanted_window() const {
@@ -88,29 +85,28 @@ class Chooser {
     if (const auto given = request_.window_snapshots) {
       return {std::clamp<std::int64_t>(*given / longest, 1, all_rows), std::min(longest, *given)};
     }
-    // Workers that share a core take turns, so further ones need no longer window to stay busy.
-    const std::int64_t running = workers_ / resources_.workers_per_core;
-    const std::int64_t worker_cells =
-        resources_.over_network ? window_cells_per_networked_worker : window_cells_per_worker;
     const std::int64_t snapshots =
-        round_up(std::max(divide_up(running, max_workers_per_snapshot),
-                          divide_up(running * worker_cells, per_snapshot(cells_))),
-                 chunk_[time_axis]);
-    const std::int64_t rows =
-        std::min(all_rows,
-                 std::max({divide_up(snapshots, longest), rows_to_outlast_a_timeout(),
-                           divide_up(blocks_per_worker * workers_, per_snapshot(grid_.blocks)),
-                           wants_whole_rows() ? resources_.machines * rows_in_chunk(longest) : 1}));
+        round_up(divide_up(min_window_cells, per_snapshot(cells_)), chunk_[time_axis]);
+    const std::int64_t rows = std::min(all_rows, divide_up(snapshots, longest));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
   }
 
-  // When a machine falls silent, the others can work on only until the end of the window. So each
-  // worker gets slices of its own, unless compressed input would need too large a cache for that.
-  // A network has a rule of its own. See journal/window-length.md.
-  std::int64_t rows_to_outlast_a_timeout() const {
-    if (resources_.machines == 1 || is_compressed() || resources_.over_network) return 1;
-    const std::int64_t sharers = divide_up(per_snapshot(cells_), max_window_cells_per_worker);
-    return divide_up(workers_, sharers * grid_.blocks[depth_axis]);
+  std::int64_t window_count(const Portion& portion) const {
+    return divide_up(std::ssize(edges_along(grid_, time_axis, portion.row_snapshots)) - 1,
+                     portion.rows);
+  }
+
+  // The windows in which chunks begin, unless they begin in all.
+  std::vector<std::int64_t> cuts() const {
+    if (chunk_[time_axis] == 1) return {};
+    const bw::Decomposition first(grid_);
+    std::vector<std::int64_t> windows{0};
+    for (const std::int64_t snapshot : chunk_starts_) {
+      const std::int64_t window = first.window_of({snapshot, 0, 0, 0});
+      if (window != windows.back()) windows.push_back(window);
+    }
+    if (std::ssize(windows) == first.window_count()) windows.clear();
+    return windows;
   }
 
   std::int64_t rows_in_chunk(std::int64_t row_snapshots) const {
@@ -126,11 +122,16 @@ class Chooser {
     return splits ? block_levels : std::min(chunk_[depth_axis], block_levels);
   }
 
-  // This only idles some workers.
+  // None of this makes a chunk be read twice. Workers share windows, and then machines do.
   void shrink_to_whole_chunks(Portion& portion) const {
-    while (gains_by_shrinking(portion) && halve(portion.row_snapshots, chunk_[time_axis])) continue;
-    const std::int64_t unit = rows_in_chunk(portion.row_snapshots);
-    while (gains_by_shrinking(portion) && halve(portion.rows, unit)) continue;
+    while (gains_by_shrinking(portion) && halve(portion.windows, 1)) continue;
+    if (!request_.window_snapshots) {
+      while (gains_by_shrinking(portion) && halve(portion.row_snapshots, chunk_[time_axis]))
+        continue;
+      const std::int64_t unit = rows_in_chunk(portion.row_snapshots);
+      while (gains_by_shrinking(portion) && halve(portion.rows, unit)) continue;
+    }
+    while (portion.machines < resources_.machines && lacks_room(portion)) ++portion.machines;
   }
 
   // The room for decoding may be out of reach, however small the portion is.
@@ -142,44 +143,40 @@ class Chooser {
            (!memory_.fits(portion) && own > negligible_share * memory_.usable_bytes());
   }
 
+  // Whether there is too little memory even if nothing is read ahead.
+  bool lacks_room(const Portion& portion) const {
+    if (!is_compressed()) return memory_.is_too_large(portion);
+    if (memory_.splits_chunks(portion)) return gains_by_shrinking(portion);
+    const MemoryNeeds needs = memory_.needs_of(portion);
+    return needs.within(needs.batch_input) > memory_.usable_bytes();
+  }
+
   // A chunk that several windows or batches share may have to go through the disk.
   void split_chunks_to_fit(Portion& portion) const {
-    const auto must_split = [&] {
-      const MemoryNeeds needs = memory_.needs_of(portion);
-      return memory_.splits_chunks(portion)
-                 ? gains_by_shrinking(portion)
-                 : needs.within(needs.batch_input) > memory_.usable_bytes();
-    };
-    const auto must_shorten = [&] { return chunk_[time_axis] > 1 && must_split(); };
-    const auto must_thin = [&] {
-      return is_compressed() ? must_split() : memory_.is_too_large(portion);
-    };
-    while (!request_.batch_levels && must_thin() && halve(portion.levels, 1)) continue;
+    const auto must_shorten = [&] { return chunk_[time_axis] > 1 && lacks_room(portion); };
+    while (!request_.batch_levels && lacks_room(portion) && halve(portion.levels, 1)) continue;
     while (must_shorten() && halve(portion.rows, 1)) continue;
     while (must_shorten() && halve(portion.row_snapshots, 1)) continue;
     while (memory_.is_too_large(portion) && halve(portion.rows, 1)) continue;
     while (memory_.is_too_large(portion) && halve(portion.row_snapshots, 1)) continue;
   }
 
-  // A somewhat longer window may divide the rows, the machines or the chunks more evenly.
+  // A somewhat longer window may end inside fewer chunks.
   std::int64_t best_rows(Portion portion) const {
     const std::vector<std::int64_t> edges = edges_along(grid_, time_axis, portion.row_snapshots);
     const std::int64_t all_rows = std::ssize(edges) - 1;
     const std::int64_t fewest = std::min(portion.rows, all_rows);
-    if (memory_.splits_chunks(portion)) return fewest;
+    if (chunk_[time_axis] == 1 || memory_.splits_chunks(portion)) return fewest;
     // A window never has more blocks than were asked for, since --schedule is for those.
     const std::int64_t most = std::min(request_.blocks ? grid_.blocks[time_axis] : all_rows,
                                        fewest + std::max(fewest, chunk_[time_axis]));
     const auto cost_of = [&](std::int64_t rows) {
       double split_chunks = 0;
-      for (std::int64_t row = rows; chunk_[time_axis] > 1 && row < all_rows; row += rows) {
+      for (std::int64_t row = rows; row < all_rows; row += rows) {
         split_chunks += std::ranges::binary_search(chunk_starts_, edges[row]) ? 0 : 1;
       }
-      const bool divides_rows = wants_whole_rows() && rows % resources_.machines != 0;
       constexpr double cost_of_doubling = 0.1;  // in memory
-      return static_cast<double>(round_up(all_rows, rows)) / static_cast<double>(all_rows) +
-             split_chunks / static_cast<double>(chunk_starts_.size() + 1) +
-             (divides_rows ? cost_of_divided_rows : 0) +
+      return split_chunks / static_cast<double>(chunk_starts_.size() + 1) +
              cost_of_doubling * static_cast<double>(rows) / static_cast<double>(fewest);
     };
     std::pair best(cost_of(fewest), fewest);
@@ -192,17 +189,11 @@ class Chooser {
   // Enough for the rounds of a batch to cost little, and for every worker to decode a chunk.
   std::int64_t best_levels(Portion portion, std::int64_t block_levels) const {
     const std::int64_t unit = portion.levels;
-    const std::int64_t worker_cells = !resources_.over_network ? batch_cells_per_worker
-                                      : portion.rows % resources_.machines == 0
-                                          ? batch_cells_per_networked_worker
-                                          : batch_cells_across_machines;
-    const std::int64_t computed = source_.computes_cells() ? computed_batch_cells_per_worker : 0;
-    // Fresh memory is dear, so workers that share a core also share the largest size of batch.
+    const bool crosses_network = resources_.over_network && portion.machines > 1;
     const std::int64_t for_rounds =
-        std::min(std::max({worker_cells, computed, cells_to_reuse_geometry()}),
-                 batch_cells_across_machines / resources_.workers_per_core);
-    const auto wanted =
-        static_cast<double>(resources_.workers * std::max(for_rounds, chunk_.product() / 2));
+        crosses_network ? batch_cells_across_machines : batch_cells_per_worker;
+    const auto wanted = static_cast<double>(
+        cores_ * std::max({for_rounds, cells_to_reuse_geometry(), chunk_.product() / 2}));
     Portion larger = portion;
     for (larger.levels += unit; memory_.batch_cells(portion) < wanted &&
                                 portion.levels < block_levels && memory_.fits(larger);
@@ -218,29 +209,13 @@ class Chooser {
     return source_.axes().curvilinear && !is_compressed() ? batch_cells_per_curvilinear_worker : 0;
   }
 
-  // Blocks wait for their neighbors in every batch, so the busiest worker sets the pace. A worker
-  // with few blocks gets them one or two at a time, which lets their weights be evened out. That
-  // matters less than having whole slices, or enough of a file's rows to map them and not copy.
-  std::uint32_t stripe_for(const Portion& portion) const {
-    constexpr std::uint32_t one_range = UINT32_MAX;
-    if (portion.rows * grid_.blocks[depth_axis] % workers_ == 0) return one_range;
-    const std::int64_t blocks = portion.rows * per_snapshot(grid_.blocks);
-    const std::int64_t blocks_each = blocks / workers_;
-    const std::int64_t half_a_row = divide_up(grid_.blocks[x_axis], 2);
-    if (!source_.computes_cells() && !is_compressed() && half_a_row > 1) {
-      if (blocks_each >= grid_.blocks[x_axis]) return one_range;
-      if (blocks == half_a_row * workers_) return half_a_row;
-    }
-    return blocks_each > 4 * stripes_per_worker ? 0 : divide_up(blocks_each, stripes_per_worker);
-  }
-
   bool is_compressed() const { return chunk_.product() > 1; }
-  bool wants_whole_rows() const { return resources_.over_network || chunk_.product() > 1; }
 
   const Source& source_;
   const LayoutRequest& request_;
   bw::Resources resources_;
-  std::int64_t workers_ = std::int64_t{resources_.machines} * resources_.workers;
+  std::int64_t cores_ = divide_up(resources_.workers, resources_.workers_per_core);  // of a machine
+  std::int64_t team_cores_ = 1;
   bw::Coords cells_ = source_.axes().shape();
   bw::Coords chunk_ = source_.chunk_shape();
   std::vector<std::int64_t> chunk_starts_ = source_.chunk_starts();
@@ -261,19 +236,19 @@ bw::Box Layout::batch_of(const bw::Box& bounds, std::int64_t batch) const {
 
 Layout choose_layout(const Source& source, const Criteria& criteria, const LayoutRequest& request,
                      const bw::Resources& resources) {
-  const auto layout_on = [&](bw::Grid grid) {
-    return Chooser(source, criteria, request, resources, std::move(grid)).choose();
-  };
-  if (request.blocks) return layout_on(grid_with_blocks(source, *request.blocks));
-  Layout layout = layout_on(choose_blocks(source, resources, {.given = request.window_snapshots}));
+  Chooser chooser(source, criteria, request, resources,
+                  request.blocks ? grid_with_blocks(source, *request.blocks)
+                                 : choose_blocks(source, resources, {request.window_snapshots}));
+  Layout layout = chooser.choose();
   const bw::Decomposition window(layout.grid);
+  const std::int64_t wanted_blocks = min_blocks_per_worker * chooser.team_cores();
   const bool idles_workers =
-      window.window_count() > 1 &&
-      window.block_count() < min_blocks_per_worker * resources.machines * resources.workers;
-  if (request.window_snapshots || !idles_workers) return layout;
+      window.window_count() > 1 && chooser.team_cores() > 1 && window.block_count() < wanted_blocks;
+  if (request.blocks || request.window_snapshots || !idles_workers) return layout;
   try {
-    return layout_on(choose_blocks(source, resources,
-                                   {.short_window = window.window_bounds().shape()[time_axis]}));
+    const WindowLimits limits{.max_block_cells = window.window_bounds().cells() / wanted_blocks};
+    return Chooser(source, criteria, request, resources, choose_blocks(source, resources, limits))
+        .choose();
   } catch (const bw::BadInput&) {  // smaller blocks have more ghosts
     return layout;
   }

@@ -1,8 +1,9 @@
 #pragma once
 
 // How the census divides its work: into blocks, windows of snapshots, and batches of levels. None
-// of this but the blocks changes a bit of the catalog. See journal/windows.md.
+// of this but the blocks changes a bit of the catalog. See journal/sliding-census.md.
 
+#include <blockwork/detail/slide.hpp>
 #include <blockwork/grid.hpp>
 #include <blockwork/options.hpp>
 #include <optional>
@@ -26,10 +27,9 @@ struct Layout {
   Stages stages;
   // A block reads, smooths and labels this many of its levels at a time, in all its snapshots.
   std::int64_t batch_levels = 1;
-  std::int64_t batches = 1;                        // in each window
-  std::int64_t batches_ahead = 1;                  // that are being read while one is computed
-  std::uint32_t stripe = 0;                        // for bw::PlacementHints
-  std::uint32_t group = 0;                         // likewise
+  std::int64_t batches = 1;        // in each window
+  std::int64_t batches_ahead = 1;  // that are being read while one is computed
+  bw::SlideHints hints{};
   std::uint64_t memory_bytes = 0;                  // an estimate, for each machine
   std::optional<std::uint32_t> cache_megabytes{};  // for --read-cache, if its default will not do
   std::string warning{};  // a line for the user, if chunks have to go through the disk

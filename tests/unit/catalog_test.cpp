@@ -60,7 +60,8 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   rig.run(labeller.exchanges());
   std::vector<Row> rows;
   rig.each([&](bw::Labelling& labelling, const bw::Block&) {
-    for (const bw::RegionTable& eddies : labelling.take_regions()) add_rows(eddies, geometry, rows);
+    labelling.replace_measures([&](const auto& sums) { return describe_eddies(sums, geometry); });
+    for (const bw::RegionTable& eddies : labelling.take_regions()) add_rows(eddies, rows);
   });
 
   const bw::storage_rig::Scratch scratch;

@@ -18,7 +18,6 @@
 #include "census/kernel.hpp"
 #include "census/layout.hpp"
 #include "census/output/writers.hpp"
-#include "census/weights.hpp"
 #include "layout/placement.hpp"
 #include "runtime/input.hpp"
 
@@ -165,31 +164,6 @@ TEST(CensusLayout, AThousandMachinesDoNotLeaveAFewSnapshotsForAWindowOfTheirOwn)
   const Chunked source(full_size, {1, 1, 1, 1});
   const bw::Decomposition all(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).grid);
   EXPECT_EQ(all.block_count(), 65'536);
-}
-
-// The north-east quarter is land.
-class Coastal : public Chunked {
- public:
-  using Chunked::Chunked;
-
-  std::vector<float> guess_sea(std::span<const Line> lines, bool /*zero_is_land*/) override {
-    std::vector<float> sea;
-    for (const Line line : lines) {
-      for (int i = 0; i < 1024; ++i) sea.push_back(line.row >= 512 && i >= 512 ? 0 : 7);
-    }
-    return sea;
-  }
-};
-
-TEST(CensusWeights, FollowTheSeaAndTheSizeOfEachBlock) {
-  Coastal source({3, 16, 1024, 1024}, {1, 1, 1, 1});
-  const bw::Decomposition decomposition({.cells = source.axes().shape(), .blocks = {2, 1, 2, 2}});
-  const std::vector<float> weights = weigh_blocks(source, decomposition, false);
-  ASSERT_EQ(weights.size(), 8);
-  for (std::uint32_t id = 0; id < 8; ++id) {
-    const auto cells = static_cast<float>(decomposition.bounds(bw::BlockId(id)).cells());
-    EXPECT_NEAR(weights[id] / cells, id % 4 == 3 ? 0.3 : 1, 1e-5) << id;
-  }
 }
 
 TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {

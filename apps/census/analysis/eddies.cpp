@@ -173,14 +173,22 @@ void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geome
   labeller.add_snapshot(labelling, block, std::move(cores.runs), measure);
 }
 
-void add_rows(const bw::RegionTable& eddies, const Geometry& geometry, std::vector<Row>& rows) {
+bw::Bytes describe_eddies(const bw::RegionTable& eddies, const Geometry& geometry) {
   const auto [sums, all_areas] = bw::from_bytes<EddyTable>(eddies.measures);
-  if (rows.empty()) rows.reserve(sums.size());
+  std::vector<Eddy> described;
+  described.reserve(sums.size());
   for (std::size_t i = 0, area = 0; i < sums.size(); area += sums[i++].levels()) {
     const std::span areas(&all_areas[area], sums[i].levels());
-    const auto [id, cells] = eddies.regions[i];
-    rows.push_back(
-        {id, eddies.tracks[i], eddies.snapshot, describe(sums[i], areas, cells, geometry)});
+    described.push_back(describe(sums[i], areas, eddies.regions[i].cells, geometry));
+  }
+  return bw::to_bytes(described);
+}
+
+void add_rows(const bw::RegionTable& eddies, std::vector<Row>& rows) {
+  const auto described = bw::from_bytes<std::vector<Eddy>>(eddies.measures);
+  if (rows.empty()) rows.reserve(described.size());
+  for (std::size_t i = 0; i < described.size(); ++i) {
+    rows.push_back({eddies.regions[i].id, eddies.tracks[i], eddies.snapshot, described[i]});
   }
 }
 

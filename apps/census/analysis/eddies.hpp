@@ -15,7 +15,10 @@ namespace census {
 void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geometry,
                  const bw::Labeller& labeller, bw::Labelling& labelling, const bw::Block& block);
 
-// The catalog's rows for the eddies of one snapshot.
-void add_rows(const bw::RegionTable& eddies, const Geometry& geometry, std::vector<Row>& rows);
+// For Labelling::replace_measures: an Eddy in place of each one's sums, which are larger.
+bw::Bytes describe_eddies(const bw::RegionTable& eddies, const Geometry& geometry);
+
+// The catalog's rows for the eddies of one snapshot, once they are described and have their tracks.
+void add_rows(const bw::RegionTable& eddies, std::vector<Row>& rows);
 
 }  // namespace census

@@ -85,9 +85,8 @@ class BlockChooser {
     halve_while_few(y_axis, usual_block_rows / 4, blocks_per_worker * workers_);
     halve_while_few(depth_axis, 1, blocks_per_worker * workers_);
     halve_while_few(y_axis, min_block_rows, blocks_per_worker * workers_);
-    while (window_.short_window && shape[y_axis] * shape[x_axis] >= min_block_cells / 2 &&
-           *window_.short_window * per_snapshot(cells_) / shape.product() <
-               min_blocks_per_worker * workers_) {
+    while (shape.product() > window_.max_block_cells &&
+           shape[y_axis] * shape[x_axis] >= min_block_cells / 2) {
       const Axis axis = shape[x_axis] > 2 * shape[y_axis] ? x_axis : y_axis;
       const std::int64_t before = shape[axis];
       limit(axis, divide_up(before, 2));

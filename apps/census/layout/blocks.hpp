@@ -14,14 +14,15 @@ namespace census {
 inline constexpr std::int64_t min_block_cells = 1 << 17;
 
 // Workers need several blocks each to even out their loads, but make do with fewer where memory
-// allows only a short window.
+// allows only a few windows.
 inline constexpr std::int64_t blocks_per_worker = 4;
 inline constexpr std::int64_t min_blocks_per_worker = 2;
 
-// What is known about the windows while the blocks are chosen, in snapshots.
+// What is known about the windows while the blocks are chosen.
 struct WindowLimits {
-  std::optional<std::int64_t> given{};         // by the user
-  std::optional<std::int64_t> short_window{};  // all that memory allows
+  std::optional<std::int64_t> given{};  // snapshots, by the user
+  // Where memory makes several workers share a window, this gives each of them enough blocks.
+  std::int64_t max_block_cells = INT64_MAX;
 };
 
 // Both give a grid without ghosts or windows. The first throws bw::BadInput if the blocks do not

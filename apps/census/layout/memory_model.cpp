@@ -63,12 +63,12 @@ double MemoryModel::batch_cells(const Portion& portion) const {
 }
 
 double MemoryModel::blocks(const Portion& portion) const {
-  return static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) / resources_.machines;
+  return static_cast<double>(portion.rows * per_snapshot(grid_.blocks)) * portion.share();
 }
 
 double MemoryModel::window_cells(const Portion& portion) const {
   const std::int64_t snapshots = std::min(portion.snapshots(), cells_[time_axis]);
-  return static_cast<double>(snapshots * per_snapshot(cells_)) / resources_.machines;
+  return static_cast<double>(snapshots * per_snapshot(cells_)) * portion.share();
 }
 
 MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
@@ -89,7 +89,7 @@ MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
                 window_cells(portion) * run_bytes_per_cell};
   if (source_.computes_cells()) {
     const double ground = columns * static_cast<double>(portion.rows * grid_.blocks[depth_axis]);
-    needs.fixed += std::min(ground / resources_.machines, workers * synthetic_cache_bytes);
+    needs.fixed += std::min(ground * portion.share(), workers * synthetic_cache_bytes);
     return needs;
   }
   if (!is_compressed_) {
@@ -105,7 +105,7 @@ MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
                    static_cast<double>(chunk_.product()),
                1.0);
   needs.decoding = workers * chunk_bytes / 2 * decoding_overhead;
-  needs.fetched_share = resources_.machines > 1 ? 0.5 : 0;
+  needs.fetched_share = portion.machines > 1 ? 0.5 : 0;
   const double in_hand = workers * static_cast<double>(chunks_under_block_) * chunk_bytes;
   if (splits_chunks(portion)) {  // the cache only decodes, and workers copy their cells
     const double block_cells =
@@ -130,8 +130,7 @@ std::int64_t MemoryModel::max_chunks_along_block(Axis axis) const {
 }
 // Machines that divide a row among them may each have to decode the chunks that they share.
 double MemoryModel::machines_per_chunk(const Portion& portion) const {
-  const std::int64_t sharers =
-      divide_up(resources_.machines, portion.rows * grid_.blocks[depth_axis]);
+  const std::int64_t sharers = divide_up(portion.machines, portion.rows * grid_.blocks[depth_axis]);
   const std::int64_t chunks =
       divide_up(cells_[y_axis], chunk_[y_axis]) * divide_up(cells_[x_axis], chunk_[x_axis]);
   return static_cast<double>(round_up(chunks, sharers)) / static_cast<double>(chunks);

@@ -15,8 +15,12 @@ struct Portion {
   std::int64_t rows = 1;           // in a window
   std::int64_t row_snapshots = 1;  // at most
   std::int64_t levels = 1;         // of a block, in a batch
+  std::int64_t windows = 1;        // that a machine works on at once
+  std::int64_t machines = 1;       // that share each of them
 
   std::int64_t snapshots() const { return rows * row_snapshots; }
+  // How many whole windows the blocks of one machine come to.
+  double share() const { return static_cast<double>(windows) / static_cast<double>(machines); }
 };
 
 // The bytes that one machine needs for a portion.
