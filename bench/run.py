@@ -22,6 +22,7 @@ import memory
 import objects
 import output
 import reading
+import sliding
 import slow_machine
 import wheel_speed
 from harness import ROOT, SCRATCH
@@ -45,6 +46,7 @@ BENCHMARKS = {
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
+    "sliding": sliding.compare,
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
