@@ -122,6 +122,7 @@ struct SlideReport {
   std::int64_t listed_through = 0;
   std::optional<std::int64_t> checked_through{};  // in this generation
   float window_seconds = 0;  // that one of its cores would lately need for a window, if known
+  std::int64_t windows_timed = 0;
   bool is_computing = false;
   bool is_full = false;  // so much waits that it computes only the lowest unfinished segment
 

@@ -145,6 +145,7 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
       dealt.predecessor = predecessor;
       if (index == 0) dealt.must_take = table_.edge();
       if (index < parts.size()) dealt.scan = parts[index];
+      if (attempt.is_finished()) dealt.scan.carry.clear();
       deals[attempt.machine.value].attempts.push_back(std::move(dealt));
     }
     predecessor = leader_of(segment);

@@ -18,8 +18,10 @@ std::int64_t machines_per_window(const ClusterSnapshot& cluster, Hands& hands) {
                                 std::ssize(hands.all()));
 }
 
+// A machine's first windows may have been easy ones, so this starts small.
 std::int64_t windows_in_segment_time(const ClusterSnapshot& cluster, const Hand& hand) {
-  return std::lround(hand.rate() * Seconds(cluster.settings.timeouts.segment()).count());
+  return std::min(std::lround(hand.rate() * Seconds(cluster.settings.timeouts.segment()).count()),
+                  hand.windows_timed);
 }
 
 // A machine has a window for each lane, and enough more to last until it is next heard and
@@ -90,7 +92,7 @@ class NewSegments {
     if (cluster_.plan.slide->hints.machines_per_window > 1) return 1;
     const std::int64_t side_by_side = divide_up(hand.lanes, max_lanes_for_a_segment);
     const std::int64_t length =
-        std::min(windows_in_segment_time(cluster_, hand), share_of(hand) / 4);
+        std::min(windows_in_segment_time(cluster_, hand), (share_of(hand) + hand.uncomputed) / 4);
     return std::clamp<std::int64_t>(length / side_by_side, 1, max_segment_windows);
   }
 

@@ -36,6 +36,7 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
                       .cores = cores,
                       .lanes = count_lanes(cluster.plan, cores),
                       .window_time = Seconds(heartbeat.slide.window_seconds),
+                      .windows_timed = heartbeat.slide.windows_timed,
                       .is_full = heartbeat.slide.is_full});
     if (heartbeat.slide.window_seconds > 0) times.push_back(hands_.back().window_time);
   }

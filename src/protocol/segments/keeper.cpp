@@ -271,6 +271,7 @@ void Keeper::add_to(Heartbeat& heartbeat) const {
   if (!accepted_.empty()) report.listed_through = accepted_.rbegin()->second.attempt.dealt().end;
   report.checked_through = saver_.checked_through();
   report.window_seconds = runner_.window_seconds();
+  report.windows_timed = runner_.windows_timed();
   report.is_computing = runner_.count_computing() > 0;
   report.is_full = is_full();
 }

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t of_a_team = std::uint64_t{1} << 63;
 constexpr int serial_bits = 44;
 
-constexpr float weight_of_latest_window = 0.3F;
+constexpr float min_windows_in_average = 3;
 
 bool is_compute(const Task& task) { return std::holds_alternative<task::Compute>(task.what); }
 
@@ -159,8 +159,12 @@ void TaskRunner::measure(const Running& running, float seconds) {
   const Seconds took = std::max(context_.now - running.began_at, Timeouts::min_task);
   const float latest = static_cast<float>((took * compute->team.size()).count()) +
                        std::exchange(short_seconds_, 0.F);
-  const float weight = window_seconds_ > 0 ? weight_of_latest_window : 1;
-  window_seconds_ += weight * (latest - window_seconds_);
+  const auto in_a_segment =
+      static_cast<float>(Seconds(context_.timeouts().segment() * cores_).count()) /
+      std::max(latest, window_seconds_);
+  window_seconds_ +=
+      (latest - window_seconds_) / std::min(static_cast<float>(++windows_timed_),
+                                            std::max(in_a_segment, min_windows_in_average));
 }
 
 bool TaskRunner::is_store_behind() const {

@@ -40,6 +40,7 @@ class TaskRunner {
   bool can_run() const { return slot_for_short_task().has_value(); }
   bool is_store_behind() const;  // so that no more rows should be made for now
   float window_seconds() const { return window_seconds_; }
+  std::int64_t windows_timed() const { return windows_timed_; }
   void list_blobs(std::vector<Hash>& blobs) const;
 
  private:
@@ -75,6 +76,7 @@ class TaskRunner {
   std::uint64_t serial_ = 0;
   std::uint64_t unwritten_bytes_ = 0;
   float window_seconds_ = 0;
+  std::int64_t windows_timed_ = 0;
   float short_seconds_ = 0;  // since the last window was computed
   CallbackGuard guard_;      // lasts as long as the workers
 };
