@@ -11,6 +11,7 @@
 
 #include "launcher/stripe_reader.hpp"
 #include "protocol/publishing/attempts.hpp"
+#include "protocol/staged_piece.hpp"
 #include "runtime/system.hpp"
 #include "storage/store/store_reader.hpp"
 
@@ -23,7 +24,7 @@ class OutputFiles {
 
   // Without `stripes`, those are looked for in the stores.
   OutputFiles(Outputs outputs, std::vector<fs::path> stores, const std::string& machine,
-              std::unique_ptr<StripeReader> stripes = {});
+              GarbageRule garbage = GarbageRule(), std::unique_ptr<StripeReader> stripes = {});
   OutputFiles(const OutputFiles&) = delete;
   ~OutputFiles();  // removes the temporary files
 
@@ -75,8 +76,9 @@ class OutputFiles {
   Attempts attempts_;
   std::string attempt_;        // in which the writers are
   std::vector<bool> is_kept_;  // by output; empty if none is
-  // The epoch for which garbage has been removed, unless the log has lost pieces since.
-  std::optional<Epoch> collected_;
+  const GarbageRule garbage_;
+  // The stage for which garbage has been removed, unless the log has lost pieces since.
+  std::optional<GarbageRule::Stage> collected_;
 
   std::mutex mutex_;
   std::condition_variable_any head_changed_;
