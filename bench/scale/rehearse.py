@@ -52,14 +52,21 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
         job = jobs.spawn(host.inside(build, *node, *etcd.node_options(), "--", *command), home, cwd=home)
         launchers[job.process.pid] = number
     began = time.time()
-    processor_seconds, exits = {}, []
+    processor_seconds, exits, samples = {}, [], []
     while len(exits) < len(hosts) - sum("--freeze" in word for word in options.job_options):
-        pid, status, usage = os.wait4(-1, 0)
+        pid, status, usage = os.wait4(-1, os.WNOHANG)
+        if pid == 0:
+            samples.append((time.time() - began, [received_bytes(host) for host in hosts]))
+            time.sleep(0.1)
+            continue
         processor_seconds[launchers[pid]] = usage.ru_utime + usage.ru_stime
         exits.append(status)
     ended = time.time()
 
     notes = [json.loads(line) for host in hosts for log in host.disk.glob("job/logs/*.jsonl") for line in log.open()]
+    for note in sorted(notes, key=lambda note: note["time"]):
+        if note["event"] in options.show:
+            print(f"{note['time'] - began:6.2f} {note['by']} {note['event']} {note['detail']}")
     (catalog,) = jobs.folder.glob("m*/catalog.csv")
     writer = int(catalog.parent.name[1:])
     received = sorted(received_bytes(host) for host in hosts if host is not hosts[writer])
@@ -69,6 +76,7 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
             "gone": round(ended - began, 2), "failed": sum(status != 0 for status in exits),
             "writer_seconds": round(processor_seconds[writer], 2),
             "median_seconds": round(sorted(processor_seconds.values())[len(hosts) // 2], 2),
+            "writer_mb_by_second": list({int(at): counts[writer] // 10**6 for at, counts in samples}.values()),
             "writer_mb": received_bytes(hosts[writer]) // 10**6, "next_mb": received[-1] // 10**6,
             **{event: sum(note["event"] == event for note in notes) for event in ["transfer-timeout", "replay", "commit"]},
             "catalog": hashlib.file_digest(catalog.open("rb"), "sha256").hexdigest()[:16]}
@@ -80,6 +88,7 @@ def main() -> None:
     parser.add_argument("--cold", type=int, help="a first packet is lost for this many seconds, each way")
     parser.add_argument("--mbit", type=int, help="of each machine's link")
     parser.add_argument("--job-options", type=str.split, default=[], help="such as a --freeze")
+    parser.add_argument("--show", type=str.split, default=[], help="events to print")
     parser.add_argument("load")
     parser.add_argument("builds", type=lambda text: Path(text).resolve(), nargs="+", help="which take turns")
     options = parser.parse_args()

@@ -43,8 +43,11 @@ std::optional<Hash> OutputLog::seek(Hash head) {
   return std::nullopt;
 }
 
-void OutputLog::supply(Hash segment, const Bytes& blob) {
-  supplied_.emplace(segment, from_bytes<OutputSegment>(blob));
+std::vector<Hash> OutputLog::supply(Hash segment, const Bytes& blob) {
+  std::vector<Hash> needed = (supplied_[segment] = from_bytes<OutputSegment>(blob)).earlier;
+  std::erase_if(needed,
+                [&](Hash one) { return lengths_.contains(one) || supplied_.contains(one); });
+  return needed;
 }
 
 bool OutputLog::seek(Hash head, const ReadBlob& read) {
@@ -57,7 +60,12 @@ bool OutputLog::seek(Hash head, const ReadBlob& read) {
 }
 
 Bytes OutputLog::append(std::vector<OutputPiece> pieces) {
-  const OutputSegment segment{head(), std::move(pieces)};
+  OutputSegment segment{head(), std::move(pieces)};
+  constexpr std::size_t radix = 8;
+  std::size_t reach = 1;
+  while (!segments_.empty() && segments_.size() % (reach * radix) == 0) reach *= radix;
+  for (const Segment& one : std::span(segments_).last(reach > 1 ? reach : 0))
+    segment.earlier.push_back(one.hash);
   Bytes blob = to_bytes(segment);
   add(hash_of(blob), segment);
   return blob;

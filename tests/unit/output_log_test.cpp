@@ -46,6 +46,21 @@ TEST(OutputLog, ReadsOnlyTheSegmentsThatItLacks) {
   EXPECT_EQ(follow(log, TextLog("")), 0);
 }
 
+TEST(OutputLog, ALongOneIsFetchedInFewRoundTrips) {
+  const TextLog whole(std::string(11'688, 'a'));
+  OutputLog log;
+  int round_trips = 0;
+  std::set<Hash> wanted;
+  for (; const std::optional<Hash> segment = log.seek(whole.log.head()); ++round_trips) {
+    wanted.insert(*segment);
+    for (const Hash one : std::exchange(wanted, {})) {
+      for (const Hash earlier : log.supply(one, whole.blobs.at(one))) wanted.insert(earlier);
+    }
+  }
+  EXPECT_EQ(log.pieces(), whole.log.pieces());
+  EXPECT_LE(round_trips, 30);
+}
+
 // Records what its writers are given.
 struct Recorder final : Output {
   struct Writer final : OutputWriter {

@@ -62,6 +62,8 @@ class OutputReplica {
   void announce();
   void restart();
   void advance();
+  void want_segment(Hash segment);
+  void read_segments();
   void index_committed();
   void count_stored();
   void sync();
@@ -80,6 +82,11 @@ class OutputReplica {
   std::optional<PieceCollector> collector_;  // unless absent
 
   OutputLog log_;
+  struct Indexing {
+    std::set<Hash> wanted;    // segments
+    std::deque<Hash> unread;  // those of them that the store has not been asked for
+    std::size_t reads = 0;    // that it has yet to answer
+  } indexing_;
   // How much of the log is committed, stored and synced. All count segments, except
   // `stored_pieces_`.
   std::size_t committed_ = 0;
@@ -90,7 +97,7 @@ class OutputReplica {
   std::vector<Hash> to_read_back_;  // after a failed sync
   CallbackGuard read_back_guard_;
 
-  bool is_waiting_for_store_ = false;  // to read a segment, or to sync
+  bool is_waiting_for_store_ = false;  // to sync
   std::uint64_t failed_syncs_;         // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
   OutputNews announced_;               // to the launcher
