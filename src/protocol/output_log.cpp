@@ -19,11 +19,21 @@ bool OutputReport::has_news_since(const OutputReport& before) const {
   return std::ranges::any_of(replicas, differs) || std::ranges::any_of(before.replicas, differs);
 }
 
-std::vector<LogId> OutputLog::stripes() const {
-  std::vector<LogId> named;
-  named.reserve(stripes_.size());
-  for (const auto& [stripe, first] : stripes_) named.push_back(stripe);
-  return named;
+std::size_t OutputLog::segments_through(Round round) const {
+  const auto round_of = [&](const Segment& segment) {
+    return pieces_[segment.end - 1].place.round;
+  };
+  return std::ranges::upper_bound(segments_, round, {}, round_of) - segments_.begin();
+}
+
+SyncedLog OutputLog::prefix_through(Round round) const {
+  const std::size_t count = segments_through(round);
+  const Segment last = count > 0 ? segments_[count - 1] : Segment();
+  SyncedLog prefix{round, last.hash};
+  for (const auto& [stripe, first] : stripes_) {
+    if (first < last.end) prefix.stripes.push_back(stripe);
+  }
+  return prefix;
 }
 
 std::optional<Hash> OutputLog::seek(Hash head) {

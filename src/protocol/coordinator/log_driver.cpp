@@ -83,9 +83,9 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
   return chosen;
 }
 
-// The replicas of a stripe stay for the same reason, and are on different hosts too. The first is
-// in the stripe's own group, and the second halfway around the members, so that they share no rack.
-// Machines that have no other role are preferred.
+// The replicas of a stripe stay for the same reason, and are on different hosts too. The stripes
+// are spread evenly over the members, and the two replicas of each lie halfway around from each
+// other, so that they share no rack. Machines that have no other role are preferred.
 std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const {
   const ReplicaMap& replicas = choice.replicas;
   const Record& record = choice.cluster.record;
@@ -108,9 +108,10 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
   const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
   const std::size_t count = choice.view.members.size();
   const Striping striping(choice.cluster.plan, choice.cluster.settings, choice.view);
+  const std::size_t first = 2 + count * (log_.value - 1) / std::max(striping.last(), log_).value;
   const auto drawbacks = [&](MachineId machine) {
     const PeerState& peer = *replicas.peer(machine);
-    const std::size_t ideal = striping.first_machine_of(log_) + 2 + chosen.size() * (count / 2);
+    const std::size_t ideal = first + chosen.size() * (count / 2);
     return std::tuple(
         flaws(machine), rank_of(machine), peer.heartbeat->output.of(log_).rank.value_or(UINT32_MAX),
         !peer.heartbeat->holds.contains(head), record.health.of(peer.node.name).quarantined,

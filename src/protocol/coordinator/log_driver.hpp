@@ -29,6 +29,7 @@ class LogDriver {
   std::vector<MachineId> choose_replicas(const Choice& choice) const;  // by rank
   void set_replicas(std::vector<MachineId> replicas);
   void set_makers(Round through, std::vector<OutputAssignment::Maker> makers);
+  void ask_for(Round to_commit) { assignment_.to_commit = to_commit; }
   void find_committed(const ClusterSnapshot& cluster);
 
   const std::vector<MachineId>& replicas() const { return replicas_; }

@@ -42,7 +42,10 @@ class OutputReplica {
   // A commit counts this replica only after a sync that began for its generation and round. That
   // fails if the store's files are not as they were, and costs far less than reading the log.
   using Claim = std::pair<Generation, Round>;
-  Claim present_claim() const { return {record_.generation, collector_->through()}; }
+  Claim present_claim() const { return {record_.generation, claimed_round()}; }
+  Round claimed_round() const {
+    return std::min(collector_->through(), assignment_ ? assignment_->to_commit : every_round);
+  }
 
   Hash committed_head() const {
     return record_.commit ? record_.commit->log(id_).manifest : Hash();
@@ -101,6 +104,7 @@ class OutputReplica {
   std::uint64_t failed_syncs_;         // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
   OutputNews announced_;               // to the launcher
+  std::pair<Epoch, std::size_t> announced_length_;  // in segments
   std::set<Address> preconnected_;
   CallbackGuard guard_;  // replaced at each restart, to cancel old completions
 };

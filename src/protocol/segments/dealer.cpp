@@ -182,9 +182,12 @@ std::shared_ptr<const Deal> Dealer::deal_of(MachineId machine) const {
   return machine.value < deals_.size() ? deals_[machine.value] : nullptr;
 }
 
+Round Dealer::round_to_commit() const {
+  return is_checkpoint_open() ? Round(committer_.checkpoint()->end) : every_round;
+}
+
 Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
-  const auto& checkpoint = committer_.checkpoint();
-  std::int64_t end = checkpoint ? checkpoint->end : table_.frontier();
+  std::int64_t end = table_.frontier();
   for (const auto& [machine, accepted] : table_.accepted()) {
     const auto unlisted = first_unlisted(cluster, machine, accepted);
     if (unlisted != accepted.end()) end = std::min(end, unlisted->first);

@@ -25,8 +25,9 @@ class Dealer {
   // Null if the machine is to go on as it is.
   std::shared_ptr<const Deal> deal_of(MachineId machine) const;
 
-  // The accepted windows whose pieces the heartbeats count, up to the open checkpoint.
+  // The accepted windows whose pieces the heartbeats count.
   Round listed_through(const ClusterSnapshot& cluster) const;
+  Round round_to_commit() const;  // every_round if no checkpoint is open
   std::optional<Record> commit(const ClusterSnapshot& cluster);
 
   bool is_checkpoint_open() const { return committer_.checkpoint().has_value(); }
