@@ -115,14 +115,17 @@ void PieceStream::on_broken(const Address& node, Time now) {
 }
 
 // While much is on its way and some of it arrives, this machine's own link is what is slow, and
-// asking again would only add to its load.
+// asking again would only add to its load. If little is on its way, it may be either, so the wait
+// is longer than on a link that is idle.
 void PieceStream::tick(Time now) {
   std::uint64_t awaited_bytes = 0;
   for (const auto& [hash, piece] : pieces_) awaited_bytes += piece.blob ? 0 : piece.bytes;
-  if (awaited_bytes > window_bytes_ / 4 && now - heard_at_ < Timeouts::slow_piece) return;
+  const bool is_idle = now - heard_at_ >= Timeouts::slow_piece;
+  if (awaited_bytes > window_bytes_ / 4 && !is_idle) return;
+  const Duration at_first = Timeouts::slow_piece * (is_idle ? 1 : 8);
   for (const auto& [index, hash] : ahead_) {
     Piece& piece = pieces_.at(hash);
-    const Duration patience = Timeouts::slow_piece * (1 << std::min(piece.timeouts, max_doublings));
+    const Duration patience = at_first * (1 << std::min(piece.timeouts, max_doublings));
     if (piece.blob || now - piece.asked_at < patience) continue;
     ++piece.timeouts;
     piece.refusals = 0;

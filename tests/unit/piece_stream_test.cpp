@@ -66,6 +66,15 @@ TEST_F(PieceStreamTest, AsksForNothingTwiceWhileItsOwnLinkIsFull) {
   EXPECT_EQ(requests(), "");
 }
 
+TEST_F(PieceStreamTest, GoesAroundAHolderThatOnlyTrickles) {
+  stream_.take(std::vector<OutputPiece>{{{}, 0, name_of('a'), 1000, LogId(1)}}, 0, now_);
+  for (int i = 0; i < 30; ++i) {
+    stream_.on_arrival(now_);
+    pass(100ms);
+  }
+  EXPECT_EQ(requests(), "x:ay:a");
+}
+
 TEST_F(PieceStreamTest, WaitsOnceEveryHolderHasRefused) {
   take("a", 0);
   stream_.on_broken({"x"}, now_);
