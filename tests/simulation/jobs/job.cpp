@@ -114,8 +114,9 @@ class Author {
   }
 
   DeclaredJob plain_sliding_plan() {
-    Sliding<Tile> sliding =
-        slide(job_, [&] { in_culprit(&Mischief::linger, shape_.lingers ? 5 : -1); });
+    Sliding<Tile> sliding = slide(job_, [&] {
+      shape_.lingers ? in_culprit(&Mischief::linger, 5) : in_culprit(&Mischief::misbehave, {});
+    });
     sliding.hints(shape_.slide_hints);
     join_windows(sliding, /*rounds=*/false);
     return finish();

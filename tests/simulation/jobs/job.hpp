@@ -71,7 +71,7 @@ DeclaredJob random_job(const JobShape& shape, Mischief& mischief);
 // A random plan that slides. If its windows meet, the value of their scan is a Trail.
 DeclaredJob random_sliding_job(const JobShape& shape, Mischief& mischief);
 
-// A job that slides with one local step, in which window 5 may linger.
+// A job that slides with one local step, in which window 5 may linger, or all may misbehave.
 DeclaredJob plain_sliding_job(const JobShape& shape, Mischief& mischief);
 
 // Two exchanges through faces, a merge, and a step that reads it. If it writes output, one block

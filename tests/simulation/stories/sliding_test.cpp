@@ -140,6 +140,12 @@ TEST(Sliding, AnotherMachineFinishesTheWindowsOfOneThatHangs) {
   EXPECT_LT(story.took(), 12s);
 }
 
+TEST(Sliding, AStepThatFailsInEveryWindowSoonFailsTheJob) {
+  Scenario scenario = long_record(64, 640, 1s);
+  scenario.job.flaw = Flaw::throws;
+  EXPECT_LT(Story(scenario).result.took, 6s);
+}
+
 TEST(Sliding, MachinesTakeWholeChunks) {
   struct Readers : Observer {
     void on_call(const WorkerProcess& worker, const Call& call) override {
@@ -171,10 +177,10 @@ TEST(Scale, SlidingOn997MachinesDoesNotTakeTwoTurns) {
 }
 
 TEST(Scale, TheDealerOf1000MachinesKeepsUpAndCanDie) {
-  Scenario scenario = on_small_machines(1000, 4000);
-  scenario.faults = {{.kind = "fail-silent", .wait = 7s, .aim = Aim::coordinator}};
+  Scenario scenario = on_small_machines(1000, 2000);
+  scenario.faults = {{.kind = "fail-silent", .wait = 4s, .aim = Aim::coordinator}};
   Story story(scenario);
-  EXPECT_LT(story.took(), 1.5 * 12s);
+  EXPECT_LT(story.took(), 6s + 5s);
   EXPECT_EQ(story.record().counters.recoveries, 1);
 }
 
