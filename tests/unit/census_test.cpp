@@ -65,7 +65,8 @@ TEST(CensusLayout, NoWindowOrBatchEndsInsideAChunk) {
       const Layout layout = choose_layout(Chunked(full_size, chunk), {}, {blocks}, ample);
       const bw::Decomposition first(layout.grid);
       EXPECT_EQ(layout.grid.blocks, blocks.value_or(layout.grid.blocks));
-      EXPECT_GE(first.block_count(), 64);
+      EXPECT_EQ(layout.hints.windows_at_once, ample.workers);
+      EXPECT_TRUE(layout.hints.cuts.empty());
       EXPECT_GE(first.window_count(), 2);
       for (std::int64_t window = 0; window < first.window_count() - 1; ++window) {
         EXPECT_EQ(first.in_window(window).window_bounds().upper[time_axis] % chunk[time_axis], 0);
@@ -81,7 +82,7 @@ TEST(CensusLayout, MemoryDoesNotGrowWithTheSnapshots) {
       const Chunked source({snapshots, 42, 2400, 3600}, chunk);
       return choose_layout(source, {}, {{{snapshots, 1, 8, 8}}}, ample).memory_bytes;
     };
-    EXPECT_EQ(bytes_for(8), bytes_for(1024));
+    EXPECT_EQ(bytes_for(16), bytes_for(1024));
   }
 }
 
@@ -97,43 +98,51 @@ TEST(CensusLayout, ShrinksToFitTheMemory) {
   }
 }
 
-TEST(CensusLayout, OverANetworkEachMachineHasWholeSnapshots) {
-  const bw::Resources cluster{
-      .machines = 16, .workers = 2, .memory_bytes = 6ULL << 30, .over_network = true};
-  const Chunked source(full_size, {1, 1, 1, 1});
-  for (const auto& blocks : {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}}) {
-    const bw::Decomposition window(choose_layout(source, {}, {blocks}, cluster).grid);
-    EXPECT_EQ(window.blocks()[time_axis] % cluster.machines, 0);
+TEST(CensusLayout, ThatOfALongRecordDoesNotDependOnTheMachines) {
+  for (const bw::Coords& chunk : std::span(usual_chunks).first(3)) {
+    for (const auto& blocks : {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}}) {
+      const auto layout_on = [&](int machines) {
+        return choose_layout(Chunked(full_size, chunk), {}, {blocks},
+            {.machines = machines, .workers = 8, .memory_bytes = 16ULL << 30, .over_network = true});
+      };
+      const Layout few = layout_on(2);
+      const Layout many = layout_on(100);
+      EXPECT_EQ(bw::Decomposition(few.grid).window_count(), 1024);
+      EXPECT_EQ(bw::to_bytes(few.grid, few.batch_levels), bw::to_bytes(many.grid, many.batch_levels));
+    }
   }
 }
 
-TEST(CensusLayout, WorkersThatShareACoreDoNotLengthenTheWindow) {
+TEST(CensusLayout, AWindowHasManySnapshotsIfTheyAreTiny) {
+  const Chunked source({100'000, 1, 32, 64}, {1, 1, 1, 1});
+  EXPECT_LT(bw::Decomposition(choose_layout(source, {}, {}, ample).grid).window_count(), 1000);
+}
+
+TEST(CensusLayout, WorkersThatShareACoreShareAWindow) {
   const bw::Resources cluster{.machines = 256,
                               .workers = 16,
                               .memory_bytes = 3ULL << 30,
                               .over_network = true,
                               .workers_per_core = 16};
   const Chunked source(full_size, {1, 1, 1, 1});
-  const Layout layout = choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster);
-  EXPECT_EQ(bw::Decomposition(layout.grid).blocks()[time_axis], cluster.machines);
-  EXPECT_EQ(layout.batch_levels, 4);
+  EXPECT_EQ(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).hints.windows_at_once, 1);
 }
 
-TEST(CensusLayout, OnSeveralMachinesEachWorkerHasSlicesOfItsOwn) {
-  const auto snapshots_in_window = [](const bw::Coords& chunk, const bw::Resources& resources,
-                                      std::int64_t rows = 64) {
-    const Chunked source({64, 16, 1024, 2048}, chunk);
-    const bw::Decomposition window(choose_layout(source, {}, {{{rows, 1, 8, 8}}}, resources).grid);
-    EXPECT_LE(window.blocks()[time_axis], rows);
-    return window.window_bounds().shape()[time_axis];
+TEST(CensusLayout, WithLessMemoryWorkersAndThenMachinesShareAWindow) {
+  const auto sharing_with = [](std::uint64_t megabytes) {
+    const bw::Resources cluster{.machines = 8, .workers = 4, .memory_bytes = megabytes << 20};
+    const bw::SlideHints hints = choose_layout(Chunked(full_size, {1, 1, 1, 1}), {}, {}, cluster).hints;
+    return std::pair(hints.windows_at_once, hints.machines_per_window);
   };
-  const bw::Coords plain{1, 1, 1, 1};
-  EXPECT_EQ(snapshots_in_window(plain, ample), 16);
-  EXPECT_EQ(snapshots_in_window(plain, {.workers = 16, .memory_bytes = 1ULL << 40}), 4);
-  EXPECT_EQ(snapshots_in_window({1, 1, 1024, 2048}, ample), 4);
-  EXPECT_EQ(snapshots_in_window(plain, ample, 1), 4);
-  EXPECT_LT(snapshots_in_window(plain, {.machines = 4, .workers = 4, .memory_bytes = 150 << 20}),
-            16);
+  EXPECT_EQ(sharing_with(8000), std::pair(4U, 1U));
+  EXPECT_EQ(sharing_with(700), std::pair(1U, 1U));
+  EXPECT_EQ(sharing_with(200), std::pair(1U, 3U));
+}
+
+TEST(CensusLayout, SegmentsBeginWithChunksThatAreLongerThanAWindow) {
+  const Chunked source({150, 2, 600, 900}, {57, 1, 134, 200});
+  EXPECT_EQ(choose_layout(source, {}, {.window_snapshots = 1}, ample).hints.cuts,
+            (std::vector<std::int64_t>{0, 57, 114}));
 }
 
 TEST(CensusLayout, SaysWhatItNeedsAndWhenItReadsChunksAgain) {
@@ -157,13 +166,6 @@ TEST(CensusLayout, SaysWhatItNeedsAndWhenItReadsChunksAgain) {
     }
     EXPECT_EQ(choose(chunk, 32'000).warning, "");
   }
-}
-
-TEST(CensusLayout, AThousandMachinesDoNotLeaveAFewSnapshotsForAWindowOfTheirOwn) {
-  const bw::Resources cluster{.machines = 997, .workers = 4, .memory_bytes = 3ULL << 30};
-  const Chunked source(full_size, {1, 1, 1, 1});
-  const bw::Decomposition all(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).grid);
-  EXPECT_EQ(all.block_count(), 65'536);
 }
 
 TEST(CensusStages, OnlyALayerThatIsLargeAgainstItsBlockIsSplit) {
