@@ -19,7 +19,7 @@ std::int64_t tune(const char* name, std::int64_t usual) {
 const std::int64_t min_window_cells = 1LL << tune("T_WINDOW", 21);
 
 const std::int64_t batch_cells_per_worker = 1LL << tune("T_BATCH", 21);
-constexpr std::int64_t batch_cells_per_curvilinear_worker = 1 << 23;
+const std::int64_t deep_batch_cells_per_worker = 1LL << tune("T_DEEP", 25);
 // Over a network, every round that crosses machines takes milliseconds.
 constexpr std::int64_t batch_cells_across_machines = 1 << 25;
 
@@ -47,8 +47,7 @@ class Chooser {
     const std::int64_t block_levels = longest_between(edges_along(grid_, depth_axis));
     Portion portion = wanted_window();
     portion.levels = request_.batch_levels.value_or(fewest_levels(block_levels));
-    portion.windows =
-        std::min(tune("T_ONCE", cores_), divide_up(window_count(portion), resources_.machines));
+    portion.windows = std::min(cores_, divide_up(window_count(portion), resources_.machines));
     shrink_to_whole_chunks(portion);
     const Portion unsplit = portion;
     if (!request_.window_snapshots) {
@@ -56,9 +55,8 @@ class Chooser {
       portion.rows = best_rows(portion);
     }
     grid_.windows = {time_axis, portion.rows, portion.row_snapshots};
-    bw::SlideHints hints{cuts(), static_cast<std::uint32_t>(portion.windows),
-                         static_cast<std::uint32_t>(portion.machines)};
-    portion.machines = std::max(portion.machines, resources_.machines / window_count(portion));
+    portion.machines = best_machines(portion);
+    if (portion.machines > 1) portion.windows = 1;
     team_cores_ = cores_ * portion.machines / portion.windows;
     if (!request_.batch_levels) portion.levels = best_levels(portion, block_levels);
     portion.levels = std::min(portion.levels, block_levels);
@@ -69,7 +67,7 @@ class Chooser {
             .batch_levels = portion.levels,
             .batches = divide_up(block_levels, portion.levels),
             .batches_ahead = memory_.batches_ahead(portion),
-            .hints = std::move(hints),
+            .hints = hints_for(portion),
             .memory_bytes = memory_.expected_bytes(portion),
             .cache_megabytes = memory_.cache_megabytes(portion),
             .warning = memory_.describe_spilling(portion, unsplit)};
@@ -96,17 +94,43 @@ class Chooser {
                      portion.rows);
   }
 
-  // The windows in which chunks begin, unless they begin in all.
+  bw::SlideHints hints_for(const Portion& portion) const {
+    return {.cuts = cuts(),
+            .windows_at_once =
+                static_cast<std::uint32_t>(portion.windows < cores_ ? portion.windows : 0),
+            .machines_per_window = static_cast<std::uint32_t>(portion.machines)};
+  }
+
+  // The windows that begin with a chunk, unless all do.
   std::vector<std::int64_t> cuts() const {
     if (chunk_[time_axis] == 1) return {};
     const bw::Decomposition first(grid_);
     std::vector<std::int64_t> windows{0};
     for (const std::int64_t snapshot : chunk_starts_) {
       const std::int64_t window = first.window_of({snapshot, 0, 0, 0});
-      if (window != windows.back()) windows.push_back(window);
+      if (first.in_window(window).window_bounds().lower[time_axis] == snapshot)
+        windows.push_back(window);
     }
     if (std::ssize(windows) == first.window_count()) windows.clear();
     return windows;
+  }
+
+  // If there are fewer windows than machines, several share each from the start.
+  std::int64_t best_machines(const Portion& portion) const {
+    const std::int64_t windows = window_count(portion);
+    const std::int64_t all = resources_.machines;
+    if (windows >= all) return portion.machines;
+    const auto time_with = [&](std::int64_t sharers) {
+      constexpr double cost_of_doubling = 0.1;  // in ghosts, and in waiting for each other
+      const auto turns = static_cast<double>(divide_up(windows, all / sharers));
+      return turns / static_cast<double>(sharers) * (1 + cost_of_doubling * std::log2(sharers));
+    };
+    const std::int64_t most = std::min(all, portion.rows * per_snapshot(grid_.blocks));
+    std::pair best(time_with(portion.machines), portion.machines);
+    for (std::int64_t sharers = portion.machines + 1; sharers <= most; ++sharers) {
+      best = std::min(best, {time_with(sharers), sharers});
+    }
+    return best.second;
   }
 
   std::int64_t rows_in_chunk(std::int64_t row_snapshots) const {
@@ -203,10 +227,11 @@ class Chooser {
     return round_up(divide_up(block_levels, divide_up(block_levels, portion.levels)), unit);
   }
 
-  // A block's geometry comes from main memory once in each batch, so more levels pay. Compressed
-  // input would need a larger cache for them.
+  // A block's geometry, or its made-up terrain, comes from main memory once in each batch, so more
+  // levels pay. Compressed input would need a larger cache for them.
   std::int64_t cells_to_reuse_geometry() const {
-    return source_.axes().curvilinear && !is_compressed() ? batch_cells_per_curvilinear_worker : 0;
+    const bool pays = source_.computes_cells() || (source_.axes().curvilinear && !is_compressed());
+    return pays ? deep_batch_cells_per_worker : 0;
   }
 
   bool is_compressed() const { return chunk_.product() > 1; }

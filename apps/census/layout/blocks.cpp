@@ -49,8 +49,9 @@ class BlockChooser {
   std::vector<std::vector<std::int64_t>> boundaries() const {
     const bw::Coords shape = choose_shape();
     std::vector<std::vector<std::int64_t>> all(bw::max_axes);
-    for (const Axis axis : {time_axis, depth_axis, y_axis, x_axis}) {
-      for (std::int64_t cut = 0; (cut = next_boundary(axis, cut, shape[axis])) < cells_[axis];) {
+    all[time_axis] = time_boundaries(shape[time_axis]);
+    for (const Axis axis : {depth_axis, y_axis, x_axis}) {
+      for (std::int64_t cut = shape[axis]; cut < cells_[axis]; cut += shape[axis]) {
         all[axis].push_back(cut);
       }
     }
@@ -95,13 +96,26 @@ class BlockChooser {
     return shape;
   }
 
-  // Along time, the chunks of each file start anew.
-  std::int64_t next_boundary(Axis axis, std::int64_t cut, std::int64_t length) const {
-    if (axis != time_axis || chunk_[axis] == 1) return cut + length;
-    const std::int64_t beyond = std::max<std::int64_t>(length - chunk_[axis], 0);
-    const auto next = std::ranges::upper_bound(chunk_starts_, cut + beyond);
-    const std::int64_t end = next == chunk_starts_.end() ? cells_[axis] : *next;
-    return length >= chunk_[axis] ? end : cut + divide_up(end - cut, divide_up(end - cut, length));
+  // The chunks of each file start anew, so some are shorter. They still get as many blocks as the
+  // others, since all windows have the same number, and none should end inside a chunk.
+  std::vector<std::int64_t> time_boundaries(std::int64_t length) const {
+    const std::int64_t parts = divide_up(chunk_[time_axis], length);
+    const std::int64_t shortest = std::max(length - chunk_[time_axis] + 1, parts);
+    std::vector<std::int64_t> cuts;
+    for (std::int64_t begin = 0; begin < cells_[time_axis]; begin = cuts.back()) {
+      const std::int64_t snapshots = chunk_start_from(begin + shortest) - begin;
+      const std::int64_t count = std::min(parts, snapshots);
+      for (std::int64_t i = 1; i <= count; ++i) cuts.push_back(begin + snapshots * i / count);
+    }
+    cuts.pop_back();
+    return cuts;
+  }
+
+  // The first at or after `snapshot`, or else the end of the record.
+  std::int64_t chunk_start_from(std::int64_t snapshot) const {
+    if (chunk_[time_axis] == 1) return std::min(snapshot, cells_[time_axis]);
+    const auto next = std::ranges::lower_bound(chunk_starts_, snapshot);
+    return next == chunk_starts_.end() ? cells_[time_axis] : *next;
   }
 
   WindowLimits window_;
