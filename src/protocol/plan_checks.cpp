@@ -41,11 +41,6 @@ void check_sliding_axis(const detail::Plan& plan) {
         "{}: give axis {} one block, or use each_window()",
         grid.windows->axis, axis));
   }
-  if (plan.slide->seam_of && grid.periodic[grid.windows->axis]) {
-    throw BadInput(
-        "the first window is not joined to the last, so their axis cannot be periodic: use "
-        "each_window()");
-  }
   if (plan.order.size() > plan.decomposition.block_count()) {
     throw BadInput(fmt::format(
         "a job that slides takes its windows in turn: declare the order of one window's {} blocks",

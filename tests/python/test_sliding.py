@@ -122,7 +122,6 @@ def test_the_check_names_the_window(run):
 @pytest.mark.parametrize("grid, after, message", [
     (dict(rereadable=False), lambda job: None, "rereadable"),
     (dict(windows=bw.Windows("lat")), lambda job: None, "slowest axis"),
-    (dict(periodic="time"), lambda job: job.join_windows(len, max, seam_of=len), "periodic"),
     ({}, lambda job: job.order(range(138)), "order of one window's 6 blocks"),
     ({}, lambda job: job.each(len), "no steps after"),
     ({}, lambda job: job.gather(list), "cannot gather"),

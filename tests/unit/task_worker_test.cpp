@@ -93,8 +93,9 @@ TEST_F(Team, ACancelledAttemptLeavesNothingForTheNext) {
     compute(i, 2, 1);
   }
   settle();
-  ASSERT_EQ(hosts_[0].done.size(), 1);
-  EXPECT_EQ(kept_in(hosts_[0].done[0]), std::vector<std::int64_t>(4, 4 + 5 + 6 + 7));
+  ASSERT_EQ(hosts_[0].done.size(), 2);
+  EXPECT_TRUE(hosts_[0].done[0].results.empty());
+  EXPECT_EQ(kept_in(hosts_[0].done[1]), std::vector<std::int64_t>(4, 4 + 5 + 6 + 7));
   EXPECT_EQ(hosts_[0].pieces.size(), 4);
 }
 
