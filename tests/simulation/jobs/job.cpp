@@ -47,10 +47,11 @@ class RawTable {
     void prepare(const OutputContext& /*context*/) override {}
     std::unique_ptr<OutputWriter> open(const std::string& /*attempt*/) override { return nullptr; }
     void clean_up(bool /*is_over*/) noexcept override {}
-    Bytes stage(Bytes piece, Epoch epoch, BlockId block) override {
-      if (!staged || epoch == Epoch()) return piece;  // the serial model has no epochs
-      Bytes named = to_bytes(from_bytes<std::uint64_t>(piece), epoch, block, ++serial);
-      staged->push_back({epoch, block, hash_of(named)});
+    Bytes stage(Bytes piece, const PieceOrigin& origin) override {
+      if (!staged || origin.epoch == Epoch()) return piece;  // the serial model has no epochs
+      Bytes named =
+          to_bytes(from_bytes<std::uint64_t>(piece), origin.epoch, origin.block, ++serial);
+      staged->push_back({origin, hash_of(named)});
       return named;
     }
 
@@ -107,7 +108,16 @@ class Author {
     });
     sliding.hints(shape_.slide_hints);
     if (random_.one_in(2)) sliding.look_ahead([](const Box& /*cells*/) {});
-    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(8)) join_windows(sliding);
+    if (shape_.flaw == Flaw::rolls_dice || !random_.one_in(8))
+      join_windows(sliding, random_.one_in(8));
+    return finish();
+  }
+
+  DeclaredJob plain_sliding_plan() {
+    Sliding<Tile> sliding =
+        slide(job_, [&] { in_culprit(&Mischief::linger, shape_.lingers ? 5 : -1); });
+    sliding.hints(shape_.slide_hints);
+    join_windows(sliding, /*rounds=*/false);
     return finish();
   }
 
@@ -357,7 +367,7 @@ class Author {
     return id + (slides ? block.window() * (block.decomposition().block_count() + 1) : 0);
   }
 
-  void join_windows(Sliding<Tile>& sliding) {
+  void join_windows(Sliding<Tile>& sliding, bool rounds) {
     struct Joined {
       Trail value;
       std::uint64_t row = 0;
@@ -379,7 +389,7 @@ class Author {
       tile.field = {};
       return tile;
     };
-    const auto append = [rounds = random_.one_in(8)](Trail& earlier, Trail later) {
+    const auto append = [rounds](Trail& earlier, Trail later) {
       std::ranges::copy(later.windows, std::back_inserter(earlier.windows));
       earlier.rolls.merge(later.rolls);
       if (rounds) earlier.rounded = mix(earlier.rounded, later.rounded);
@@ -506,6 +516,10 @@ DeclaredJob random_job(const JobShape& shape, Mischief& mischief) {
 
 DeclaredJob random_sliding_job(const JobShape& shape, Mischief& mischief) {
   return Author(shape, mischief).sliding_plan();
+}
+
+DeclaredJob plain_sliding_job(const JobShape& shape, Mischief& mischief) {
+  return Author(shape, mischief).plain_sliding_plan();
 }
 
 DeclaredJob exchange_and_merge(const JobShape& shape, Mischief& mischief) {
