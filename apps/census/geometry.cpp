@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "census/kernel.hpp"
+
 namespace census {
 namespace {
 
@@ -63,6 +65,7 @@ Geometry::Geometry(Axes coordinates)
     sums.cos += axes.spherical ? width_x[i] * std::cos(radians(x)) : 0;
     before_column.push_back(sums);
   }
+  width_x.resize(width_x.size() + lanes);
 }
 
 }  // namespace census

@@ -53,7 +53,7 @@ struct Geometry {
   std::vector<float> ax;  // undefined at an edge
   std::vector<float> ay;
   std::vector<float> cy;
-  std::vector<double> width_x;
+  std::vector<double> width_x;  // and then `lanes` zeros, for kernels that read whole vectors
   std::vector<double> width_y;  // times the cosine of the latitude
   std::vector<double> width_depth;
   std::vector<Columns> before_column;

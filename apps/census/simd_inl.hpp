@@ -16,9 +16,27 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 inline constexpr hn::CappedTag<float, lanes> floats;
 inline constexpr hn::CappedTag<std::int32_t, lanes> ints;
+inline constexpr hn::CappedTag<std::uint32_t, lanes> words;
 inline constexpr int vector_lanes = hn::MaxLanes(floats);  // It divides `lanes`.
 using Floats = hn::Vec<decltype(floats)>;
+using Ints = hn::Vec<decltype(ints)>;
+using Words = hn::Vec<decltype(words)>;
 using Mask = hn::Mask<decltype(floats)>;
+
+inline constexpr hn::CappedTag<double, lanes> doubles;
+inline constexpr int double_lanes = hn::MaxLanes(doubles);
+using Doubles = hn::Vec<decltype(doubles)>;
+
+// Calls `visit(first_lane, doubles)` for each part of a vector that fills one of doubles.
+HWY_INLINE void for_each_half(Floats values, const auto& visit) {
+#if HWY_TARGET == HWY_SCALAR
+  visit(0, hn::PromoteTo(doubles, values));
+#else
+  constexpr hn::Half<decltype(floats)> half;
+  visit(0, hn::PromoteTo(doubles, hn::LowerHalf(half, values)));
+  visit(double_lanes, hn::PromoteTo(doubles, hn::UpperHalf(half, values)));
+#endif
+}
 
 HWY_INLINE Mask is_defined(Floats values) { return hn::Eq(values, values); }
 
@@ -46,22 +64,46 @@ HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, Floats before) {
 #endif
 }
 
-// The neighbors of the `cells` that lie `at` an aligned address. An unaligned vector of AVX-512
-// always spans two cache lines, which costs more than a shift.
-HWY_INLINE Floats west_of([[maybe_unused]] Floats cells, const float* at) {
+// The eastern neighbors of `cells`, given the vector after them.
+HWY_INLINE Floats east_of([[maybe_unused]] Floats cells, Floats after) {
 #if HWY_TARGET == HWY_AVX3
-  return west_of(cells, hn::Load(floats, at - vector_lanes));
+  return {_mm512_castsi512_ps(
+      _mm512_alignr_epi32(_mm512_castps_si512(after.raw), _mm512_castps_si512(cells.raw), 1))};
+#elif HWY_TARGET == HWY_AVX2
+  return hn::CombineShiftRightBytes<4>(floats, hn::ConcatLowerUpper(floats, after, cells), cells);
+#elif HWY_TARGET == HWY_SCALAR
+  return after;
 #else
-  return hn::LoadU(floats, at - 1);
+  return hn::CombineShiftRightBytes<4>(floats, after, cells);
 #endif
 }
 
-HWY_INLINE Floats east_of([[maybe_unused]] Floats cells, const float* at) {
-#if HWY_TARGET == HWY_AVX3
-  return {_mm512_castsi512_ps(_mm512_alignr_epi32(_mm512_load_si512(at + vector_lanes),
-                                                  _mm512_castps_si512(cells.raw), 1))};
+// The lanes of two consecutive vectors, or their even and their odd ones.
+template <class Vector>
+struct Pair {
+  Vector first;
+  Vector second;
+};
+
+template <class Vector>
+HWY_INLINE Pair<Vector> deinterleave(Vector low, Vector high) {
+#if HWY_TARGET == HWY_SCALAR
+  return {low, high};
 #else
-  return hn::LoadU(floats, at + 1);
+  const hn::DFromV<Vector> tag;
+  return {hn::ConcatEven(tag, high, low), hn::ConcatOdd(tag, high, low)};
+#endif
+}
+
+// Highway's own form takes six shuffles with AVX-512.
+HWY_INLINE void store_interleaved(Floats even, Floats odd, float* out) {
+#if HWY_TARGET == HWY_AVX3
+  const __m512i low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+  const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+  _mm512_store_ps(out, _mm512_permutex2var_ps(even.raw, low, odd.raw));
+  _mm512_store_ps(out + vector_lanes, _mm512_permutex2var_ps(even.raw, high, odd.raw));
+#else
+  hn::StoreInterleaved2(even, odd, floats, out);
 #endif
 }
 

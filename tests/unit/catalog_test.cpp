@@ -41,9 +41,12 @@ TEST(Catalog, IsWrittenInOrderByManyThreads) {
 TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const Geometry geometry(make_synthetic({1024, 42, 2400, 3600}, 1)->axes());
   const bw::Box corner{{1023, 41, 2399, 3599}, {1024, 42, 2400, 3600}};
-  Slice core{.mask = {1}, .w = {-2}, .vorticity = {1}};
-  core.w.resize(1 + lanes);
-  core.vorticity.resize(1 + lanes);
+  BandWriter writer(1, 1);
+  CandidateCursor& out = writer.start_row(0);
+  *out.group++ = {0, 1};
+  *out.w++ = -2;
+  *out.vorticity++ = 1;
+  const Slice core{writer.finish()};
   Cores cores;
   add_cores(cores, core, -1, corner, geometry);
   const bw::Coords shape = geometry.axes.shape();

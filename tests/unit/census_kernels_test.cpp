@@ -142,6 +142,30 @@ TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
   }
 }
 
+// Passes leave their divisions to the last one until they meet a tiny or a huge value. Here the
+// values drift from row to row, past the limits of that.
+TEST_P(CensusKernels, SmoothingFollowsTheDefinitionAtEveryMagnitude) {
+  std::mt19937 random(6);
+  for (const int passes : {1, 2, 8, 20, 21}) {
+    LineBuffer lines(passes, 100, passes + 1);
+    for (const int limit : {3 * passes - 126, 3 * passes - 134, -126, 62, 127 - 3 * passes, 125}) {
+      SCOPED_TRACE(testing::Message() << passes << " passes, to 2^" << limit);
+      Components<Rows2d> ocean;
+      for (Rows2d& cells : ocean) {
+        cells.assign(96, std::vector<float>(100));
+        for (int j = 0; j < 96; ++j) {
+          const int exponent = limit - std::max(44 - j, 0) / 4 * (limit > 0 ? 1 : -1);
+          for (float& cell : cells[j]) {
+            const float size = std::uniform_real_distribution<float>(1, 2)(random);
+            cell = std::ldexp(limit < 0 && random() % 2 == 0 ? -size : size, exponent);
+          }
+        }
+      }
+      check_sweep(lines, ocean, passes, Land::not_finite);
+    }
+  }
+}
+
 // With this many passes, the early strips of a long row are empty in the late ones.
 TEST_P(CensusKernels, SmoothingFollowsTheDefinitionThroughTheMostPassesOfOneSweep) {
   std::mt19937 random(3);
@@ -182,11 +206,18 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
     for (int i = 0; i < columns; ++i) ax[i] = 0.3F + static_cast<float>(i % 7);
     const RowMetric metric{ax.data(), 0.7F, 1.3F};
     for (int j = 1; j < 19; ++j) {
-      std::vector<float> w(columns + 2 * lanes);
-      Components<std::vector<float>> kept{w, w};
-      std::vector<std::uint16_t> mask(divide_up(columns, lanes));
-      RowOutput out{aligned(w.data()), mask.data(), kept[0].data(), kept[1].data()};
-      okubo_weiss_row(cells[0].around(j), cells[1].around(j), metric, columns, -0.5F, out);
+      Components<std::vector<float>> room;
+      for (std::vector<float>& values : room) values.resize(columns + 2 * lanes);
+      PendingW pending{aligned(room[0].data()), aligned(room[1].data())};
+      BandWriter writer(1, columns);
+      okubo_weiss_row(cells[0].around(j), cells[1].around(j), metric, columns, -0.5F, pending,
+                      writer.start_row(0));
+      std::vector<Slice::Band> bands = writer.finish();
+      if (bands.empty()) bands.push_back({.w = bw::Bytes(lanes * sizeof(float))});
+      const std::array kept{span_of<float>(bands[0].w), span_of<float>(bands[0].vorticity)};
+      std::vector<std::uint32_t> mask(divide_up(columns, lanes));
+      for (const auto [place, bits] : span_of<CandidateGroup>(bands[0].groups))
+        mask.at(place / lanes) = bits;
       std::vector<float> defined;
       std::int64_t count = 0;
       for (int i = 0; i < columns; ++i) {
@@ -206,8 +237,8 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
         ASSERT_TRUE(same_bits(kept[0][count], wanted) && same_bits(kept[1][count], vx - uy));
         ++count;
       }
-      EXPECT_EQ(out.candidate_w - kept[0].data(), count);
-      std::vector<float> got(aligned(w.data()), out.w);
+      EXPECT_EQ(kept[0].size(), count + lanes);
+      std::vector<float> got(pending.values, pending.values + pending.count);
       std::erase_if(got, [](float value) { return std::isnan(value); });
       ASSERT_TRUE(std::ranges::equal(got, defined, same_bits));
     }
@@ -215,10 +246,13 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
 }
 
 TEST_P(CensusKernels, MomentsLeaveOutWhatIsUndefinedAndDoNotCancel) {
-  std::vector<float> w(6 * lanes);
+  alignas(64) std::array<float, 7 * lanes> w;
   for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{undefined, 1e7F, 1e7F + 2}[i % 3];
   Moments moments;
-  for (int batch = 0; batch < 2; ++batch) add_moments(w.data(), std::ssize(w), moments);
+  for (const int groups : {6, 3, 3}) {
+    PendingW pending{w.data(), nullptr, groups * lanes};
+    add_moments(pending, moments);
+  }
   EXPECT_EQ(moments.count, 8 * lanes);
   EXPECT_EQ(moments.mean, 1e7 + 1);
   EXPECT_EQ(moments.threshold(1), -1);

@@ -28,9 +28,11 @@ namespace {
 TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
   Moments moments;
   for (int row = 0; row < 1000; ++row) {
-    std::vector<float> w(64, undefined);
+    alignas(64) std::array<float, 64 + lanes> w;
+    w.fill(undefined);
     for (int i = row % 7; i < row % 7 + 50; ++i) w[i] = 8'000'000.0F + static_cast<float>(i % 2);
-    add_moments(w.data(), 64, moments);
+    PendingW pending{w.data(), nullptr, 64};
+    add_moments(pending, moments);
   }
   EXPECT_EQ(moments.count, 50'000);
   EXPECT_NEAR(moments.squares / moments.count, 0.25, 1e-12);

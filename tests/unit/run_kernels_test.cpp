@@ -117,19 +117,24 @@ TEST_P(RunKernels, FindAndSumTheRunsOfCores) {
     const Box box{{0, 0, 2, 3}, {1, 1, rows + 2, columns + 3}};
     for (const std::uint32_t stretch : {1, 6, 400}) {
       SCOPED_TRACE(testing::Message() << rows << " x " << columns << ", " << stretch);
-      const std::int64_t groups = divide_up(columns, lanes);
-      Slice slice{.mask = std::vector<std::uint16_t>(rows * groups)};
+      BandWriter writer(rows, columns);
+      CandidateCursor* out = nullptr;
+      bool is_new_group = true;
       Cores expected{.levels = 1};
       std::uint32_t state = 0;  // no candidate, no core, a negative core, or a positive one
       for (std::int64_t cell = 0; cell < rows * columns; ++cell) {
         const auto [row, column] = std::div(cell, columns);
+        if (column == 0) out = &writer.start_row(row);
+        if (column % lanes == 0) is_new_group = true;
         if (below(stretch) == 0) state = below(4);
         if (state == 0) continue;
         const float w = state == 1 ? -1 : -1.5F - static_cast<float>(below(1000));
         const float size = static_cast<float>(below(1000) + (state == 3 ? 1 : 0)) / 7;
-        slice.mask[row * groups + column / lanes] |= 1 << column % lanes;
-        slice.w.push_back(w);
-        slice.vorticity.push_back(state == 3 ? size : -size);
+        if (std::exchange(is_new_group, false))
+          *out->group++ = {static_cast<std::uint32_t>(out->row_place + column / lanes * lanes), 0};
+        out->group[-1].bits |= 1 << column % lanes;
+        *out->w++ = w;
+        *out->vorticity++ = state == 3 ? size : -size;
         if (state == 1) continue;
         const std::uint32_t at = RunLayout(box).offset({0, 0, row + 2, column + 3});
         if (expected.runs.empty() || column == 0 || expected.runs.back().end != at ||
@@ -141,13 +146,11 @@ TEST_P(RunKernels, FindAndSumTheRunsOfCores) {
         ++expected.runs.back().end;
         expected.min_w.back() = std::min(expected.min_w.back(), w);
         // The volatile keeps a compiler from fusing the product with the sum.
-        const volatile double product = geometry.width_x[column + 3] * slice.vorticity.back();
+        const volatile double product = geometry.width_x[column + 3] * out->vorticity[-1];
         expected.vorticity.back() += product;
       }
-      slice.w.resize(slice.w.size() + lanes);
-      slice.vorticity.resize(slice.w.size());
       Cores cores;
-      add_cores(cores, slice, -1, box, geometry);
+      add_cores(cores, {writer.finish()}, -1, box, geometry);
       ASSERT_TRUE(to_bytes(cores) == to_bytes(expected));
     }
   }

@@ -1,14 +1,11 @@
 // A core is a cell whose W is below the threshold. The processor cannot predict which candidates
-// are cores, or where runs end, so this works on bit masks and branches on neither. See
-// journal/labelling-speed.md.
+// are cores, or where runs end, so these kernels branch on neither. See journal/census-sweep.md.
 
 #include "census/analysis/core_runs.hpp"
 
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <blockwork/detail/divisor.hpp>
-#include <cstring>
 
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
@@ -24,121 +21,172 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
-static_assert(std::endian::native == std::endian::little);
-
-// The 64 bits from `first` on. It reads 9 bytes.
-HWY_INLINE std::uint64_t bits_from(const void* bits, std::uint32_t first) {
-  const std::uint8_t* const bytes = static_cast<const std::uint8_t*>(bits) + first / 8;
-  std::uint64_t low = 0;
-  std::uint64_t high = 0;
-  std::memcpy(&low, bytes, 8);
-  std::memcpy(&high, bytes + 1, 8);
-  return low >> first % 8 | high << (8 - first % 8);
+HWY_INLINE void store_picked(const Compressor& pick, Words values, std::uint32_t* out) {
+  hn::StoreU(hn::BitCast(words, pick(hn::BitCast(floats, values))), words, out);
 }
 
-// Spreads the lowest bits of `bits` over the places that are set in `mask`.
-HWY_INLINE std::uint64_t deposit(std::uint64_t bits, std::uint64_t mask) {
-#if HWY_TARGET == HWY_AVX3
-  return _pdep_u64(bits, mask);
-#elif HWY_TARGET == HWY_AVX2
-  // Before Zen 3, AMD's processors take longer over this instruction than over the loop below.
-  if (!__builtin_cpu_is("amdfam17h")) return _pdep_u64(bits, mask);
-#endif
-  std::uint64_t spread = 0;
-  while (mask != 0) {
-    const int first = std::countr_zero(mask);
-    const std::uint64_t stretch = mask & ~(mask + (mask & -mask));
-    spread |= bits << first & stretch;
-    bits >>= std::countr_one(mask >> first) % 64;
-    mask ^= stretch;
+// Lists twice the place of each candidate. Their values come from memory meanwhile.
+HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRuns& runs,
+                            std::uint32_t* places) {
+  const Words steps = hn::Iota(words, 0) + hn::Iota(words, 0);
+  std::size_t count = 0;
+  for (const CandidateGroup group : groups) {
+    __builtin_prefetch(runs.w + count, 0, 2);
+    __builtin_prefetch(runs.vorticity + count, 0, 2);
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lanes; lane += vector_lanes) {
+      const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
+      store_picked(Compressor(bits), steps + hn::Set(words, 2 * (group.place + lane)),
+                   places + count);
+      count += std::popcount(bits);
+    }
   }
-  return spread;
+  std::fill_n(places + count, lanes, 0);
 }
 
-// Returns the number of bits. `before`, unless it is null, gets the number before each word.
-std::uint32_t count_bits(std::span<const std::uint64_t> words, std::uint32_t* before) {
-  std::uint32_t count = 0;
-  for (const std::uint64_t word : words) {
-    if (before != nullptr) *before++ = count;
-    count += std::popcount(word);
+// A candidate's key is twice its place, plus 1 if its vorticity is positive. So the keys of a run
+// rise by 2. For each run this stores its first key in `column`, and its end in `cells`.
+HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candidates,
+                                 float threshold, const CoreRuns& runs) {
+  std::size_t starts = 0;
+  std::size_t ends = 0;
+  Words indices = hn::Iota(words, 0);
+  Floats keys_before = hn::Zero(floats);
+  std::uint32_t cores = 0;  // bit 0 is for the candidate before the vector
+  for (std::size_t i = 0; i <= candidates; i += vector_lanes) {
+    const Mask is_positive = hn::Gt(hn::LoadU(floats, runs.vorticity + i), hn::Zero(floats));
+    const Words place = hn::LoadU(words, places + i);
+    const Words keys =
+        hn::IfThenElse(hn::RebindMask(words, is_positive), place + hn::Set(words, 1), place);
+    const Words west = hn::BitCast(words, west_of(hn::BitCast(floats, keys), keys_before));
+    const Mask is_next = hn::RebindMask(floats, hn::Eq(keys, west + hn::Set(words, 2)));
+    const std::uint32_t own =
+        bits_of(hn::Lt(hn::LoadU(floats, runs.w + i), hn::Set(floats, threshold)));
+    cores = own << 1 | cores >> vector_lanes;
+    const std::uint32_t continues = bits_of(is_next) & own & cores;
+    const std::uint32_t start_bits = own ^ continues;
+    const std::uint32_t end_bits = (cores ^ continues) & ((1U << vector_lanes) - 1);
+    const Compressor pick_starts(start_bits);
+    store_picked(pick_starts, keys, runs.column + starts);
+    store_picked(pick_starts, indices, runs.candidate + starts);
+    store_picked(Compressor(end_bits), indices, runs.cells + ends);
+    starts += std::popcount(start_bits);
+    ends += std::popcount(end_bits);
+    keys_before = hn::BitCast(floats, keys);
+    indices += hn::Set(words, vector_lanes);
   }
+  return starts;
+}
+
+std::size_t find_runs(const Slice::Band& band, int column_bits, float threshold,
+                      std::uint32_t* places, const CoreRuns runs) {
+  list_places(span_of<const CandidateGroup>(band.groups), runs, places);
+  const std::size_t count =
+      list_runs(places, span_of<float>(band.w).size() - lanes, threshold, runs);
+  const Words first_row = hn::Set(words, band.first_row);
+  const Words column_mask = hn::Set(words, (1U << column_bits) - 1);
+  for (std::size_t i = 0; i < count; i += vector_lanes) {
+    const Words keys = hn::LoadU(words, runs.column + i);
+    const Words place = hn::ShiftRight<1>(keys);
+    hn::StoreU(keys & hn::Set(words, 1), words, runs.is_positive + i);
+    hn::StoreU(hn::ShiftRightSame(place, column_bits) + first_row, words, runs.row + i);
+    hn::StoreU(place & column_mask, words, runs.column + i);
+    hn::StoreU(hn::LoadU(words, runs.cells + i) - hn::LoadU(words, runs.candidate + i), words,
+               runs.cells + i);
+  }
+  for (std::uint32_t* list : {runs.row, runs.column, runs.cells, runs.is_positive, runs.candidate})
+    std::fill_n(list + count, lanes, 0);
   return count;
 }
 
-void classify(const float* w, const float* vorticity, std::int64_t count, float threshold,
-              std::uint16_t* is_core, std::uint16_t* is_positive) {
-  for (std::int64_t i = 0; i < count; i += lanes) {
-    std::uint32_t cores = 0;
-    std::uint32_t positive = 0;
+// A vector for each of as many runs as a vector has doubles.
+template <class Vector>
+using ForRuns = std::array<Vector, double_lanes>;
+
+// Adds the lanes of each vector, from first to last, to one lane of `sums`.
+HWY_INLINE Doubles add_in_order(ForRuns<Doubles> terms, Doubles sums) {
+#pragma GCC unroll 3
+  for (int done = 1; done < double_lanes; done *= 2) {
+    ForRuns<Doubles> next = terms;
+#pragma GCC unroll 4
+    for (int k = 0; k < double_lanes / 2; ++k) {
+      const Pair<Doubles> pair = deinterleave(terms[2 * k], terms[2 * k + 1]);
+      next[k] = pair.first;
+      next[k + double_lanes / 2] = pair.second;
+    }
+    terms = next;
+  }
+#pragma GCC unroll 8
+  for (const Doubles term : terms) sums += term;
+  return sums;
+}
+
+// The least lane of each vector, in the first lanes.
+HWY_INLINE Floats least_lanes(ForRuns<Floats> values) {
+#pragma GCC unroll 4
+  for (int count = double_lanes; count > 0; count /= 2) {
+#pragma GCC unroll 4
+    for (int k = 0; 2 * k < count; ++k) {
+      const Pair<Floats> pair = deinterleave(values[2 * k], values[std::min(2 * k + 1, count - 1)]);
+      values[k] = hn::Min(pair.first, pair.second);
+    }
+  }
+  return values[0];
+}
+
+// Adds up to `lanes` cells of each of the runs from `first` on, after the first `done` of them.
+// Returns whether any run has more.
+template <bool IsStart>
+HWY_INLINE bool add_cells(const CoreRuns& runs, std::size_t first, std::uint32_t done,
+                          const double* widths, Floats& min_w, Doubles& sums) {
+  ForRuns<Floats> w{};
+  std::array<ForRuns<Doubles>, lanes / double_lanes> terms{};
+  std::uint32_t longest = 0;
+#pragma GCC unroll 8
+  for (int k = 0; k < double_lanes; ++k) {
+    const std::uint32_t skipped = IsStart ? 0 : std::min(runs.cells[first + k], done);
+    const std::uint32_t left = runs.cells[first + k] - skipped;
+    const std::size_t candidate = runs.candidate[first + k] + skipped;
+    const double* const width = widths + runs.column[first + k] + skipped;
+    longest = std::max(longest, left);
+#pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      cores |= bits_of(hn::Lt(hn::LoadU(floats, w + i + lane), hn::Set(floats, threshold))) << lane;
-      positive |= bits_of(hn::Gt(hn::LoadU(floats, vorticity + i + lane), hn::Zero(floats)))
-                  << lane;
+      const Mask is_own = hn::RebindMask(floats, hn::Lt(hn::Iota(ints, lane), hn::Set(ints, left)));
+      const Floats own_w = hn::MaskedLoad(is_own, floats, runs.w + candidate + lane);
+      w[k] = lane == 0 ? own_w : hn::Min(w[k], own_w);
+      const Floats spin = hn::MaskedLoad(is_own, floats, runs.vorticity + candidate + lane);
+      for_each_half(spin, [&](int part, Doubles values) HWY_ATTR {
+        terms[(lane + part) / double_lanes][k] = values * hn::LoadU(doubles, width + lane + part);
+      });
     }
-    *is_core++ = cores;
-    *is_positive++ = positive;
   }
+  min_w = hn::Min(min_w, least_lanes(w));
+#pragma GCC unroll 8
+  for (const ForRuns<Doubles>& part : terms) sums = add_in_order(part, sums);
+  return longest > lanes;
 }
 
-// Turns bits for each candidate into bits for each place.
-void spread(std::span<const std::uint64_t> candidates, const std::uint32_t* before,
-            const std::uint16_t* is_core, const std::uint16_t* is_positive,
-            std::uint64_t* HWY_RESTRICT cores, std::uint64_t* HWY_RESTRICT positive) {
-  for (std::size_t word = 0; word < candidates.size(); ++word) {
-    cores[word] = deposit(bits_from(is_core, before[word]), candidates[word]);
-    positive[word] = deposit(bits_from(is_positive, before[word]), candidates[word]);
-  }
-}
-
-// Tells the cores that start a run from those that continue one. It reads the word before the
-// first.
-void find_starts(const std::uint64_t* cores, const std::uint64_t* positive,
-                 const std::uint64_t* row_starts, std::int64_t words,
-                 std::uint64_t* HWY_RESTRICT starts, std::uint64_t* HWY_RESTRICT continues) {
-  for (std::int64_t word = 0; word < words; ++word) {
-    const std::uint64_t after_core = cores[word] << 1 | cores[word - 1] >> 63;
-    const std::uint64_t after_positive = positive[word] << 1 | positive[word - 1] >> 63;
-    const std::uint64_t joins = after_core & ~(positive[word] ^ after_positive) & ~row_starts[word];
-    continues[word] = cores[word] & joins;
-    starts[word] = cores[word] & ~joins;
-  }
-}
-
-// Lists the indices of the bytes that are not 0, and returns their number. It reads and writes
-// whole vectors.
-std::size_t list_bytes(const std::uint8_t* bytes, std::int64_t count, std::int32_t* list) {
-  const hn::Rebind<std::uint8_t, hn::CappedTag<std::int32_t, lanes>> narrow;
-  std::size_t listed = 0;
-  auto indices = hn::Iota(ints, 0);
-  for (std::int64_t i = 0; i < count; i += vector_lanes) {
-    const auto has_bits = hn::Gt(hn::PromoteTo(ints, hn::LoadU(narrow, bytes + i)), hn::Zero(ints));
-    const std::uint32_t bits = bits_of(hn::RebindMask(floats, has_bits));
-    const Floats found = Compressor(bits)(hn::BitCast(floats, indices));
-    hn::StoreU(hn::BitCast(ints, found), ints, list + listed);
-    listed += std::popcount(bits);
-    indices += hn::Set(ints, vector_lanes);
-  }
-  return listed;
-}
-
-// Makes a run of each bit in the listed bytes of `starts`. Nearly all of those have just one.
-// `origin` has the band's first row and first candidate.
-void describe_runs(std::span<const std::int32_t> listed, const std::uint8_t* starts,
-                   const std::uint64_t* continues, const std::uint64_t* candidates,
-                   const std::uint32_t* before, std::uint32_t row_places, CoreRuns::Run origin,
-                   CoreRuns::Run* HWY_RESTRICT runs) {
-  const bw::detail::Divisor rows(row_places);
-  for (const std::uint32_t byte : listed) {
-    for (std::uint32_t rest = starts[byte]; rest != 0; rest &= rest - 1) {
-      const std::uint32_t place = 8 * byte + std::countr_zero(rest);
-      std::uint32_t end = place + 1;
-      while (bits_from(continues, end) == UINT64_MAX) end += 64;
-      end += std::countr_one(bits_from(continues, end));
-      const std::uint64_t earlier = candidates[place / 64] & ~(UINT64_MAX << place % 64);
-      const std::uint32_t row = rows.quotient(place);
-      *runs++ = {origin.row + row, place - row * row_places, end - place,
-                 origin.candidate + before[place / 64] + std::popcount(earlier)};
+// Each run has a lane, so its cells are added in the same order at every width of vector.
+void sum_rectilinear(const CoreRuns runs, const double* widths, float* all_min_w,
+                     double* all_sums) {
+  for (std::size_t first = 0; first < runs.count; first += double_lanes) {
+    Floats min_w = hn::Zero(floats);
+    Doubles sums = hn::Zero(doubles);
+    bool has_more = add_cells<true>(runs, first, 0, widths, min_w, sums);
+    for (std::uint32_t done = lanes; has_more; done += lanes)
+      has_more = add_cells<false>(runs, first, done, widths, min_w, sums);
+    if (first + vector_lanes <= runs.count) {
+      hn::StoreU(min_w, floats, all_min_w + first);
+      hn::StoreU(sums, doubles, all_sums + first);
+      continue;
     }
+    std::array<float, vector_lanes> last_min_w;
+    std::array<double, double_lanes> last_sums;
+    hn::StoreU(min_w, floats, last_min_w.data());
+    hn::StoreU(sums, doubles, last_sums.data());
+    const std::size_t count = std::min<std::size_t>(runs.count - first, double_lanes);
+    std::copy_n(last_min_w.begin(), count, all_min_w + first);
+    std::copy_n(last_sums.begin(), count, all_sums + first);
   }
 }
 
@@ -148,66 +196,29 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace census {
-namespace {
 
-constexpr std::int64_t band_places = 1 << 16;
-
-// Room for `count` entries, whose values do not matter.
-template <class T>
-T* room_in(std::vector<T>& values, std::size_t count) {
-  if (values.size() < count) values = std::vector<T>(count + count / 4);
-  return values.data();
-}
-
-}  // namespace
-
-CoreRuns::CoreRuns(const Slice& slice, std::int64_t columns, float threshold)
-    : slice_(slice),
-      threshold_(threshold),
-      groups_(std::max<std::int64_t>(divide_up(columns, lanes), 1)),
-      rows_(std::ssize(slice.mask) / groups_),
-      band_rows_(std::min(divide_up(band_places, groups_ * lanes), rows_)),
-      row_starts_(divide_up(band_rows_ * groups_ * lanes, 64)) {
-  for (std::int64_t row = 0; row < band_rows_; ++row) {
-    const std::int64_t place = row * groups_ * lanes;
-    row_starts_[place / 64] |= std::uint64_t{1} << place % 64;
-  }
-}
-
-std::span<const CoreRuns::Run> CoreRuns::next_band() {
-  const std::int64_t rows = std::min(band_rows_, rows_ - row_);
-  const std::size_t words = divide_up(rows * groups_ * lanes, 64);
-  candidates_.assign(words, 0);
-  std::memcpy(candidates_.data(), &slice_.mask[row_ * groups_], rows * groups_ * lanes / 8);
-  std::uint32_t* const before = room_in(candidates_before_, words);
-  const std::uint32_t count = CENSUS_DISPATCH(count_bits)(candidates_, before);
-
-  // The kernels read up to two words past the end of a mask.
-  std::uint16_t* const is_core = room_in(is_core_, (count + 128) / lanes);
-  std::uint16_t* const is_positive = room_in(is_positive_, (count + 128) / lanes);
-  CENSUS_DISPATCH(classify)
-  (slice_.w.data() + candidate_, slice_.vorticity.data() + candidate_, count, threshold_, is_core,
-   is_positive);
-  std::uint64_t* const cores = room_in(cores_, words + 1) + 1;
-  std::uint64_t* const positive = room_in(positive_, words + 1) + 1;
-  CENSUS_DISPATCH(spread)(candidates_, before, is_core, is_positive, cores, positive);
-  std::uint64_t* const starts = room_in(starts_, words + 2);
-  std::uint64_t* const continues = room_in(continues_, words + 2);
-  CENSUS_DISPATCH(find_starts)(cores, positive, row_starts_.data(), words, starts, continues);
-  starts[words] = continues[words] = 0;
-
-  const std::size_t run_count = CENSUS_DISPATCH(count_bits)({starts, words}, nullptr);
-  const auto* const start_bytes = reinterpret_cast<const std::uint8_t*>(starts);
-  std::int32_t* const listed = room_in(listed_, run_count + lanes);
-  const std::size_t listed_count = CENSUS_DISPATCH(list_bytes)(start_bytes, 8 * words, listed);
-  const Run origin{.row = static_cast<std::uint32_t>(row_), .candidate = candidate_};
-  const std::span runs(room_in(runs_, run_count), run_count);
-  CENSUS_DISPATCH(describe_runs)
-  ({listed, listed_count}, start_bytes, continues, candidates_.data(), before, groups_ * lanes,
-   origin, runs.data());
-  row_ += rows;
-  candidate_ += count;
+CoreRuns CoreFinder::find(const Slice::Band& band) {
+  constexpr std::size_t lists = 6;
+  const std::size_t length = span_of<float>(band.w).size();
+  const std::size_t bytes = lists * length * sizeof(std::uint32_t);
+  if (room_.size() < bytes) room_ = bw::Bytes(std::bit_ceil(bytes));
+  const auto list = [&](std::size_t index) {
+    return &span_of<std::uint32_t>(room_)[index * length];
+  };
+  CoreRuns runs{0,
+                list(0),
+                list(1),
+                list(2),
+                list(3),
+                list(4),
+                span_of<float>(band.w).data(),
+                span_of<float>(band.vorticity).data()};
+  runs.count = CENSUS_DISPATCH(find_runs)(band, column_bits_, threshold_, list(5), runs);
   return runs;
+}
+
+void sum_rectilinear(const CoreRuns& runs, const double* widths, float* min_w, double* vorticity) {
+  CENSUS_DISPATCH(sum_rectilinear)(runs, widths, min_w, vorticity);
 }
 
 }  // namespace census

@@ -9,96 +9,76 @@ namespace census {
 
 namespace {
 
-using Run = CoreRuns::Run;
-
-// Each of these two is given the cells of a run in turn, and then stores their sums.
-struct RectilinearSums {
-  const double* widths;
-  double vorticity = 0;
-
-  void prefetch(std::size_t /*count*/) const {}
-  void add(std::size_t cell, float value) { vorticity += widths[cell] * value; }
-  void store(Cores& cores, std::size_t run) const { cores.vorticity[run] = vorticity; }
-};
-
-struct CurvilinearSums {
-  const bw::CurvilinearGrid::AreaMoments* cells;
-  double vorticity = 0;
-  std::array<double, 4> moments{};
-
-  // The moments of a whole grid are too many for the cache.
-  [[gnu::always_inline]] void prefetch(std::size_t count) const {
-    constexpr std::size_t in_line = cache_line_bytes / sizeof *cells;
-    for (std::size_t cell = 0; cell + 1 < count; cell += in_line) __builtin_prefetch(cells + cell);
-    __builtin_prefetch(cells + count - 1);
-  }
-  void add(std::size_t cell, float value) {
-    vorticity += static_cast<double>(cells[cell][0]) * value;
-    for (int k = 0; k < 4; ++k) moments[k] += cells[cell][k];
-  }
-  void store(Cores& cores, std::size_t run) const {
-    cores.vorticity[run] = vorticity;
-    for (int k = 0; k < 4; ++k) cores.moments[run][k] = static_cast<float>(moments[k]);
-  }
-};
+using AreaMoments = bw::CurvilinearGrid::AreaMoments;
 
 // The indices of runs, grouped by their lengths. Group 0 has those that are too long for the
 // others.
 struct ByLength {
   static constexpr std::uint32_t groups = 17;
 
-  explicit ByLength(std::span<const Run> runs) : indices(runs.size()) {
-    const auto group_of = [](const Run& run) { return run.cells < groups ? run.cells : 0; };
-    for (const Run& run : runs) ++starts[group_of(run)];
+  explicit ByLength(const CoreRuns& runs) : indices(runs.count) {
+    const auto group_of = [&](std::size_t i) { return runs.cells[i] < groups ? runs.cells[i] : 0; };
+    for (std::size_t i = 0; i < runs.count; ++i) ++starts[group_of(i)];
     std::partial_sum(starts.begin(), starts.end(), starts.begin());
-    for (std::uint32_t i = runs.size(); i-- > 0;) indices[--starts[group_of(runs[i])]] = i;
+    for (std::uint32_t i = runs.count; i-- > 0;) indices[--starts[group_of(i)]] = i;
   }
 
   std::array<std::uint32_t, groups + 1> starts{};
   std::vector<std::uint32_t> indices;
 };
 
+// The moments of a whole grid are too many for the cache.
+[[gnu::always_inline]] inline void prefetch(const AreaMoments* cells, std::size_t count) {
+  constexpr std::size_t in_line = cache_line_bytes / sizeof *cells;
+  for (std::size_t cell = 0; cell + 1 < count; cell += in_line) __builtin_prefetch(cells + cell);
+  __builtin_prefetch(cells + count - 1);
+}
+
 // Stores the sums of the runs from the index `first` on. It takes one length after another, each
 // with its own unrolled loop, so that no branch waits for the end of a run.
 template <std::uint32_t Group = 0>
-[[gnu::always_inline]] inline void sum_runs(std::span<const Run> runs, const ByLength& sorted,
-                                            const Slice& slice, const auto& zero_for,
+[[gnu::always_inline]] inline void sum_runs(const CoreRuns& runs, const ByLength& sorted,
+                                            const bw::CurvilinearGrid::Metrics& metrics,
                                             std::size_t first, Cores& cores) {
+  const auto moments_of = [&](std::size_t run) {
+    return metrics.at(runs.row[run], runs.column[run]).moments;
+  };
   for (std::uint32_t i = sorted.starts[Group]; i < sorted.starts[Group + 1]; ++i) {
-    const Run& later = runs[sorted.indices[std::min<std::size_t>(i + 8, runs.size() - 1)]];
-    zero_for(later).prefetch(Group > 0 ? Group : later.cells);
-    const std::uint32_t index = sorted.indices[i];
-    const Run& run = runs[index];
-    const float* const w = &slice.w[run.candidate];
-    const float* const vorticity = &slice.vorticity[run.candidate];
+    const std::uint32_t later = sorted.indices[std::min<std::size_t>(i + 8, runs.count - 1)];
+    prefetch(moments_of(later), Group > 0 ? Group : runs.cells[later]);
+    const std::uint32_t run = sorted.indices[i];
+    const float* const w = runs.w + runs.candidate[run];
+    const float* const vorticity = runs.vorticity + runs.candidate[run];
+    const AreaMoments* const cells = moments_of(run);
     float min_w = 0;
-    auto sums = zero_for(run);
-    for (std::size_t cell = 0; cell < (Group > 0 ? Group : run.cells); ++cell) {
+    double spin = 0;
+    std::array<double, 4> moments{};
+    for (std::size_t cell = 0; cell < (Group > 0 ? Group : runs.cells[run]); ++cell) {
       min_w = std::min(w[cell], min_w);
-      sums.add(cell, vorticity[cell]);
+      spin += static_cast<double>(cells[cell][0]) * vorticity[cell];
+      for (int k = 0; k < 4; ++k) moments[k] += cells[cell][k];
     }
-    cores.min_w[first + index] = min_w;
-    sums.store(cores, first + index);
+    cores.min_w[first + run] = min_w;
+    cores.vorticity[first + run] = spin;
+    for (int k = 0; k < 4; ++k) cores.moments[first + run][k] = static_cast<float>(moments[k]);
   }
   if constexpr (Group + 1 < ByLength::groups) {
-    sum_runs<Group + 1>(runs, sorted, slice, zero_for, first, cores);
+    sum_runs<Group + 1>(runs, sorted, metrics, first, cores);
   }
 }
 
-BW_KERNEL void sum_rectilinear(std::span<const Run> runs, const Slice& slice, const double* widths,
+BW_KERNEL void sum_curvilinear(const CoreRuns runs, const bw::CurvilinearGrid::Metrics& metrics,
                                std::size_t first, Cores& cores) {
-  const auto zero_for = [&](const Run& run) { return RectilinearSums{widths + run.column}; };
-  sum_runs(runs, ByLength(runs), slice, zero_for, first, cores);
+  cores.moments.resize(first + runs.count);
+  sum_runs(runs, ByLength(runs), metrics, first, cores);
 }
 
-BW_KERNEL void sum_curvilinear(std::span<const Run> runs, const Slice& slice,
-                               const bw::CurvilinearGrid::Metrics& metrics, std::size_t first,
-                               Cores& cores) {
-  const auto zero_for = [&](const Run& run) {
-    return CurvilinearSums{metrics.at(run.row, run.column).moments};
-  };
-  cores.moments.resize(first + runs.size());
-  sum_runs(runs, ByLength(runs), slice, zero_for, first, cores);
+BW_KERNEL void place_runs(const CoreRuns runs, std::uint32_t level_begin, std::uint32_t row_stride,
+                          bw::LabelRun* __restrict out) {
+  for (std::size_t i = 0; i < runs.count; ++i) {
+    const std::uint32_t begin = level_begin + runs.row[i] * row_stride + runs.column[i];
+    out[i] = {begin, begin + runs.cells[i], runs.is_positive[i]};
+  }
 }
 
 // Growing by doubling would copy the runs several times, and leave a third of the memory unused.
@@ -126,20 +106,19 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
   const bw::RunLayout layout(snapshot);
   const std::uint32_t level_begin = cores.levels * layout.stride(depth_axis);
   const std::uint32_t row_stride = layout.stride(y_axis);
-  for (CoreRuns bands(slice, shape[x_axis], threshold); !bands.is_done();) {
-    const std::span<const Run> runs = bands.next_band();
+  CoreFinder finder(shape[x_axis], threshold);
+  for (const Slice::Band& band : slice.bands) {
+    const CoreRuns runs = finder.find(band);
     const std::size_t first = cores.runs.size();
-    cores.runs.resize(first + runs.size());
-    std::ranges::transform(runs, cores.runs.data() + first, [&](const Run& run) {
-      const std::uint32_t begin = level_begin + run.row * row_stride + run.column;
-      return bw::LabelRun{begin, begin + run.cells, slice.vorticity[run.candidate] > 0};
-    });
-    cores.min_w.resize(cores.runs.size());
-    cores.vorticity.resize(cores.runs.size());
+    cores.runs.resize(first + runs.count);
+    cores.min_w.resize(first + runs.count);
+    cores.vorticity.resize(first + runs.count);
+    place_runs(runs, level_begin, row_stride, cores.runs.data() + first);
     if (metrics) {
-      sum_curvilinear(runs, slice, *metrics, first, cores);
+      sum_curvilinear(runs, *metrics, first, cores);
     } else {
-      sum_rectilinear(runs, slice, &geometry.width_x[bounds.lower[x_axis]], first, cores);
+      sum_rectilinear(runs, &geometry.width_x[bounds.lower[x_axis]], cores.min_w.data() + first,
+                      cores.vorticity.data() + first);
     }
   }
   ++cores.levels;

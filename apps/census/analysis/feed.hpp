@@ -34,7 +34,7 @@ class Feed {
       for (const int c : {0, 1}) {
         Ghosts& ghosts = ghosts_[i][c];
         ghosts.floats = patch.cells[c].data() + before * cell_bytes_[c];
-        if (field_.unpacked) continue;
+        if (field_.encodings[c] == Encoding{}) continue;
         ghosts.buffer.resize(patch.rect.cells());
         field_.encodings[c].unpack(ghosts.floats, patch.rect.cells(), ghosts.buffer.data());
         ghosts.floats = reinterpret_cast<const std::byte*>(ghosts.buffer.data());
@@ -42,17 +42,32 @@ class Feed {
     }
   }
 
-  // `out` starts at the westmost ghost. What lies outside the grid is left as it is.
-  void unpack(std::int64_t row, Components<float*> out) {
+  // Each of `out` starts at the westmost ghost. What lies outside the grid is left as it is.
+  void unpack(std::int64_t first_row, std::span<const Components<float*>> out) {
+    const Rect rows{first_row, west_, std::ssize(out), own_.columns + 2 * field_.ghost_width};
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Rect& rect = field_.ghosts[i].rect;
-      if (!rect.has_row(row)) continue;
-      for (const int c : {0, 1}) {
-        const std::size_t row_bytes = rect.columns * sizeof(float);
-        std::memcpy(out[c] + (rect.first_column - west_),
-                    ghosts_[i][c].floats + (row - rect.first_row) * row_bytes, row_bytes);
+      const std::int64_t row_bytes = rect.columns * std::int64_t{sizeof(float)};
+      const std::int64_t end = std::min(first_row + rows.rows, rect.first_row + rect.rows);
+      for (std::int64_t row = std::max(first_row, rect.first_row); row < end; ++row) {
+        for (const int c : {0, 1}) {
+          const std::byte* const cells = ghosts_[i][c].floats + (row - rect.first_row) * row_bytes;
+          __builtin_prefetch(cells + 2 * rows.rows * row_bytes, 0, 2);
+          std::memcpy(out[row - first_row][c] + (rect.first_column - west_), cells, row_bytes);
+        }
       }
     }
+    const Rect own = own_.intersect(rows);
+    made_.clear();
+    for (std::int64_t row = own.first_row; row < own.first_row + own.rows; ++row) {
+      const auto [u, v] = out[row - first_row];
+      made_.push_back({u + field_.ghost_width, v + field_.ghost_width});
+    }
+    if (field_.own.make_rows(level_, own.first_row, made_)) return;
+    for (std::int64_t j = 0; j < rows.rows; ++j) unpack_own(first_row + j, out[j]);
+  }
+
+  void unpack_own(std::int64_t row, Components<float*> out) {
     if (!own_.has_row(row)) return;
     if (!rows_in_hand_.has_row(row)) {
       const std::int64_t margin = own_.first_column - west_;
@@ -107,6 +122,7 @@ class Feed {
   Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
                                        field_.encodings[1].cell_bytes()};
   std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
+  std::vector<Components<float*>> made_;
   std::int64_t level_ = 0;
   std::vector<Band> bands_;
   Rect rows_in_hand_;

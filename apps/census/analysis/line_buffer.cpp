@@ -1,20 +1,35 @@
 #include "census/analysis/line_buffer.hpp"
 
 #include <algorithm>
+#include <span>
 #include <stdexcept>
 #include <utility>
 
 #include "census/kernel.hpp"
 
 namespace census {
+namespace {
+
+// Makes whole vectors of columns undefined.
+BW_KERNEL void wipe(const std::array<float*, step_rows>& slots, std::int64_t v_offset,
+                    std::int64_t first, std::int64_t end) {
+  for (; first < end; first += lanes) {
+    for (float* slot : slots) {
+      std::fill_n(slot + first, lanes, undefined);
+      std::fill_n(slot + v_offset + first, lanes, undefined);
+    }
+  }
+}
+
+}  // namespace
 
 LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column)
     : passes_(passes),
       columns_(columns),
-      aligned_at_(round_up(aligned_column - 1, lanes)),
+      aligned_at_(round_up(aligned_column, lanes)),
       first_column_(aligned_at_ - aligned_column),
-      groups_(divide_up(first_column_ + columns - 1, lanes)),
-      v_offset_((groups_ + 2) * lanes),
+      groups_(divide_up(first_column_ + columns, group_columns_)),
+      v_offset_(round_up(groups_ * group_columns_, lanes) + 2 * lanes),
       slots_(2 * passes + 2 + step_rows),
       masks_(groups_),
       seams_((passes * step_rows + 1) * lanes) {
@@ -27,10 +42,19 @@ LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t a
   for (float*& slot : slots_) slot = std::exchange(next, next + stride);
 }
 
+void LineBuffer::restart() {
+  defers_divisions_ = passes_ <= most_deferred_divisions;
+  may_overflow_ = false;
+}
+
 void LineBuffer::advance() {
   std::array<float*, step_rows> oldest{};
   std::copy_n(slots_.begin(), step_rows, oldest.begin());
   std::ranges::copy(oldest, std::shift_left(slots_.begin(), slots_.end(), step_rows));
+  const std::int64_t margin = aligned_at_ - first_column_;
+  const std::int64_t east = std::max<std::int64_t>(first_column_ + columns_ - margin, 0);
+  wipe(oldest, v_offset_, 0, aligned_at_);
+  wipe(oldest, v_offset_, east / lanes * lanes, groups_ * group_columns_);
 }
 
 Components<float*> LineBuffer::newest(int row) const {
@@ -42,14 +66,28 @@ void LineBuffer::mask_land(int first_row, Land land) {
   const BandSummary band =
       census::mask_land(lines_from(step_rows - first_row), land, masks_.data());
   sea_ = sea_ << 1 | std::uint32_t{band.has_sea};
+  if (defers_divisions_ && (band.has_tiny_value || band.has_huge_value)) divide_now();
   may_overflow_ |= band.has_huge_value;
   if (!may_overflow_) return;
   for (LandMask& mask : masks_) mask.land = UINT32_MAX;
 }
 
+// Two rows wait for each pass from the step before.
+void LineBuffer::divide_now() {
+  defers_divisions_ = false;
+  float scale = 1;
+  for (std::int64_t pass = 1; pass < passes_; ++pass) {
+    scale /= 8;
+    for (float* slot : std::span(slots_.end() - (step_rows + 2 + 2 * pass), 2)) {
+      for (float& cell : std::span(slot, 2 * v_offset_)) cell *= scale;
+    }
+  }
+}
+
 void LineBuffer::smooth(std::int64_t passes, PrefetchQueue::Cursor& ahead) {
   if ((sea_ & bands_of(0, passes + step_rows)) == 0) return;
-  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, aligned(seams_.data()), ahead);
+  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, defers_divisions_,
+               aligned(seams_.data()), ahead);
 }
 
 bool LineBuffer::has_sea(std::int64_t row) const {
@@ -64,7 +102,7 @@ Rows LineBuffer::smoothed(int row, int component, std::int64_t column) const {
 
 Lines LineBuffer::lines_from(std::int64_t slot_from_end) const {
   return {&slots_.end()[-slot_from_end], v_offset_, groups_, first_column_,
-          first_column_ + columns_};
+          first_column_ + columns_,      passes_};
 }
 
 }  // namespace census

@@ -19,10 +19,11 @@ class LineBuffer {
   // which is 1 or more, is aligned to the widest vector.
   LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column = 1);
 
-  void restart() { may_overflow_ = false; }
+  void restart();
 
   // The sweep advances in steps of `step_rows` rows. In each step the caller calls advance(), fills
-  // the newest() rows, calls mask_land() after each band of them, and calls smooth().
+  // the newest() rows, calls mask_land() after each band of them, and calls smooth(). In the newest
+  // rows, `aligned_column` cells at either end are undefined unless the caller fills them.
   void advance();
   Components<float*> newest(int row) const;
   void mask_land(int first_row, Land land);
@@ -34,7 +35,8 @@ class LineBuffer {
     for (std::int64_t end = 0; end < groups_; ++end) {
       const std::int64_t first = end;
       while (end < groups_ && (masks_[end].sea & bands) != 0) ++end;
-      if (end > first) visit(first * lanes - aligned_at_, end * lanes - aligned_at_);
+      if (end > first)
+        visit(first * group_columns_ - aligned_at_, end * group_columns_ - aligned_at_);
     }
   }
 
@@ -47,11 +49,13 @@ class LineBuffer {
 
  private:
   Lines lines_from(std::int64_t slot_from_end) const;
+  void divide_now();
 
   std::int64_t passes_;
   std::int64_t columns_;
   std::int64_t aligned_at_;    // the place of the aligned column in a slot
-  std::int64_t first_column_;  // the place of column 0, from -1 up
+  std::int64_t first_column_;  // the place of column 0
+  std::int64_t group_columns_ = group_columns();
   std::int64_t groups_;
   std::int64_t v_offset_;  // from a cell of u to the same cell of v
   std::vector<float> storage_;
@@ -59,6 +63,7 @@ class LineBuffer {
   std::vector<LandMask> masks_;  // of each group
   std::uint32_t sea_ = 0;        // that of any group
   std::vector<float> seams_;
+  bool defers_divisions_ = false;  // until the level shows a tiny or a huge value
   // Overflow makes a NaN, which then counts as land but is not in the land mask. So once it is
   // possible, every cell is tested.
   bool may_overflow_ = false;

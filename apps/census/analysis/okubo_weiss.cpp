@@ -3,7 +3,6 @@
 #include "census/analysis/okubo_weiss.hpp"
 
 #include <cmath>
-#include <memory>
 
 #include "census/analysis/smoother.hpp"
 #include "census/analysis/stencils.hpp"
@@ -26,37 +25,25 @@ class Sweep {
   }
 
   Slice slice(std::int64_t level) {
-    Slice slice{.mask = std::vector<std::uint16_t>(rows_ * groups_)};
-    float limit = ceiling(slice.moments);
-    RowOutput out{w_, nullptr, kept_w_.get(), kept_vorticity_.get()};
+    Moments moments;
+    float limit = ceiling(moments);
     const auto take_moments = [&] {
-      if (!criteria_.threshold) add_moments(w_, out.w - w_, slice.moments);
-      limit = ceiling(slice.moments);
-      out.w = w_;
+      if (criteria_.threshold) pending_.count = 0;
+      add_moments(pending_, moments);
+      limit = ceiling(moments);
     };
     smoother_.sweep(level, [&](std::int64_t row, const Rows& u, const Rows& v) {
-      out.mask = &slice.mask[row * groups_];
-      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, limit, out)
-               : okubo_weiss_row(u, v, row_metric(row), columns_, limit, out);
-      if (out.w - w_ >= cells_between_ceilings) take_moments();
+      CandidateCursor& out = bands_.start_row(row);
+      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, limit, pending_, out)
+               : okubo_weiss_row(u, v, row_metric(row), columns_, limit, pending_, out);
+      if (pending_.count >= cells_between_ceilings) take_moments();
     });
     take_moments();
-    const std::int64_t count = out.candidate_w - kept_w_.get();
-    slice.w = padded(kept_w_, count);
-    slice.vorticity = padded(kept_vorticity_, count);
-    return slice;
+    return {bands_.finish(), moments};
   }
 
  private:
   static constexpr std::int64_t cells_between_ceilings = 2048;
-
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays): it is left untouched beyond what is used.
-  using Scratch = std::unique_ptr<float[]>;
-
-  static std::vector<float> padded(Scratch& values, std::int64_t count) {
-    std::fill_n(&values[count], lanes, 0);
-    return {values.get(), values.get() + count + lanes};
-  }
 
   RowMetric row_metric(std::int64_t row) const {
     return {ax_, geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
@@ -81,11 +68,10 @@ class Sweep {
   std::int64_t groups_ = divide_up(columns_, lanes);
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   std::vector<float> rows_of_floats_ =
-      std::vector<float>((2 * groups_ + 1) * lanes + cells_between_ceilings, undefined);
+      std::vector<float>((3 * groups_ + 2) * lanes + cells_between_ceilings, undefined);
   float* ax_ = aligned(rows_of_floats_.data());
-  float* w_ = ax_ + groups_ * lanes;  // what has not yet been added to the moments
-  Scratch kept_w_{new float[rows_ * columns_ + lanes]};
-  Scratch kept_vorticity_{new float[rows_ * columns_ + lanes]};
+  PendingW pending_{ax_ + 2 * groups_ * lanes, ax_ + groups_* lanes};
+  BandWriter bands_{rows_, columns_};
 };
 
 }  // namespace

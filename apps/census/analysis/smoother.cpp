@@ -17,17 +17,19 @@ Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t pa
 void Smoother::unpack() {
   const std::int64_t end = std::min(own_.first_row + own_.rows + reach_, grid_rows_);
   lines_.advance();
+  const std::int64_t first = own_.first_row + first_;
+  std::array<Components<float*>, step_rows> inside;
+  std::size_t count = 0;
   for (int i = 0; i < step_rows; ++i) {
-    const std::int64_t row = own_.first_row + first_ + i;
-    const Components<float*> out = lines_.newest(i);
-    if (row >= 0 && row < end) {
-      // Columns outside the grid are undefined from the start, and smoothing keeps them so.
-      feed_.unpack(row, out);
-    } else {
-      for (float* cells : out) std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
+    if (first + i >= 0 && first + i < end) {
+      inside[count++] = lines_.newest(i);
+      continue;
     }
-    if ((i + 1) % band_rows == 0) lines_.mask_land(i + 1 - band_rows, land_);
+    for (float* cells : lines_.newest(i))
+      std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
   }
+  feed_.unpack(std::max<std::int64_t>(first, 0), {inside.data(), count});
+  for (int i = 0; i < step_rows; i += band_rows) lines_.mask_land(i, land_);
 }
 
 void Smoother::smooth() {

@@ -1,6 +1,8 @@
 #pragma once
 
-// The two kernels of a LineBuffer. Both work on a few rows, in groups of `lanes` columns.
+// The two kernels of a LineBuffer. Both work on a few rows, in groups of two vectors of columns.
+// From before the first pass until the last, a group is deinterleaved: one vector holds its even
+// columns, and the other its odd ones. One neighbor in the row then needs no shift of lanes.
 
 #include <cstdint>
 
@@ -12,6 +14,9 @@ namespace census {
 inline constexpr int step_rows = 8;
 // Land is noted for bands of this many rows, which divides `step_rows`.
 inline constexpr int band_rows = 4;
+
+// The columns of a group, with the instruction set in use. It divides 2 * `lanes`.
+std::int64_t group_columns();
 
 // Which of the cells that are unpacked into a line buffer are land.
 enum class Land : std::uint8_t {
@@ -32,7 +37,7 @@ constexpr std::uint32_t bands_of(std::int64_t latest, std::int64_t oldest) {
   return (2U << oldest / band_rows) - (1U << latest / band_rows);
 }
 
-// Rows of a line buffer. Each is aligned, and has a group of padding at both ends.
+// Rows of a line buffer. Each is aligned, and has a vector of padding at both ends.
 struct Lines {
   float* const* u;
   std::int64_t v_offset;  // from a cell of u to the same cell of v
@@ -40,22 +45,29 @@ struct Lines {
   // The cells before and after these are padding, which is undefined but does not count as land.
   std::int64_t first_column;
   std::int64_t end_column;
+  std::int64_t passes;  // that each row gets in all
 };
+
+// Each pass ends with a division by 8. Up to this many can leave all their divisions to the last
+// one, which changes no bit unless a value is tiny or huge.
+inline constexpr std::int64_t most_deferred_divisions = 20;
 
 // What a band holds in any of its groups.
 struct BandSummary {
   bool has_sea = false;
-  bool has_huge_value = false;  // so large that smoothing may overflow
+  bool has_tiny_value = false;  // so small that the division of some pass may round
+  bool has_huge_value = false;  // so large that passes without divisions may overflow
 };
 
-// Makes land undefined in a band, and shifts the band into the mask of each group.
+// Makes land undefined in a band, and shifts the band into the mask of each group. It deinterleaves
+// the band if there are any passes.
 BandSummary mask_land(const Lines& lines, Land land, LandMask* masks);
 
-// Advances `passes` passes of step 1 of census.md by `step_rows` rows. Pass 0 reads `step_rows` + 2
-// rows from `lines.u` on, and each later one starts two rows earlier. A pass writes each of its
-// inner rows over the row to its south. Groups that are not near land must hold no huge value.
-// `seams` is aligned room for `passes` * `step_rows` * `lanes` values.
-void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes, float* seams,
-                  PrefetchQueue::Cursor& ahead);
+// Advances the first `passes` passes of step 1 of census.md by `step_rows` rows. Pass 0 reads
+// `step_rows` + 2 rows from `lines.u` on, and each later one starts two rows earlier. A pass writes
+// each of its inner rows over the row to its south. Groups that are not near land must hold no huge
+// value. `seams` is aligned room for `passes` * `step_rows` * `lanes` values.
+void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
+                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead);
 
 }  // namespace census

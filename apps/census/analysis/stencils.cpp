@@ -19,14 +19,40 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE Floats along(Rows rows, std::int64_t i) {
-  const Floats center = hn::Load(floats, rows.center + i);
-  return east_of(center, rows.center + i) - west_of(center, rows.center + i);
-}
+// Gives the differences of one component for one vector after another.
+class Differences {
+ public:
+  HWY_INLINE explicit Differences(Rows rows)
+      : rows_(rows),
+        center_(hn::Load(floats, rows.center - vector_lanes)),
+        after_(hn::Load(floats, rows.center)) {}
 
-HWY_INLINE Floats across(Rows rows, std::int64_t i) {
-  return hn::Load(floats, rows.north + i) - hn::Load(floats, rows.south + i);
-}
+  HWY_INLINE Floats move_to(std::int64_t i) {
+    before_ = center_;
+    center_ = after_;
+    after_ = hn::Load(floats, rows_.center + i + vector_lanes);
+    return center_;
+  }
+
+  // An unaligned vector of AVX-512 always spans two cache lines, which costs more than a shift.
+  HWY_INLINE Floats along([[maybe_unused]] std::int64_t i) const {
+#if HWY_TARGET == HWY_AVX3
+    return east_of(center_, after_) - west_of(center_, before_);
+#else
+    return hn::LoadU(floats, rows_.center + i + 1) - hn::LoadU(floats, rows_.center + i - 1);
+#endif
+  }
+
+  HWY_INLINE Floats across(std::int64_t i) const {
+    return hn::Load(floats, rows_.north + i) - hn::Load(floats, rows_.south + i);
+  }
+
+ private:
+  Rows rows_;
+  Floats before_{};
+  Floats center_;
+  Floats after_;
+};
 
 // Which cells of the sea have a W, when `count` cells of the row are left.
 HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats /*w*/, std::int64_t /*count*/, Mask is_sea) {
@@ -37,136 +63,147 @@ HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask i
   return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
 }
 
-// The groups of a piece of a row that have sea. Their W is in RowOutput::w.
-struct SeaGroups {
-  static constexpr std::int64_t most = 64;
-
-  alignas(64) std::array<float, most * lanes> vorticity;
-  std::array<std::uint16_t, most> candidates;
-  std::int64_t count = 0;
-};
-
-// Computes W and the vorticity of one group, and returns the bits of its candidates.
+// Stores W and the vorticity of a row.
 template <class Grid>
-HWY_INLINE std::uint32_t scan_group(Rows u, Rows v, Grid grid, std::int64_t first, std::int64_t end,
-                                    float ceiling, float* ws, float* vorticities) {
-  std::uint32_t bits = 0;
-  for (int lane = 0; lane < lanes; lane += vector_lanes) {
-    const std::int64_t i = first + lane;
-    const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
-    const Gradient du = grid.gradient(along(u, i), across(u, i), i);
-    const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
+HWY_INLINE void compute_row(Differences u, Differences v, Grid grid, std::int64_t count, float* ws,
+                            float* vorticities) {
+  for (std::int64_t i = 0, end = round_up(count, lanes); i < end; i += vector_lanes) {
+    const Mask is_sea = is_defined(u.move_to(i));
+    v.move_to(i);
+    if (HWY_UNLIKELY(hn::AllFalse(floats, is_sea))) {
+      hn::Store(hn::Set(floats, undefined), floats, ws + i);
+      continue;
+    }
+    const Gradient du = grid.gradient(u.along(i), u.across(i), i);
+    const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
     const Floats normal_strain = du.x - dv.y;
     const Floats shear_strain = dv.x + du.y;
     const Floats vorticity = dv.x - du.y;
-    Floats w =
+    const Floats w =
         (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-    w = undefined_unless(has_w(grid, w, end - i, is_sea), w);
-    hn::Store(w, floats, ws + lane);
-    hn::Store(vorticity, floats, vorticities + lane);
-    bits |= bits_of(hn::Lt(w, hn::Set(floats, ceiling))) << lane;
+    hn::Store(undefined_unless(has_w(grid, w, count - i, is_sea), w), floats, ws + i);
+    hn::Store(vorticity, floats, vorticities + i);
   }
-  return bits;
 }
 
-// This is a loop of its own, which is quicker than one long chain from the loads to the stores.
-HWY_INLINE void keep_candidates(const SeaGroups& sea, RowOutput& out) {
-  std::int64_t kept = 0;
-  for (std::int64_t group = 0; group < sea.count; ++group) {
+// These are loops of their own, which is quicker than one long chain from the loads to the stores.
+// Half of the groups have no candidate, and so need not be compressed.
+HWY_INLINE void keep_candidates(const float* ws, const float* vorticities, std::int64_t count,
+                                float ceiling, CandidateCursor& candidates) {
+  const CandidateCursor out = candidates;
+  CandidateGroup* end = out.group;
+  for (std::int64_t first = 0; first < count; first += lanes) {
+    std::uint32_t bits = 0;
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lanes; lane += vector_lanes)
+      bits |= bits_of(hn::Lt(hn::Load(floats, ws + first + lane), hn::Set(floats, ceiling)))
+              << lane;
+    *end = {static_cast<std::uint32_t>(out.row_place + first), bits};
+    end += bits != 0 ? 1 : 0;
+  }
+  constexpr std::int64_t values_ahead = 256;
+  float* w = out.w;
+  float* vorticity = out.vorticity;
+  __builtin_prefetch(end + values_ahead / 8, 1);
+  __builtin_prefetch(end + values_ahead / 8 + 8, 1);
+  for (const CandidateGroup group : std::span(out.group, end)) {
+    __builtin_prefetch(w + values_ahead, 1);
+    __builtin_prefetch(vorticity + values_ahead, 1);
+#pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const std::int64_t i = group * lanes + lane;
-      const std::uint32_t bits = sea.candidates[group] >> lane & ((1U << vector_lanes) - 1);
+      const std::size_t i = group.place - out.row_place + lane;
+      const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
       const Compressor compress(bits);
-      const Floats w = compress(hn::Load(floats, out.w + i));
-      const Floats vorticity = compress(hn::Load(floats, &sea.vorticity[i]));
-      hn::StoreU(w, floats, out.candidate_w + kept);
-      hn::StoreU(vorticity, floats, out.candidate_vorticity + kept);
-      kept += std::popcount(bits);
+      const Pair<Floats> kept{compress(hn::Load(floats, ws + i)),
+                              compress(hn::Load(floats, vorticities + i))};
+      hn::StoreU(kept.first, floats, w);
+      hn::StoreU(kept.second, floats, vorticity);
+      w += std::popcount(bits);
+      vorticity += std::popcount(bits);
     }
   }
-  out = {out.w + sea.count * lanes, out.mask, out.candidate_w + kept,
-         out.candidate_vorticity + kept};
+  candidates = {out.row_place, end, w, vorticity};
 }
 
 template <class Grid>
-HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
-                         RowOutput& output) {
-  RowOutput out = output;
-  for (std::int64_t first = 0; first < count;) {
-    SeaGroups sea;
-    std::int64_t groups = 0;
-    for (const std::int64_t end = std::min(count, first + SeaGroups::most * lanes); first < end;
-         first += lanes) {
-      Mask any_sea = hn::FirstN(floats, 0);
-      for (int lane = 0; lane < lanes; lane += vector_lanes)
-        any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
-      if (hn::AllFalse(floats, any_sea)) {
-        *out.mask++ = 0;
-        continue;
-      }
-      *out.mask++ = sea.candidates[groups] =
-          scan_group(u, v, grid, first, count, ceiling, out.w + groups * lanes,
-                     &sea.vorticity[groups * lanes]);
-      ++groups;
-    }
-    sea.count = groups;
-    keep_candidates(sea, out);
-  }
-  output = out;
+HWY_INLINE void scan_row(const Rows& u, const Rows& v, Grid grid, std::int64_t count, float ceiling,
+                         PendingW& pending, CandidateCursor& candidates) {
+  float* const ws = pending.values + pending.count;
+  compute_row(Differences(u), Differences(v), grid, count, ws, pending.vorticity);
+  keep_candidates(ws, pending.vorticity, count, ceiling, candidates);
+  pending.count += round_up(count, lanes);
 }
 
 void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
-                     float ceiling, RowOutput& out) {
-  scan_row(u, v, Rectilinear{metric}, count, ceiling, out);
+                     float ceiling, PendingW& pending, CandidateCursor& candidates) {
+  scan_row(u, v, Rectilinear{metric}, count, ceiling, pending, candidates);
 }
 
 void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
-                     std::int64_t count, float ceiling, RowOutput& out) {
-  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, out);
+                     std::int64_t count, float ceiling, PendingW& pending,
+                     CandidateCursor& candidates) {
+  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, pending, candidates);
 }
 
-constexpr hn::CappedTag<double, lanes> doubles;
-constexpr int double_lanes = hn::MaxLanes(doubles);
-using Doubles = hn::Vec<decltype(doubles)>;
-using LaneSums = std::array<Doubles, lanes / double_lanes>;
+// This many values in turn have sums of their own, so that the order of additions is the same at
+// every width of vector.
+constexpr int sum_lanes = 2 * lanes;
+using LaneSums = std::array<Doubles, sum_lanes / double_lanes>;
 
 HWY_INLINE double total_of(const LaneSums& sums) {
-  std::array<double, lanes> values;
+  std::array<double, sum_lanes> values;
   for (std::size_t k = 0; k < sums.size(); ++k) {
     hn::StoreU(sums[k], doubles, &values[k * double_lanes]);
   }
-#pragma GCC unroll 4
-  for (int half = lanes / 2; half > 0; half /= 2) {
+#pragma GCC unroll 5
+  for (int half = sum_lanes / 2; half > 0; half /= 2) {
     for (int lane = 0; lane < half; ++lane) values[lane] += values[lane + half];
   }
   return values[0];
 }
 
-// The sums are of deviations from `origin`, which is near the mean, so that they do not cancel.
-// Each of `lanes` columns has sums of its own, so that the order of additions is the same at every
-// width of vector.
-Moments moments_around(float origin, const float* w, std::int64_t count) {
-  constexpr hn::Rebind<float, decltype(doubles)> narrow;
+// Of the defined values' deviations from an origin.
+struct Sums {
+  double count;
+  double sum;
+  double squares;
+};
+
+// Without an origin the squares are exact, so fusing them with their sum changes no bit.
+template <bool HasOrigin>
+HWY_INLINE Sums sums_of(const PendingW& pending, double origin) {
   LaneSums sums{};
   for (Doubles& sum : sums) sum = hn::Zero(doubles);  // On NEON, braces leave a vector unset.
   LaneSums squares = sums;
-  std::int64_t defined = 0;
-  for (std::int64_t first = 0; first < count; first += lanes) {
-#pragma GCC unroll 16
-    for (std::size_t k = 0; k < sums.size(); ++k) {
-      const Doubles value = hn::PromoteTo(doubles, hn::LoadU(narrow, w + first + k * double_lanes));
-      const auto has_value = hn::Eq(value, value);
-      const Doubles deviation = hn::IfThenElseZero(has_value, value - hn::Set(doubles, origin));
-      defined += hn::CountTrue(doubles, has_value);
-      sums[k] += deviation;
-      squares[k] += deviation * deviation;
+  std::int64_t count = 0;
+  for (const float* w = pending.values; w < pending.values + pending.count; w += sum_lanes) {
+#pragma GCC unroll 8
+    for (int lane = 0; lane < sum_lanes; lane += vector_lanes) {
+      Floats values = hn::Load(floats, w + lane);
+      count += hn::CountTrue(floats, is_defined(values));
+      if (!HasOrigin) values = hn::IfThenElseZero(is_defined(values), values);
+      for_each_half(values, [&](int first, Doubles value) HWY_ATTR {
+        const int k = (lane + first) / double_lanes;
+        if (HasOrigin)
+          value = hn::IfThenElseZero(hn::Eq(value, value), value - hn::Set(doubles, origin));
+        sums[k] += value;
+        squares[k] = HasOrigin ? squares[k] + value * value : hn::MulAdd(value, value, squares[k]);
+      });
     }
   }
-  if (defined == 0) return {};
-  const double sum = total_of(sums);
-  const double mean = sum / static_cast<double>(defined);
-  const double spread = total_of(squares) - sum * mean;
-  return {static_cast<double>(defined), origin + mean, spread < 0 ? 0 : spread};
+  return {static_cast<double>(count), total_of(sums), total_of(squares)};
+}
+
+// The mean of W is usually far less than its deviation. Where it is not, plain sums would cancel,
+// so they are made again around that mean.
+Moments moments_of(const PendingW& pending) {
+  const auto [count, sum, squares] = sums_of<false>(pending, 0);
+  if (count == 0) return {};
+  const double mean = sum / count;
+  if (!(sum * mean > squares / 2)) return {count, mean, squares - sum * mean};
+  const Sums rest = sums_of<true>(pending, mean);
+  const double step = rest.sum / count;
+  return {count, mean + step, std::max(rest.squares - rest.sum * step, 0.0)};
 }
 
 }  // namespace
@@ -177,23 +214,20 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
-                     float ceiling, RowOutput& out) {
-  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, out);
+                     float ceiling, PendingW& pending, CandidateCursor& candidates) {
+  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, pending, candidates);
 }
 
 void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
-                     std::int64_t count, float ceiling, RowOutput& out) {
-  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, out);
+                     std::int64_t count, float ceiling, PendingW& pending,
+                     CandidateCursor& candidates) {
+  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, pending, candidates);
 }
 
-void add_moments(const float* w, std::int64_t count, Moments& moments) {
-  auto origin = static_cast<float>(moments.mean);
-  if (moments.count == 0) {
-    const float* first = std::find_if(w, w + count, [](float value) { return !std::isnan(value); });
-    if (first == w + count) return;
-    origin = *first;
-  }
-  moments.add(CENSUS_DISPATCH(moments_around)(origin, w, count));
+void add_moments(PendingW& pending, Moments& moments) {
+  std::fill_n(pending.values + pending.count, lanes, undefined);
+  moments.add(CENSUS_DISPATCH(moments_of)(pending));
+  pending.count = 0;
 }
 
 }  // namespace census

@@ -17,23 +17,22 @@ struct Rows {
   const float* north;
 };
 
-// Where the results of the next row go.
-struct RowOutput {
-  float* w;  // aligned; of each group of `lanes` cells that has sea; undefined past the row's end
-  // These are as in a Slice. The last two need room for `lanes` values past the last candidate.
-  std::uint16_t* mask;
-  float* candidate_w;
-  float* candidate_vorticity;
+// Rows of W that wait to be added to the moments. Each is undefined up to a multiple of `lanes`.
+struct PendingW {
+  float* values;     // aligned, with room for `lanes` more than are written
+  float* vorticity;  // aligned room for one row
+  std::int64_t count = 0;
 };
 
-// Computes W in a row of `count` cells, and moves `out` past its results. A cell with W below
-// `ceiling` is a candidate. The metric's `ax` must be undefined past the row's end.
+// Computes W in a row of `count` cells, and appends the results. A cell with W below `ceiling`,
+// which is not positive, is a candidate. The metric's `ax` must be undefined past the row's end.
 void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
-                     float ceiling, RowOutput& out);
+                     float ceiling, PendingW& pending, CandidateCursor& candidates);
 void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
-                     std::int64_t count, float ceiling, RowOutput& out);
+                     std::int64_t count, float ceiling, PendingW& pending,
+                     CandidateCursor& candidates);
 
-// Adds the defined values of `w`. `count` is a multiple of `lanes`.
-void add_moments(const float* w, std::int64_t count, Moments& moments);
+// Adds the pending values, and leaves none.
+void add_moments(PendingW& pending, Moments& moments);
 
 }  // namespace census

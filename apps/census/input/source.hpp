@@ -102,6 +102,11 @@ class Reader {
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
     return false;
   }
+  // The same for several rows from `row` on, for a reader that is quicker so.
+  virtual bool make_rows(std::int64_t /*level*/, std::int64_t /*row*/,
+                         std::span<const Components<float*>> /*out*/) {
+    return false;
+  }
   // Adds the memory that will soon be read for this row of the same level, if it has any.
   virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
 

@@ -212,27 +212,10 @@ struct Ocean {
 // What is the same at every level of a block's snapshot.
 struct Scene {
   Rect bounds;
-  std::shared_ptr<const std::vector<std::uint8_t>> ground;
+  std::shared_ptr<const Ground> ground;
   std::vector<Vortex> vortices;  // but for those that are all under land
   std::vector<float> narrowing;  // of each row
   std::vector<float> flow;       // of the jets, in each row
-
-  const std::uint8_t* ground_at(std::int64_t row, std::int64_t column) const {
-    return &(*ground)[(row - bounds.first_row) * bounds.columns + column - bounds.first_column];
-  }
-
-  bool has_sea_near(const Vortex& vortex, std::uint8_t sea_level) const {
-    const Rect near =
-        bounds.intersect({whole(vortex.y) - Vortex::reach, vortex.column - Vortex::reach,
-                          2 * Vortex::reach + 1, 2 * Vortex::reach + 1});
-    for (std::int64_t j = 0; j < near.rows && near.columns > 0; ++j) {
-      const std::span cells(ground_at(near.first_row + j, near.first_column), near.columns);
-      std::uint8_t lowest = UINT8_MAX;
-      for (const std::uint8_t cell : cells) lowest = std::min(lowest, cell);
-      if (lowest <= sea_level) return true;
-    }
-    return false;
-  }
 };
 
 // A block is opened twice for each batch, and its scene takes longer to make than a level does. So
@@ -257,7 +240,6 @@ class SceneCache {
 
  private:
   using Key = std::array<std::int64_t, 4>;
-  using Ground = std::shared_ptr<const std::vector<std::uint8_t>>;
   static constexpr std::size_t max_scenes = 1024;
 
   static Key key_of(const Rect& rect) {
@@ -267,7 +249,8 @@ class SceneCache {
   Scene make_scene(const Ocean& ocean, const Rect& rect, std::int64_t snapshot) {
     Scene scene{rect, ground_of(ocean.terrain, rect), ocean.currents.vortices_near(rect, snapshot)};
     std::erase_if(scene.vortices, [&](const Vortex& vortex) {
-      return !scene.has_sea_near(vortex, ocean.terrain.sea_level(0));
+      const Rect near = Rect{whole(vortex.y), vortex.column, 1, 1}.widened(Vortex::reach);
+      return !scene.ground->may_have_sea(near, ocean.terrain.sea_level(0));
     });
     // Scaling u by the shape of a cell keeps the flow free of divergence.
     const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
@@ -280,10 +263,10 @@ class SceneCache {
     return scene;
   }
 
-  Ground ground_of(const Terrain& terrain, const Rect& rect) {
+  std::shared_ptr<const Ground> ground_of(const Terrain& terrain, const Rect& rect) {
     if (const auto found = grounds_.find(key_of(rect)); found != grounds_.end())
       return found->second;
-    auto ground = std::make_shared<const std::vector<std::uint8_t>>(terrain.ground(rect));
+    auto ground = std::make_shared<const Ground>(rect, terrain.ground(rect));
     // Blocks come round in turn, so evicting one for another would leave none to be found.
     if (ground_bytes_ + rect.cells() <= synthetic_cache_bytes) {
       ground_bytes_ += rect.cells();
@@ -294,7 +277,7 @@ class SceneCache {
 
   std::mutex mutex_;
   std::map<std::pair<Key, std::int64_t>, std::shared_ptr<const Scene>> scenes_;
-  std::map<Key, Ground> grounds_;
+  std::map<Key, std::shared_ptr<const Ground>> grounds_;
   std::int64_t ground_bytes_ = 0;
 };
 
@@ -304,11 +287,11 @@ class Painter : public Reader {
       : ocean_(ocean), scene_(std::move(scene)) {}
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    paint(level, rect);
-    for (std::vector<float>& values : planes_) values.resize(rect.cells() + lanes);
-    for (std::int64_t j = 0; j < rect.rows; ++j) {
-      finish(rect.first_row + j, {&planes_[0][j * rect.columns], &planes_[1][j * rect.columns]});
-    }
+    for (std::vector<float>& values : planes_)
+      values.resize(std::max<std::size_t>(values.size(), rect.cells() + lanes));
+    paint(level, rect, [&](std::int64_t j) {
+      return Components<float*>{&planes_[0][j * rect.columns], &planes_[1][j * rect.columns]};
+    });
     const auto plane = [&](const std::vector<float>& values) {
       return Plane{reinterpret_cast<const std::byte*>(values.data()),
                    rect.columns * std::int64_t{sizeof(float)}};
@@ -316,52 +299,50 @@ class Painter : public Reader {
     return {plane(planes_[0]), plane(planes_[1])};
   }
 
-  bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) override {
+  bool make_rows(std::int64_t level, std::int64_t row,
+                 std::span<const Components<float*>> out) override {
     const Rect& own = scene_->bounds;
-    if (level != level_ || canvas_.rect().columns != own.columns || canvas_.rect().rows == 0 ||
-        canvas_.rect().first_row != row) {
-      const Rect rest{row, own.first_column, own.first_row + own.rows - row, own.columns};
-      paint(level, rest.first_rows(std::max<std::int64_t>(band_cells / own.columns, 16)));
-    }
-    finish(row, {u, v});
+    paint(level, {row, own.first_column, std::ssize(out), own.columns},
+          [&](std::int64_t j) { return out[j]; });
     return true;
-  }
-
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
-    const Rect& own = scene_->bounds;
-    if (own.has_row(row)) queue.add(scene_->ground_at(row, own.first_column), own.columns);
   }
 
  private:
   // The flow reverses from one layer to the next, so a deep ocean has as many eddies for its size.
   static constexpr std::int64_t layer_levels = 16;
-  // A band of rows stays in the processor's second-level cache.
-  static constexpr std::int64_t band_cells = 1 << 15;
 
-  void paint(std::int64_t level, const Rect& rect) {
+  void start_level(std::int64_t level) {
     const std::int64_t levels = std::ssize(ocean_.axes.depth.values);
     const double depth = (static_cast<double>(level) + 0.5) / static_cast<double>(levels);
     const double layer = depth * static_cast<double>(divide_up(levels, layer_levels));
     const bool reversed = whole(layer) % 2 == 1;
     const double down = reversed ? 1 - (layer - std::floor(layer)) : layer - std::floor(layer);
-    canvas_.paint(rect, scene_->vortices, static_cast<float>(down));
+    canvas_.start_level(static_cast<float>(down));
     level_ = level;
     sea_level_ = ocean_.terrain.sea_level(depth);
     strength_ = static_cast<float>((reversed ? -1 : 1) * (1 - 0.6 * depth));
   }
 
-  void finish(std::int64_t row, const Components<float*>& out) {
-    const std::int64_t j = row - scene_->bounds.first_row;
-    canvas_.finish_row({.flow = scene_->flow[j],
-                        .scales = {strength_ * scene_->narrowing[j], strength_},
-                        .ground = scene_->ground_at(row, canvas_.rect().first_column),
-                        .sea_level = sea_level_},
-                       out);
+  // `row_of(j)` says where each row of `rect` goes.
+  void paint(std::int64_t level, const Rect& rect, const auto& row_of) {
+    if (level != level_) start_level(level);
+    PaintedRows rows{.v_scale = strength_, .sea_level = sea_level_};
+    for (std::int64_t done = 0; done < rect.rows; done += PaintedRows::most) {
+      const Rect rest{rect.first_row + done, rect.first_column, rect.rows - done, rect.columns};
+      rows.rect = rest.first_rows(PaintedRows::most);
+      const std::int64_t in_block = rest.first_row - scene_->bounds.first_row;
+      for (std::int64_t j = 0; j < rows.rect.rows; ++j) {
+        rows.out[j] = row_of(done + j);
+        rows.flow[j] = scene_->flow[in_block + j];
+        rows.u_scale[j] = strength_ * scene_->narrowing[in_block + j];
+      }
+      canvas_.paint(rows);
+    }
   }
 
   const Ocean& ocean_;
   std::shared_ptr<const Scene> scene_;
-  VortexCanvas canvas_;
+  VortexCanvas canvas_{*scene_->ground, scene_->vortices};
   // These three are of the level on the canvas.
   std::int64_t level_ = -1;
   std::uint8_t sea_level_ = 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "census/input/source.hpp"
+#include "census/input/synthetic_ground.hpp"
 
 namespace census {
 
@@ -27,33 +28,74 @@ struct Vortex {
   static constexpr std::int64_t reach = 28;
 };
 
-// How a row of summed vortices becomes a row of velocities.
-struct RowFinish {
-  float flow;  // added to u
-  Components<float> scales;
-  // A cell is land if its ground is above the sea level. `ground` may be read a vector too far.
-  const std::uint8_t* ground;
-  std::uint8_t sea_level;
+// A few rows to paint, and how their summed vortices become velocities.
+struct PaintedRows {
+  static constexpr int most = 8;
+
+  Rect rect;
+  std::array<Components<float*>, most> out;  // A vector past the end is read and written back.
+  std::array<float, most> flow;              // added to u
+  std::array<float, most> u_scale;
+  float v_scale;
+  std::uint8_t sea_level;  // A cell is land if its ground is above this.
 };
 
+// The vortices over one block. It sums them in registers, for a tile of cells at a time.
 class VortexCanvas {
  public:
-  // Adds up the vortices in a rectangle, in their order. `depth_share` is from 0 at the top of a
-  // layer to 1 at its bottom.
-  void paint(const Rect& rect, std::span<const Vortex> vortices, float depth_share);
+  // A vortex at one level. Its column counts from the block's first.
+  struct Disc {
+    double y;
+    std::int32_t column;
+    float x;
+    float spin;
+    float inverse_square;  // of its radius
+  };
 
-  // The rows that have been painted, but not finished.
-  const Rect& rect() const { return rect_; }
+  // A disc's part in some PaintedRows.
+  struct Stroke {
+    std::array<float, PaintedRows::most> dy;
+    std::array<float, PaintedRows::most> dy_squared;  // infinite in the rows that it misses
+    Disc disc;
+    std::int32_t first_column;
+    std::int32_t end_column;
+  };
 
-  // Writes the velocities of the first of those rows, with land undefined, and wipes the row.
-  void finish_row(const RowFinish& how, const Components<float*>& out);
+  // The rows or the columns of the block that each of some discs reaches, and then `lanes` more.
+  struct Ranges {
+    std::vector<std::int32_t> first;
+    std::vector<std::int32_t> end;
+
+    void make_room(std::size_t count);
+  };
+
+  static constexpr int most_tiles = 64;  // side by side, for one list of strokes
+
+  // What the kernel works on.
+  struct Level {
+    std::vector<Disc> discs;
+    Ranges rows;
+    Ranges columns;
+    std::vector<std::int32_t> picked;
+    std::vector<Stroke> strokes;
+    // For each 64 strokes, and each tile from west to east, a bit for those that reach it.
+    std::vector<std::array<std::uint64_t, most_tiles + 1>> tile_strokes;
+  };
+
+  // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
+  VortexCanvas(const Ground& ground, std::span<const Vortex> vortices)
+      : ground_(ground), vortices_(vortices) {}
+
+  // `depth_share` is from 0 at the top of a layer to 1 at its bottom.
+  void start_level(float depth_share);
+
+  // Adds up the vortices in their order, and writes the velocities, with land undefined.
+  void paint(const PaintedRows& rows);
 
  private:
-  Rect rect_;
-  std::int64_t stride_ = 0;
-  std::vector<float> storage_;
-  // Each row has u and then v, both aligned and padded to whole vectors. All else is zero.
-  float* cells_ = nullptr;
+  const Ground& ground_;
+  std::span<const Vortex> vortices_;
+  Level level_;
 };
 
 }  // namespace census
