@@ -110,7 +110,10 @@ void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
   const AxisLayout rows = ordered_layout(pair.y, axes.y, std::nullopt);
   const double highest = std::max(std::abs(axes.y.values.front()), std::abs(axes.y.values.back()));
   if (axes.spherical && highest > 90.001) {
-    pair.y.refuse("y is not a latitude, as it passes 90 degrees; give --x and --y");
+    pair.y.refuse(fmt::format(
+        "y is not a latitude, as it passes 90 degrees; if '{}' and '{}' have each other's units, "
+        "swap them (ncatted), or else give --x and --y",
+        pair.y.name(), pair.x.name()));
   }
   const AxisLayout columns =
       ordered_layout(pair.x, axes.x, axes.spherical ? std::optional(360.0) : std::nullopt);

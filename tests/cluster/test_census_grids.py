@@ -249,7 +249,7 @@ def add_lengths(file):
     ("nemo", hide_coordinates, "", "give --stagger"),
     ("nemo", hide_coordinates, "--stagger after", "give --x and --y"),
     ("roms", None, "--stagger before", "rule out --stagger before"),
-    ("roms", None, "--u v --v u", "are not on the 149 by 199 cells"),
+    ("roms", None, "--u v --v u", "swap --u and --v"),
     ("roms", None, "--x lon_rho", "--y"),
     ("roms", None, "--stagger sideways", "--stagger"),
     ("roms", None, "--mask time", "another --mask"),

@@ -148,7 +148,7 @@ def test_latitudes_that_agree_with_the_axis_are_no_reason_to_refuse(jobs):
 @pytest.mark.parametrize("spoil, says", [
     (stagger, "staggered"),
     (bend, "curvilinear"),
-    (transpose, "y is not a latitude"),
+    (transpose, "swap them"),
     (lambda file: file["x"].setncattr("units", "furlongs"), "furlongs"),
     (lambda file: file["y"].delncattr("units"), "units"),
     (lambda file: file["y"].setncattr("units", "km"), "both in degrees"),

@@ -130,6 +130,7 @@ PACKED = dict(dtype="i2", fill=-32768)
 
 @pytest.mark.parametrize("how, attributes, outlier", [
     (dict(fill=9e9), dict(valid_range=np.float32([-1, 1])), 1.5),
+    (dict(format="NETCDF3_CLASSIC"), dict(valid_max=1.0, missing_value=np.float32(99)), 1.5),
     (dict(format="NETCDF3_CLASSIC", fill=9e9), dict(valid_max=1.0, missing_value=np.float32(99)), 1.5),
     (PACKED, dict(scale_factor=1e-4, valid_min=np.int16(-10000)), -10001),
     (PACKED, dict(scale_factor=-1e-4, valid_max=np.float32(1)), -10001),
@@ -142,11 +143,12 @@ def test_a_value_outside_the_valid_range_is_land(jobs, how, attributes, outlier,
     def catalog(value, more=""):
         with netCDF4.Dataset(path, "a") as file:
             file["v"].set_auto_maskandscale(False)
-            file["v"][1, 1, -1, -1] = file["v"][1, 0, 14:17, 19:22] = file["v"]._FillValue if value is None else value
+            file["v"][1, 1, -1, -1] = file["v"][1, 0, 14:17, 19:22] = value
         assert "warning" not in blockwork(f"{command} {more}", cwd=jobs.folder).stderr
         return (jobs.folder / "c.csv").read_text()
 
-    assert catalog(outlier, "--ignore-valid-range") != catalog(None) == catalog(outlier)
+    land = how.get("fill", attributes.get("missing_value"))
+    assert catalog(outlier, "--ignore-valid-range") != catalog(land) == catalog(outlier)
     check(jobs.folder / "c.csv", path, options.partition(" ")[2].partition(" ")[2])
 
 
