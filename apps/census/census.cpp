@@ -198,6 +198,7 @@ int main(bw::RunOptions options) {
                       choose_layout(*source, request.criteria, request.layout, options.resources()),
                       request.labels, request.provenance(input)};
   const Layout& layout = config.layout;
+  if (layout.stages.single) source->offer_margin(layout.stages.ghost_width);
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 

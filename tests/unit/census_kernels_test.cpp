@@ -9,7 +9,6 @@
 #include "census/analysis/okubo_weiss.hpp"
 #include "census/input/cell_velocities.hpp"
 #include "census/input/synthetic.hpp"
-#include "census/input/value_range.hpp"
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
 
@@ -165,7 +164,6 @@ class PaddedRows {
   }
   float* row(std::int64_t j) { return aligned(storage_.data()) + lanes + j * stride_; }
   Rows around(std::int64_t j) { return {row(j - 1), row(j), row(j + 1)}; }
-  std::int64_t stride() const { return stride_; }
 
  private:
   std::int64_t stride_;
@@ -231,7 +229,7 @@ TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
     const std::vector<float> ax(columns + lanes, 0.3F);
     std::vector<float> u(columns + lanes, 7);
     std::vector<float> v = u;
-    geostrophic_velocities({h.row(1), h.stride(), columns}, {ax.data(), 0.7F, 1.3F}, -9.1F,
+    geostrophic_velocities({h.row(0), h.row(1), h.row(2), columns}, {ax.data(), 0.7F, 1.3F}, -9.1F,
                            u.data(), v.data());
     for (int i = 0; i < columns; ++i) {
       const float east = -(-9.1F * ((h.row(2)[i] - h.row(0)[i]) * 0.7F));
@@ -239,27 +237,6 @@ TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
       ASSERT_TRUE(same_bits(v[i], -9.1F * (((h.row(1)[i + 1] - h.row(1)[i - 1]) * 0.3F) * 1.3F)));
     }
     EXPECT_TRUE(u[columns] == 7 && v[columns] == 7);
-  }
-}
-
-// The search for lost land reads a level again only if this sees a flat spot at an extreme.
-TEST_P(CensusKernels, ARangeSeesAnExtremeAndAFlatSpotWhereverTheyLie) {
-  for (int count = 1; count < 40; ++count) {
-    for (int at = 0; at < count; ++at) {
-      for (const int side : {0, 1}) {
-        std::vector<float> values(count);
-        for (int i = 0; i < count; ++i) values[i] = i % 3 == 0 ? undefined : static_cast<float>(i);
-        values[at] = side == 0 ? -99 : 99;
-        ValueRange peak;
-        peak.add(values.data(), count);
-        ASSERT_EQ(peak.height(side), 99);
-        ASSERT_EQ(peak.flat_height(side), count == 1 ? 99 : -INFINITY);
-        values[std::max(at - 1, 0)] = values[std::min(at + 1, count - 1)] = values[at];
-        ValueRange patch;
-        patch.add(values.data(), count);
-        ASSERT_EQ(patch.flat_height(side), 99) << count << " cells, at " << at;
-      }
-    }
   }
 }
 

@@ -26,8 +26,6 @@ class Feed {
   // Most patches have short rows, so they are unpacked whole.
   void start_level(std::int64_t level) {
     level_ = level;
-    bands_.clear();
-    rows_in_hand_ = {};
     for (std::size_t i = 0; i < ghosts_.size(); ++i) {
       const Patch& patch = field_.ghosts[i];
       const std::int64_t before = (level - field_.bounds.lower[depth_axis]) * patch.rect.cells();
@@ -53,28 +51,16 @@ class Feed {
                     ghosts_[i][c].floats + (row - rect.first_row) * row_bytes, row_bytes);
       }
     }
-    if (!own_.has_row(row)) return;
-    if (!rows_in_hand_.has_row(row)) {
-      const std::int64_t margin = own_.first_column - west_;
-      if (field_.own.make_row(level_, row, out[0] + margin, out[1] + margin)) return;
-      read_bands(row);
-    }
-    for (const auto& [rect, planes] : bands_) {
-      for (const int c : {0, 1}) {
-        float* const cells = out[c] + (rect.first_column - west_);
-        field_.encodings[c].unpack(planes[c].row(row - rect.first_row), rect.columns, cells);
-        field_.own.note(c, level_, cells, rect.columns);
-      }
-    }
+    if (!reach_.has_row(row)) return;
+    const std::int64_t skipped = reach_.first_column - west_;
+    if (field_.own.make_row(level_, row, out[0] + skipped, out[1] + skipped)) return;
+    const Components<Plane> planes =
+        field_.own.read(level_, {row, reach_.first_column, 1, reach_.columns});
+    for (const int c : {0, 1})
+      field_.encodings[c].unpack(planes[c].first, reach_.columns, out[c] + skipped);
   }
 
-  void expect(std::int64_t row, PrefetchQueue& queue) const {
-    if (!rows_in_hand_.has_row(row)) return field_.own.expect_row(row, queue);
-    for (const auto& [rect, planes] : bands_) {
-      for (const int c : {0, 1})
-        queue.add(planes[c].row(row - rect.first_row), rect.columns * cell_bytes_[c]);
-    }
-  }
+  void expect(std::int64_t row, PrefetchQueue& queue) const { field_.own.expect_row(row, queue); }
 
  private:
   // One level of a patch.
@@ -83,33 +69,14 @@ class Feed {
     std::vector<float> buffer;
   };
 
-  struct Band {
-    Rect rect;
-    Components<Plane> planes;
-  };
-
-  // Reads the bands that lie side by side across this row. A band is a rectangle of cells that the
-  // reader has in one piece, and may go on for some more rows.
-  void read_bands(std::int64_t row) {
-    bands_.clear();
-    Rect rest{row, own_.first_column, own_.first_row + own_.rows - row, own_.columns};
-    while (rest.columns > 0) {
-      const Rect rect = field_.own.band(level_, rest);
-      bands_.push_back({rect, field_.own.read(level_, rect)});
-      rest = {row, rest.first_column + rect.columns, rect.rows, rest.columns - rect.columns};
-    }
-    rows_in_hand_ = {row, own_.first_column, rest.rows, own_.columns};
-  }
-
   const Field& field_;
   Rect own_;
+  Rect reach_ = field_.own.reach(own_);
   std::int64_t west_;
   Components<std::int64_t> cell_bytes_{field_.encodings[0].cell_bytes(),
                                        field_.encodings[1].cell_bytes()};
   std::vector<Components<Ghosts>> ghosts_{field_.ghosts.size()};
   std::int64_t level_ = 0;
-  std::vector<Band> bands_;
-  Rect rows_in_hand_;
 };
 
 }  // namespace census

@@ -15,8 +15,8 @@ struct Strip {
 };
 
 // A wide ghost layer may go around a periodic axis several times.
-std::vector<Strip> strips(const bw::Decomposition& decomposition, bw::BlockId from,
-                          bw::BlockId to) {
+std::vector<Strip> strips(const bw::Decomposition& decomposition, bw::BlockId from, bw::BlockId to,
+                          bool only_seam) {
   const bw::Grid& grid = decomposition.grid();
   const std::int64_t around = grid.cells[x_axis];
   const std::int64_t turns = grid.periodic[x_axis] ? divide_up(grid.ghost[x_axis], around) : 0;
@@ -28,7 +28,8 @@ std::vector<Strip> strips(const bw::Decomposition& decomposition, bw::BlockId fr
     wanted.lower[x_axis] -= shift;
     wanted.upper[x_axis] -= shift;
     const bw::Box common = owned.intersect(wanted);
-    if (common.cells() > 0 && (from != to || shift != 0)) result.push_back({common, shift});
+    if (common.cells() > 0 && (shift != 0 || (from != to && !only_seam)))
+      result.push_back({common, shift});
   }
   return result;
 }
@@ -52,7 +53,7 @@ std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition,
 
 }  // namespace
 
-bw::Links ghost_links(const bw::Decomposition& decomposition) {
+bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam) {
   const bw::Grid& grid = decomposition.grid();
   std::array<std::vector<std::vector<std::int64_t>>, bw::max_axes> near;
   for (const Axis axis : {y_axis, x_axis}) {
@@ -68,13 +69,16 @@ bw::Links ghost_links(const bw::Decomposition& decomposition) {
                 targets.push_back(decomposition.block_at({at[time_axis], at[depth_axis], j, i}));
               }
             }
+            std::erase_if(targets, [&](bw::BlockId to) {
+              return only_seam && strips(decomposition, block, to, only_seam).empty();
+            });
             return targets;
           }};
 }
 
-BoundaryRects::BoundaryRects(const bw::Block& block, const bw::Links& links) {
+BoundaryRects::BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam) {
   for (const bw::BlockId to : links.targets(block.id())) {
-    for (const Strip& strip : strips(block.decomposition(), block.id(), to)) {
+    for (const Strip& strip : strips(block.decomposition(), block.id(), to, only_seam)) {
       Rect rect = rects_.emplace_back(Rect::of(strip.box));
       rect.first_column += strip.shift;
       destinations_.emplace_back(to, rect);
@@ -99,7 +103,7 @@ BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::
                                   const bw::Links& links) {
   BoundaryCells boundary_cells;
   if (box.cells() == 0) return boundary_cells;
-  const BoundaryRects rects(block, links);
+  const BoundaryRects rects(block, links, source.has_margin());
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
     rects.copy(*source.open(box, t), source.encodings(t), box, t, boundary_cells);
   }

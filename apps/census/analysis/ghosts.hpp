@@ -21,13 +21,14 @@ struct Patch {
 // The cells of a block that lie in the ghost layers of others, by the block that needs them.
 using BoundaryCells = std::map<bw::BlockId, std::vector<Patch>>;
 
-// Links each block to those whose ghost layers hold any of its cells.
-bw::Links ghost_links(const bw::Decomposition& decomposition);
+// Links each block to those whose ghost layers hold any of its cells. Blocks whose readers have a
+// margin need `only_seam`.
+bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam);
 
 // The parts of a block that lie in ghost layers.
 class BoundaryRects {
  public:
-  BoundaryRects(const bw::Block& block, const bw::Links& links);
+  BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam = false);
 
   // Adds their cells, through all levels of the reader's box, to `boundary_cells`.
   void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,

@@ -18,62 +18,87 @@ namespace {
 
 // A face whose value is not finite is closed.
 HWY_INLINE Floats flow_through(Floats face) {
+#if HWY_TARGET == HWY_AVX3
+  constexpr int zero_unless_finite = 0x11881188;
+  return {_mm512_fixupimm_ps(face.raw, face.raw, _mm512_set1_epi32(zero_unless_finite), 0)};
+#else
   return hn::IfThenElseZero(hn::Lt(hn::Abs(face), hn::Set(floats, INFINITY)), face);
+#endif
+}
+
+// The eastern neighbors of `cells`, given the vector after them.
+HWY_INLINE Floats shifted_west([[maybe_unused]] Floats cells, Floats after) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_castsi512_ps(
+      _mm512_alignr_epi32(_mm512_castps_si512(after.raw), _mm512_castps_si512(cells.raw), 1))};
+#elif HWY_TARGET == HWY_AVX2
+  return hn::CombineShiftRightBytes<4>(floats, hn::ConcatLowerUpper(floats, after, cells), cells);
+#elif HWY_TARGET == HWY_SCALAR
+  return after;
+#else
+  return hn::CombineShiftRightBytes<4>(floats, after, cells);
+#endif
 }
 
 // With a stagger, this is bw::cell_velocity on vectors.
 template <bool Staggered, bool Turned>
-HWY_INLINE void convert_row(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
-                            float* east, float* north) {
-  const float* const us = stored.u + row * (columns + (Staggered ? 1 : 0));
-  const float* const vs = stored.v + row * columns;
-  std::array<const float*, 4> turn{};
-  for (int k = 0; Turned && k < 4; ++k) turn[k] = stored.turn[k] + row * stored.turn_stride;
+HWY_INLINE void convert_row(const StoredVelocities stored, std::int64_t columns, float* east,
+                            float* north) {
   const Floats u_scale = hn::Set(floats, stored.scales[0]);
   const Floats v_scale = hn::Set(floats, stored.scales[1]);
-  const Floats u_sign = hn::Set(floats, stored.signs[0]);
-  const Floats v_sign = hn::Set(floats, stored.signs[1]);
-  const Floats land_speed =
-      hn::Set(floats, stored.zero_is_land ? 0 : undefined);  // NaN equals none.
+  Floats next = flow_through(hn::Load(floats, stored.u) * u_scale);
   for (std::int64_t i = 0; i < columns; i += vector_lanes) {
-    Floats u = hn::LoadU(floats, us + i) * u_scale;
-    Floats v = hn::LoadU(floats, vs + i) * v_scale;
+    Floats u = hn::Load(floats, stored.u + i) * u_scale;
+    Floats v = hn::Load(floats, stored.v[0] + i) * v_scale;
     if constexpr (Staggered) {
-      const Floats w = flow_through(u);
-      const Floats e = flow_through(hn::LoadU(floats, us + i + 1) * u_scale);
+      const Floats w = next;
+      next = flow_through(hn::Load(floats, stored.u + i + vector_lanes) * u_scale);
+      const Floats e = shifted_west(w, next);
       const Floats s = flow_through(v);
-      const Floats n = flow_through(hn::LoadU(floats, vs + columns + i) * v_scale);
-      const Floats any_flow = hn::Abs(hn::Or(hn::Or(w, e), hn::Or(s, n)));
-      const Mask is_closed =
-          hn::RebindMask(floats, hn::Eq(hn::BitCast(ints, any_flow), hn::Zero(ints)));
-      const Floats half = undefined_unless(hn::Not(is_closed), hn::Set(floats, 0.5F));
+      const Floats n = flow_through(hn::Load(floats, stored.v[1] + i) * v_scale);
+      const auto any_flow = hn::BitCast(ints, hn::Or(hn::Or3(w, e, s), n));
+      const Mask is_open = hn::RebindMask(
+          floats, hn::Ne(hn::And(any_flow, hn::Set(ints, INT32_MAX)), hn::Zero(ints)));
+      const Floats half = undefined_unless(is_open, hn::Set(floats, 0.5F));
       u = (w + e) * half;
       v = (s + n) * half;
     }
-    u = undefined_unless(hn::Not(hn::Eq(hn::Abs(u) + hn::Abs(v), land_speed)), u);
+    if (stored.zero_is_land)
+      u = undefined_unless(hn::Not(hn::Eq(hn::Abs(u) + hn::Abs(v), hn::Zero(floats))), u);
     if constexpr (!Turned) {
-      u *= u_sign;
-      v *= v_sign;
+      u *= hn::Set(floats, stored.signs[0]);
+      v *= hn::Set(floats, stored.signs[1]);
     } else if (hn::AllFalse(floats, is_defined(u))) {
       v = u;  // The geometry of land need not come from memory.
     } else {
+      const auto turn = [&](int k) HWY_ATTR { return hn::LoadU(floats, stored.turn[k] + i); };
       const Floats along = u;
-      u = hn::LoadU(floats, turn[0] + i) * along + hn::LoadU(floats, turn[1] + i) * v;
-      v = hn::LoadU(floats, turn[2] + i) * along + hn::LoadU(floats, turn[3] + i) * v;
+      u = turn(0) * along + turn(1) * v;
+      v = turn(2) * along + turn(3) * v;
     }
     store_up_to(columns - i, u, east + i);
     store_up_to(columns - i, v, north + i);
   }
 }
 
-void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
-                     float* east, float* north) {
+void cell_velocities(const StoredVelocities& stored, std::int64_t columns, float* east,
+                     float* north) {
   if (stored.turn[0] != nullptr) {
-    stored.is_staggered ? convert_row<true, true>(stored, row, columns, east, north)
-                        : convert_row<false, true>(stored, row, columns, east, north);
+    stored.is_staggered ? convert_row<true, true>(stored, columns, east, north)
+                        : convert_row<false, true>(stored, columns, east, north);
   } else {
-    stored.is_staggered ? convert_row<true, false>(stored, row, columns, east, north)
-                        : convert_row<false, false>(stored, row, columns, east, north);
+    stored.is_staggered ? convert_row<true, false>(stored, columns, east, north)
+                        : convert_row<false, false>(stored, columns, east, north);
+  }
+}
+
+void to_metres(float* heights, std::int64_t columns, float scale, bool zero_is_land) {
+  const Floats land_size = hn::Set(floats, zero_is_land ? 0 : -1);
+  for (std::int64_t i = -vector_lanes; i <= columns; i += vector_lanes) {
+    const Floats height = hn::Load(floats, heights + i) * hn::Set(floats, scale);
+    const Mask is_water = hn::And(hn::Gt(hn::Abs(height), land_size),
+                                  hn::Lt(hn::Abs(height), hn::Set(floats, INFINITY)));
+    hn::Store(undefined_unless(is_water, height), floats, heights + i);
   }
 }
 
@@ -81,10 +106,10 @@ template <class Grid>
 HWY_INLINE void balance_row(HeightRow heights, Grid grid, const auto& factor_at, float* east,
                             float* north) {
   for (std::int64_t i = 0; i < heights.columns; i += vector_lanes) {
-    const float* const at = heights.first + i;
+    const float* const at = heights.center + i;
     const Gradient slope = grid.gradient(
         hn::LoadU(floats, at + 1) - hn::LoadU(floats, at - 1),
-        hn::LoadU(floats, at + heights.stride) - hn::LoadU(floats, at - heights.stride), i);
+        hn::LoadU(floats, heights.north + i) - hn::LoadU(floats, heights.south + i), i);
     const Floats factor = factor_at(i);
     const Floats u = undefined_unless(is_defined(hn::LoadU(floats, at)), hn::Neg(factor * slope.y));
     store_up_to(heights.columns - i, u, east + i);
@@ -112,9 +137,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
-                     float* east, float* north) {
-  CENSUS_DISPATCH(cell_velocities)(stored, row, columns, east, north);
+void cell_velocities(const StoredVelocities& stored, std::int64_t columns, float* east,
+                     float* north) {
+  CENSUS_DISPATCH(cell_velocities)(stored, columns, east, north);
+}
+
+void to_metres(float* heights, std::int64_t columns, float scale, bool zero_is_land) {
+  CENSUS_DISPATCH(to_metres)(heights, columns, scale, zero_is_land);
 }
 
 void geostrophic_velocities(const HeightRow& heights, const RowMetric& metric, float factor,

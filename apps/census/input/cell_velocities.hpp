@@ -6,32 +6,37 @@
 
 namespace census {
 
-// The stored velocities of a rectangle of cells, as plain floats. Each row may be read up to a
-// whole vector past its end.
+// The stored velocities of a row of cells, as plain floats. Each row is aligned, and may be read up
+// to two vectors past its end.
 struct StoredVelocities {
-  // With a stagger, `u` has one more column than the rectangle, and `v` has one more row.
+  // With a stagger, `u` has one more face than there are cells, and `v` has the southern and the
+  // northern faces. Without one, only the first of `v` counts.
   const float* u;
-  const float* v;
+  std::array<const float*, 2> v;
   bool is_staggered;
   Components<float> scales;
   Components<float> signs;  // -1 for a component along a 1-D axis that falls
   bool zero_is_land;
-  // Of the rectangle's first cell. They are null unless the components lie along a curvilinear
-  // grid.
+  // They are null unless the components lie along a curvilinear grid.
   std::array<const float*, 4> turn;
-  std::int64_t turn_stride;
 };
 
-// Converts one row of a rectangle that has `columns` columns. Land becomes undefined.
-void cell_velocities(const StoredVelocities& stored, std::int64_t row, std::int64_t columns,
-                     float* east, float* north);
+// Land becomes undefined.
+void cell_velocities(const StoredVelocities& stored, std::int64_t columns, float* east,
+                     float* north);
 
-// A row of heights with a cell on each side, which may be read a whole vector further.
+// Three rows of heights. Each is aligned, has a cell on either side, and may be read a whole vector
+// further.
 struct HeightRow {
-  const float* first;
-  std::int64_t stride;  // to the row on its north
+  const float* south;
+  const float* center;
+  const float* north;
   std::int64_t columns;
 };
+
+// Multiplies an aligned row of heights by `scale`, and makes land undefined. It does the same to
+// at least one cell on either side, and to at most a vector's worth.
+void to_metres(float* heights, std::int64_t columns, float scale, bool zero_is_land);
 
 // The geostrophic flow in a row. A factor is gravity over the Coriolis parameter. The second form
 // is for a curvilinear grid, and has a factor for each cell.

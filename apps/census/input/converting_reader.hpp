@@ -1,54 +1,53 @@
 #pragma once
 
 #include "census/input/lost_land.hpp"
+#include "census/input/model_readers.hpp"
 #include "census/input/model_rows.hpp"
 
 namespace census {
 
-// A reader that must compute its velocities from what a model stores. It unpacks a band of rows
-// that stays in the nearest cache, and converts them one at a time.
+// Makes velocities from what a model stores, a row at a time, so that whatever it needs on the way
+// stays in the nearest cache.
 class ConvertingReader : public Reader {
  public:
+  Rect reach(const Rect& /*own*/) const final { return reach_; }
   bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) final;
   Components<Plane> read(std::int64_t level, const Rect& rect) final;
+  void expect_row(std::int64_t row, PrefetchQueue& queue) const final;
   void look_for_lost_land(Extremes& extremes) const final { watch_.check(extremes); }
 
  protected:
   using Metrics = bw::CurvilinearGrid::Metrics;
 
-  static constexpr std::int64_t rows_at_once = 8;
+  ConvertingReader(const ModelGrid& model, const ReaderBox& box);
 
-  ConvertingReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot);
-
-  // Holds the chunks that the box needs in one level of one snapshot.
-  virtual void select(const bw::Box& slice) = 0;
-  // Unpacks what the cells of in_hand() need, and gives it to note_stored().
-  virtual void unpack() = 0;
-  // Makes one row of in_hand(). A vector's worth of cells past its end may be written back.
-  virtual void convert(std::int64_t row, float* u, float* v) = 0;
+  // Makes a rectangle of one row. A vector's worth of cells past its end may be written back. If it
+  // `follows`, the last call was for the same columns of the row to its south.
+  virtual void convert(const Rect& row, bool follows, float* u, float* v) = 0;
 
   const ModelGrid& model() const { return model_; }
-  const Rect& in_hand() const { return in_hand_; }  // the cells of the present band
-  void note_stored(std::size_t field, const float* values, std::int64_t count) {
-    watch_.note(field, level_, values, count);
-  }
-  // Of a cell of the box, on a curvilinear grid.
+  ModelRows& rows_of(std::size_t field) { return fields_[field]; }
+  // Of a cell within reach, on a curvilinear grid.
   Metrics metrics_at(std::int64_t row, std::int64_t column) const {
-    return metrics_->at(row - box_.lower[y_axis], column - box_.lower[x_axis]);
+    return metrics_->at(row - reach_.first_row, column - reach_.first_column);
   }
-  // Applies --mask, if it was given, to the columns of `rect` in a row.
-  void apply_mask(std::int64_t row, const Rect& rect, float* cells);
+  // Applies --mask, if it was given, to a rectangle of one row.
+  void apply_mask(const Rect& row, float* cells);
 
  private:
-  void start_band(std::int64_t level, const Rect& rect);
+  void select(std::int64_t level);
+  void convert_next(const Rect& row, float* u, float* v);
 
   const ModelGrid& model_;
-  bw::Box box_;
   std::int64_t snapshot_;
+  Rect reach_;
   std::optional<Metrics> metrics_;
-  LostLandWatch watch_{model_, box_, snapshot_};
+  LostLandWatch watch_;
   std::int64_t level_ = -1;
-  Rect in_hand_;
+  Rect next_;  // what would follow the last row
+  std::vector<ModelRows> fields_;
+  // For each field, how far north of a row of cells lies the last stored row that it needs.
+  Components<std::int64_t> rows_ahead_{};
   std::optional<ModelRows> mask_rows_;
   std::vector<double> mask_;
   Components<std::vector<float>> canvas_;  // for read(), in rows of whole vectors
@@ -56,5 +55,22 @@ class ConvertingReader : public Reader {
 
 // Makes the cells undefined that have no usable position.
 void mark_unusable(const std::uint8_t* usable, std::int64_t count, float* cells);
+
+// Aligned rows of floats, with a vector's worth of room before each and two after it.
+template <std::size_t Count>
+class ScratchRows {
+ public:
+  explicit ScratchRows(std::int64_t columns) {
+    const std::int64_t stride = round_up(columns, lanes) + 3 * lanes;
+    storage_.resize(Count * stride + lanes);
+    for (std::size_t i = 0; i < Count; ++i) rows[i] = aligned(storage_.data()) + lanes + i * stride;
+  }
+  ScratchRows(const ScratchRows&) = delete;
+
+  std::array<float*, Count> rows{};
+
+ private:
+  std::vector<float> storage_;
+};
 
 }  // namespace census

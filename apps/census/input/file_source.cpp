@@ -10,99 +10,10 @@
 namespace census {
 namespace {
 
-// Gives the cells where they lie in the dataset's chunks, which it pins for one level at a time.
-class PlainReader : public Reader {
- public:
-  PlainReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot)
-      : fields_(model.fields), slice_(box), watch_(model, box, snapshot) {
-    slice_.lower[time_axis] = snapshot;
-    slice_.upper[time_axis] = snapshot + 1;
-  }
-
-  Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    view(level);
-    return {read_component(0, rect), read_component(1, rect)};
-  }
-
-  // As much as lies in one chunk of each component, and so needs no copy.
-  Rect band(std::int64_t level, const Rect& rest) override {
-    view(level);
-    Rect band = rest;
-    for (const std::vector<bw::ChunkView>& views : views_) {
-      const bw::Coords corner{slice_.lower[time_axis], level, rest.first_row, rest.first_column};
-      const auto has_corner = [&](const bw::ChunkView& view) { return view.box.contains(corner); };
-      band = band.intersect(Rect::of(std::ranges::find_if(views, has_corner)->box));
-    }
-    return band;
-  }
-
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
-    for (const std::vector<bw::ChunkView>& views : views_) {
-      for (const bw::ChunkView& view : views) {
-        const Rect rect = Rect::of(view.box);
-        if (!rect.has_row(row)) continue;
-        queue.add(view.first + (row - rect.first_row) * view.strides[y_axis],
-                  rect.columns * view.strides[x_axis]);
-      }
-    }
-  }
-
-  void note(int component, std::int64_t level, const float* values, std::int64_t count) override {
-    watch_.note(component, level, values, count);
-  }
-  void look_for_lost_land(Extremes& extremes) const override { watch_.check(extremes); }
-
- private:
-  void view(std::int64_t level) {
-    if (level == level_) return;
-    slice_.lower[depth_axis] = level;
-    slice_.upper[depth_axis] = level + 1;
-    views_ = {fields_[0].values.view(slice_), fields_[1].values.view(slice_)};
-    level_ = level;
-  }
-
-  // Copies only if the rectangle lies in several views.
-  Plane read_component(int component, const Rect& rect) {
-    const std::int64_t cell_bytes = views_[component][0].encoding->cell_bytes();
-    const auto offset = [&](const Rect& part, const Rect& whole, std::int64_t stride) {
-      return (part.first_row - whole.first_row) * stride +
-             (part.first_column - whole.first_column) * cell_bytes;
-    };
-    std::vector<std::byte>& joined = joined_[component];
-    const std::int64_t row_bytes = rect.columns * cell_bytes;
-    for (const bw::ChunkView& view : views_[component]) {
-      const Rect whole = Rect::of(view.box);
-      const Rect part = rect.intersect(whole);
-      if (part.cells() == 0) continue;
-      const std::int64_t stride = view.strides[y_axis];
-      const Plane from{view.first + offset(part, whole, stride), stride};
-      if (part.cells() == rect.cells()) return from;
-      joined.resize(std::max<std::size_t>(joined.size(), rect.rows * row_bytes));
-      copy_rows(from, part.rows, part.columns * cell_bytes, &joined[offset(part, rect, row_bytes)],
-                row_bytes);
-    }
-    return {joined.data(), row_bytes};
-  }
-
-  const std::vector<ModelField>& fields_;
-  bw::Box slice_;
-  LostLandWatch watch_;
-  std::int64_t level_ = -1;
-  Components<std::vector<bw::ChunkView>> views_;
-  Components<std::vector<std::byte>> joined_;
-};
-
 class FileSource : public Source {
  public:
   explicit FileSource(ModelGrid model) : model_(std::move(model)) {
     if (model_.has_heights()) geometry_.emplace(model_.axes);
-    if (!model_.is_plain) return;
-    const bw::Encoding* latest = nullptr;  // each file has its own
-    for (std::int64_t t = 0; t < model_.axes.snapshots; ++t) {
-      const bw::Encoding& of_u = u().encoding_at({t, 0, 0, 0});
-      if (std::exchange(latest, &of_u) != &of_u)
-        encodings_[t] = {of_u, v().encoding_at({t, 0, 0, 0})};
-    }
   }
 
   const Axes& axes() const override { return model_.axes; }
@@ -112,24 +23,28 @@ class FileSource : public Source {
   std::vector<std::int64_t> chunk_starts() const override {
     return u().chunk_boundaries(time_axis);
   }
-  const Components<Encoding>& encodings(std::int64_t snapshot) const override {
-    return std::prev(encodings_.upper_bound(snapshot))->second;
+  std::int64_t stored_cell_bytes() const override {
+    if (!model_.is_plain) return Source::stored_cell_bytes();
+    return u().encoding_at({0, 0, 0, 0}).cell_bytes() + v().encoding_at({0, 0, 0, 0}).cell_bytes();
   }
   bool is_remote() const override { return u().is_remote(); }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
+  void offer_margin(std::int64_t width) override { margin_ = is_remote() ? 0 : width; }
+  bool has_margin() const override { return margin_ > 0; }
+
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
-    if (model_.is_plain) return std::make_unique<PlainReader>(model_, box, snapshot);
-    return geometry_ ? make_geostrophic_reader(model_, *geometry_, box, snapshot)
-                     : make_velocity_reader(model_, box, snapshot);
+    const ReaderBox cells{box, with_margin(box), snapshot};
+    return geometry_ ? make_geostrophic_reader(model_, *geometry_, cells)
+                     : make_velocity_reader(model_, cells);
   }
 
   void prefetch(const bw::Box& box) override {
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      for (const bw::StoredPart& part : axes().stored_parts(values, model_.cells_read(c, box))) {
+      const bw::Box cells = model_.cells_read(c, with_margin(box));
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells))
         values.prefetch(part.box);
-      }
     }
   }
 
@@ -171,6 +86,14 @@ class FileSource : public Source {
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
 
+  bw::Box with_margin(bw::Box box) const {
+    for (const Axis axis : {y_axis, x_axis}) {
+      box.lower[axis] = std::max<std::int64_t>(box.lower[axis] - margin_, 0);
+      box.upper[axis] = std::min(box.upper[axis] + margin_, axes().shape()[axis]);
+    }
+    return box;
+  }
+
   // Land takes next to no room once it is compressed, and a chunk's size is known without reading
   // it.
   void add_stored_sizes(const bw::Box& line, std::vector<float>& sea) const {
@@ -191,8 +114,7 @@ class FileSource : public Source {
 
   ModelGrid model_;
   std::optional<HeightGeometry> geometry_;  // for the slope of a height
-  // By the first snapshot that has them. All but a plain grid's readers give plain floats.
-  std::map<std::int64_t, Components<Encoding>> encodings_{{0, {}}};
+  std::int64_t margin_ = 0;
 };
 
 }  // namespace

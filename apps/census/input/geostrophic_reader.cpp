@@ -19,72 +19,67 @@ BW_KERNEL void find_factors(const bw::Position* positions, std::int64_t count,
   for (std::int64_t i = 0; i < count; ++i) factors[i] = geostrophic_factor(positions[i][2]);
 }
 
-BW_KERNEL void to_metres(float* heights, std::int64_t count, float scale, bool zero_is_land) {
-  for (std::int64_t i = 0; i < count; ++i) {
-    const float height = heights[i] * scale;
-    heights[i] = is_sea(height, height, zero_is_land) ? height : undefined;
-  }
-}
-
 class GeostrophicReader : public ConvertingReader {
  public:
-  GeostrophicReader(const ModelGrid& model, const HeightGeometry& geometry, const bw::Box& box,
-                    std::int64_t snapshot)
-      : ConvertingReader(model, box, snapshot), geometry_(geometry) {}
-
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
-    rows_.expect(row + rows_at_once + 1, queue);
-  }
+  GeostrophicReader(const ModelGrid& model, const HeightGeometry& geometry, const ReaderBox& box)
+      : ConvertingReader(model, box), geometry_(geometry), heights_(box.reach.shape()[x_axis]) {}
 
  private:
-  void select(const bw::Box& slice) override { rows_.select(model().cells_read(0, slice)); }
+  static constexpr std::int64_t factor_rows = 8;  // that are computed at once
 
-  void unpack() override {
-    const Rect wide = in_hand().widened(1);
-    heights_.resize(std::max<std::size_t>(heights_.size(), wide.cells() + lanes));
-    rows_.unpack(wide, heights_.data());
-    note_stored(0, heights_.data(), wide.cells());
-    for (std::int64_t j = 0; j < wide.rows; ++j)
-      apply_mask(wide.first_row + j, wide, &heights_[j * wide.columns]);
-    to_metres(heights_.data(), wide.cells(), model().fields[0].scale, model().zero_is_land);
+  void convert(const Rect& rect, bool follows, float* u, float* v) override {
+    const auto [row, west, rows, columns] = rect;
     const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
-    if (!grid) return;
-    mark_unusable_cells(*grid, wide);
-    factors_.resize(std::max<std::size_t>(factors_.size(), in_hand().cells() + lanes));
-    find_factors(grid->positions(in_hand().box()).values().data(), in_hand().cells(),
-                 factors_.data());
-  }
-
-  void convert(std::int64_t row, float* u, float* v) override {
-    const auto [south, west, rows, columns] = in_hand();
-    const HeightRow heights{&heights_[(row - south + 1) * (columns + 2) + 1], columns + 2, columns};
-    if (model().axes.curvilinear) {
-      const float* const factors = &factors_[(row - south) * columns];
+    if (grid && (!follows || !band_.has_row(row))) start_band(*grid, rect);
+    for (std::int64_t j = follows ? row + 1 : row - 1; j <= row + 1; ++j)
+      add_heights({j, west - 1, 1, columns + 2});
+    const HeightRow heights{heights_.rows[0], heights_.rows[1], heights_.rows[2], columns};
+    if (grid) {
+      const float* const factors = &factors_[(row - band_.first_row) * columns];
       return geostrophic_velocities(heights, metrics_at(row, west).gradient, factors, u, v);
     }
     const RowMetric metric{&geometry_.ax[west], geometry_.ay[row], geometry_.cy[row]};
     geostrophic_velocities(heights, metric, geometry_.factors[row], u, v);
   }
 
-  void mark_unusable_cells(const bw::CurvilinearGrid& grid, const Rect& rect) {
-    const std::int64_t south = std::max<std::int64_t>(rect.first_row, 0);
-    const std::int64_t north = std::min(rect.first_row + rect.rows, grid.rows());
-    const auto mark = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-      const Metrics metrics = grid.metrics({{south, inside}, {north, inside + count}});
-      for (std::int64_t j = south; j < north; ++j) {
-        mark_unusable(metrics.at(j - south, 0).usable, count,
-                      &heights_[(j - rect.first_row) * rect.columns + column - rect.first_column]);
-      }
+  // Makes this row the northern one of the three.
+  void add_heights(const Rect& wide) {
+    std::ranges::rotate(heights_.rows, heights_.rows.begin() + 1);
+    float* const cells = heights_.rows[2] - 1;
+    rows_of(0).unpack(wide.first_row, wide.first_column, wide.columns, cells);
+    apply_mask(wide, cells);
+    to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
+    for (const auto& [rect, metrics] : stretches_) {
+      if (!rect.has_row(wide.first_row)) continue;
+      mark_unusable(metrics.at(wide.first_row - rect.first_row, 0).usable, rect.columns,
+                    cells + (rect.first_column - wide.first_column));
+    }
+  }
+
+  void start_band(const bw::CurvilinearGrid& grid, const Rect& first) {
+    band_ =
+        reach(first).intersect({first.first_row, first.first_column, factor_rows, first.columns});
+    factors_.resize(std::max<std::size_t>(factors_.size(), band_.cells() + lanes));
+    find_factors(grid.positions(band_.box()).values().data(), band_.cells(), factors_.data());
+    const Rect wide = band_.widened(1);
+    const std::int64_t south = std::max<std::int64_t>(wide.first_row, 0);
+    const std::int64_t north = std::min(wide.first_row + wide.rows, grid.rows());
+    stretches_.clear();
+    const auto add = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+      stretches_.emplace_back(Rect{south, column, north - south, count},
+                              grid.metrics({{south, inside}, {north, inside + count}}));
     };
-    bw::for_each_stretch(rect.first_column, rect.first_column + rect.columns, grid.columns(),
-                         grid.periodic(), mark);
+    bw::for_each_stretch(wide.first_column, wide.first_column + wide.columns, grid.columns(),
+                         grid.periodic(), add);
   }
 
   const HeightGeometry& geometry_;
-  ModelRows rows_{model(), model().fields[0].values};
-  // Of the band and a cell around it. They are in metres, and undefined on land and off the grid.
-  std::vector<float> heights_;
-  std::vector<float> factors_;  // of the band, on a curvilinear grid
+  ScratchRows<3> heights_;  // They are in metres, and undefined on land and off the grid.
+  // On a curvilinear grid: some rows, their factors, and the metrics of the cells in and around
+  // them.
+  Rect band_;
+  std::vector<float> factors_;
+  std::vector<std::pair<Rect, Metrics>> stretches_;
 };
 
 }  // namespace
@@ -96,9 +91,9 @@ HeightGeometry::HeightGeometry(const Axes& grid) : Geometry(grid) {
 }
 
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model,
-                                                const HeightGeometry& geometry, const bw::Box& box,
-                                                std::int64_t snapshot) {
-  return std::make_unique<GeostrophicReader>(model, geometry, box, snapshot);
+                                                const HeightGeometry& geometry,
+                                                const ReaderBox& box) {
+  return std::make_unique<GeostrophicReader>(model, geometry, box);
 }
 
 }  // namespace census

@@ -63,7 +63,9 @@ class Level {
     for (std::int64_t j = 0; j < rect.rows; j += step) {
       const Rect band{rect.first_row + j, rect.first_column, std::min(step, rect.rows - j),
                       rect.columns};
-      rows.unpack(band, values.data());
+      for (std::int64_t row = 0; row < band.rows; ++row)
+        rows.unpack(band.first_row + row, band.first_column, band.columns,
+                    &values[row * band.columns]);
       if (model_.mask && !is_staggered()) apply_mask(read_mask(band), values.data());
       const auto [least, greatest] = range_of(values.data(), band.cells());
       if (has_water && (least <= -least_fill || greatest >= least_fill))
@@ -230,13 +232,13 @@ bool is_land(const Extreme& extreme) {
 // the cells of other blocks, which changes no extreme of the whole input.
 bool add_if_certain(const ModelGrid& model, const ModelField& field, const ValueRange& range,
                     std::array<Extreme, 2>& extremes) {
-  if (std::max(range.height(0), range.height(1)) >= least_fill) return false;
+  if (std::max(range.all.height(0), range.all.height(1)) >= least_fill) return false;
   if (!field.may_have_lost_land) return true;
   const bool may_be_masked = model.mask && model.stagger == bw::Stagger::none;
   for (const int side : {0, 1}) {
-    const float height = range.height(side);
+    const float height = range.all.height(side);
     if (height == -INFINITY || height < extremes[side].height) continue;
-    if (may_be_masked || (height != 0 && range.flat_height(side) == height)) return false;
+    if (may_be_masked || (height != 0 && range.flat.height(side) == height)) return false;
     extremes[side].add({.height = height});
   }
   return true;

@@ -14,10 +14,9 @@ class LostLandWatch {
  public:
   LostLandWatch(const ModelGrid& model, const bw::Box& cells, std::int64_t snapshot);
 
-  // Some adjacent values of a field, unpacked but neither scaled nor masked.
-  void note(std::size_t field, std::int64_t level, const float* values, std::int64_t count) {
-    if (!ranges_[field].empty())
-      ranges_[field][level - cells_.lower[depth_axis]].add(values, count);
+  // Where to note a field's values, unpacked but neither scaled nor masked. Null if none need be.
+  ValueRange* range_of(std::size_t field, std::int64_t level) {
+    return ranges_[field].empty() ? nullptr : &ranges_[field][level - cells_.lower[depth_axis]];
   }
 
   // Call this once all of ModelGrid::cells_read has been noted. Throws BadInput if a cell of the

@@ -15,13 +15,19 @@ struct HeightGeometry : Geometry {
   std::vector<float> factors;  // of each row: gravity over the Coriolis parameter
 };
 
+// What a reader is for.
+struct ReaderBox {
+  bw::Box own;    // the cells in which it looks for lost land
+  bw::Box reach;  // those and their margin, within the grid
+  std::int64_t snapshot = 0;
+};
+
 // From u and v, on faces or on cells. The model outlives the reader.
-std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const bw::Box& box,
-                                             std::int64_t snapshot);
+std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const ReaderBox& box);
 
 // From the height of the sea. `geometry` is that of the model's axes.
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model,
-                                                const HeightGeometry& geometry, const bw::Box& box,
-                                                std::int64_t snapshot);
+                                                const HeightGeometry& geometry,
+                                                const ReaderBox& box);
 
 }  // namespace census

@@ -46,8 +46,7 @@ void ModelRows::Part::put_in_rows() {
   view.pin = rows;  // The encoding belongs to the variable.
 }
 
-void ModelRows::select(const bw::Box& cells) {
-  if (cells == selected_) return;
+void ModelRows::select(const bw::Box& cells, ValueRange* range) {
   std::vector<Part> parts;
   for (const bw::StoredPart& stored : axes_.stored_parts(variable_, cells)) {
     for (bw::ChunkView& view : variable_.view(stored.box)) {
@@ -60,51 +59,35 @@ void ModelRows::select(const bw::Box& cells) {
   }
   std::ranges::sort(parts, {}, [](const Part& part) { return part.rect.first_column; });
   parts_ = std::move(parts);
-  selected_ = cells;
+  band_ = {};
+  if (!parts_.empty()) unpacker_ = {*parts_[0].view.encoding, range};  // A level lies in one file.
 }
 
-template <class T>
-void ModelRows::unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns,
-                       T* out) const {
-  std::int64_t done = 0;
+void ModelRows::find_band(std::int64_t row, std::int64_t first_column, std::int64_t columns) {
+  band_ = {row, first_column, INT32_MAX, columns};
+  pieces_.clear();
+  std::int64_t next = first_column;
   for (const Part& part : parts_) {
-    const std::int64_t west = std::max(first_column, part.rect.first_column);
-    const std::int64_t count =
-        std::min(first_column + columns, part.rect.first_column + part.rect.columns) - west;
-    if (count <= 0 || !part.rect.has_row(row)) continue;
-    // The views of a row come from west to east.
-    std::fill(out + done, out + (west - first_column), undefined);
-    part.view.encoding->unpack(part.at(row, west), count, out + (west - first_column));
-    done = west - first_column + count;
+    const Rect common = band_.intersect(part.rect);
+    if (common.cells() == 0) continue;
+    band_.rows = common.first_row > row ? common.first_row - row : common.rows;
+    if (common.first_row > row) continue;
+    if (common.first_column > next) pieces_.push_back({{}, common.first_column - next});
+    pieces_.push_back(
+        {{part.at(row, common.first_column), part.view.strides[y_axis]}, common.columns});
+    next = common.first_column + common.columns;
   }
-  std::fill(out + done, out + columns, undefined);
+  if (next < first_column + columns) pieces_.push_back({{}, first_column + columns - next});
 }
 
-template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, float*) const;
-template void ModelRows::unpack(std::int64_t, std::int64_t, std::int64_t, double*) const;
-
-void ModelRows::unpack(const Rect& rect, float* out) {
-  std::int64_t covered = 0;
-  for (const Part& part : parts_) covered += rect.intersect(part.rect).cells();
-  if (covered < rect.cells() || rect.columns > 2 * lanes) {
-    for (std::int64_t j = 0; j < rect.rows; ++j) {
-      unpack(rect.first_row + j, rect.first_column, rect.columns, out + j * rect.columns);
-    }
-    return;
-  }
-  const Encoding& encoding = *parts_.at(0).view.encoding;  // One level lies in one file.
-  const std::int64_t cell_bytes = encoding.cell_bytes();
-  gathered_.resize(rect.cells() * cell_bytes);
+void ModelRows::prefetch(const Rect& rect) const {
   for (const Part& part : parts_) {
     const Rect common = rect.intersect(part.rect);
-    if (common.cells() == 0) continue;
-    const std::int64_t before = (common.first_row - rect.first_row) * rect.columns +
-                                common.first_column - rect.first_column;
-    copy_rows({part.at(common.first_row, common.first_column), part.view.strides[y_axis]},
-              common.rows, common.columns * cell_bytes, &gathered_[before * cell_bytes],
-              rect.columns * cell_bytes);
+    for (std::int64_t j = 0; common.columns > 0 && j < common.rows; ++j) {
+      census::prefetch(part.at(common.first_row + j, common.first_column),
+                       common.columns * part.view.strides[x_axis]);
+    }
   }
-  encoding.unpack(gathered_.data(), rect.cells(), out);
 }
 
 void ModelRows::expect(std::int64_t row, PrefetchQueue& queue) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "census/input/row_unpacker.hpp"
 #include "census/input/source.hpp"
 
 namespace census {
@@ -14,18 +15,31 @@ class ModelRows {
  public:
   ModelRows(const ModelGrid& model, const bw::Variable& variable);
 
-  // Holds the chunks of a box of one level, until another box is selected.
-  void select(const bw::Box& cells);
+  // Holds the chunks of a box of one level, until another box is selected. The floats that are
+  // unpacked from it are noted in `range`, if there is one.
+  void select(const bw::Box& cells, ValueRange* range = nullptr);
 
-  // Some columns of a row of that box.
+  // Some columns of a row of that box. It is quickest for the same columns of one row after
+  // another.
   template <class T>
-  void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) const;
-
-  // A rectangle of it, in C order. This is quicker than a row at a time if the rows are short.
-  void unpack(const Rect& rect, float* out);
+  void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) {
+    if (!band_.has_row(row) || band_.first_column != first_column || band_.columns != columns)
+      find_band(row, first_column, columns);
+    for (const auto& [stored, count] : pieces_) {
+      if (stored.first == nullptr) {
+        std::fill_n(out, count, undefined);
+      } else if constexpr (std::is_same_v<T, float>) {
+        unpacker_(stored.row(row - band_.first_row), count, out);
+      } else {
+        parts_[0].view.encoding->unpack(stored.row(row - band_.first_row), count, out);
+      }
+      out += count;
+    }
+  }
 
   // Adds the stored cells of one of its rows.
   void expect(std::int64_t row, PrefetchQueue& queue) const;
+  void prefetch(const Rect& rect) const;
 
  private:
   struct Part {
@@ -40,11 +54,20 @@ class ModelRows {
     void put_in_rows();
   };
 
+  // Adjacent columns of a band, which lie in one part or else have no stored cells.
+  struct Piece {
+    Plane stored;
+    std::int64_t columns = 0;
+  };
+
+  void find_band(std::int64_t row, std::int64_t first_column, std::int64_t columns);
+
   const Axes& axes_;
   const bw::Variable& variable_;
-  bw::Box selected_;
-  std::vector<Part> parts_;
-  std::vector<std::byte> gathered_;
+  std::vector<Part> parts_;  // from west to east
+  RowUnpacker unpacker_;
+  Rect band_;  // some rows that all consist of the same pieces
+  std::vector<Piece> pieces_;
 };
 
 }  // namespace census

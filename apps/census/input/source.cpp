@@ -61,13 +61,12 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
 
 void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
                  const Rect& rect, bool zero_is_land, const Components<float*>& out) {
-  const Components<Plane> planes = reader.read(level, rect);
   for (std::int64_t j = 0; j < rect.rows; ++j) {
-    for (const int c : {0, 1}) {
-      encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
-    }
+    const Components<Plane> planes =
+        reader.read(level, {rect.first_row + j, rect.first_column, 1, rect.columns});
+    for (const int c : {0, 1})
+      encodings[c].unpack(planes[c].first, rect.columns, out[c] + j * rect.columns);
   }
-  for (const int c : {0, 1}) reader.note(c, level, out[c], rect.cells());
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 

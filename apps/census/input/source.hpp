@@ -39,6 +39,7 @@ struct Rect {
   }
   Rect intersect(const Rect& other) const;
   bool has_row(std::int64_t row) const { return row >= first_row && row < first_row + rows; }
+  bool operator==(const Rect&) const = default;
 };
 
 // A whole row of one level.
@@ -89,25 +90,18 @@ class Reader {
   // Valid until the next call.
   virtual Components<Plane> read(std::int64_t level, const Rect& rect) = 0;
 
-  // The part of `rest`, from its first row and column on, that is best read at once. By default it
-  // fits the cache, in case its cells must be made. If it is narrower than `rest`, the planes that
-  // are read stay valid until another level is.
-  virtual Rect band(std::int64_t /*level*/, const Rect& rest) {
-    return rest.first_rows(std::max<std::int64_t>((1 << 16) / rest.columns, 32));
-  }
+  // The cells that it can give, if those of its box are `own`. See Source::offer_margin.
+  virtual Rect reach(const Rect& own) const { return own; }
 
-  // A reader that makes plain floats may put a whole row of its box straight where it is wanted.
+  // A reader that makes plain floats may put a whole row of its reach straight where it is wanted.
   // A vector's worth of cells past its end may be read and written back. If it returns false, use
-  // the two calls above.
+  // read().
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
     return false;
   }
   // Adds the memory that will soon be read for this row of the same level, if it has any.
   virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
 
-  // Whoever unpacks what read() gave shows the reader the result, before any land is marked in it.
-  virtual void note(int /*component*/, std::int64_t /*level*/, const float* /*values*/,
-                    std::int64_t /*count*/) {}
   // Throws BadInput for land that has become a number: see lost_land.hpp. Call it once every cell
   // of the box has been read, and before the box is released.
   virtual void look_for_lost_land(Extremes& /*extremes*/) const {}
@@ -122,7 +116,12 @@ class Source {
   virtual ~Source() = default;
 
   virtual const Axes& axes() const = 0;
-  virtual const Components<Encoding>& encodings(std::int64_t snapshot) const = 0;
+  virtual const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const {
+    static const Components<Encoding> plain_floats{};
+    return plain_floats;
+  }
+  // Of both components, in the cache.
+  virtual std::int64_t stored_cell_bytes() const { return 2 * sizeof(float); }
 
   // The shape of the chunks, which can only be read whole.
   virtual bw::Coords chunk_shape() const { return {1, 1, 1, 1}; }
@@ -137,6 +136,11 @@ class Source {
   virtual bool is_remote() const { return false; }
 
   virtual bw::Rereadable rereadable() const { return {}; }
+
+  // Before the job runs, this asks that readers reach `width` cells beyond their boxes, as far as
+  // the grid goes. If the source agrees, blocks send each other ghosts only across the seam.
+  virtual void offer_margin(std::int64_t /*width*/) {}
+  virtual bool has_margin() const { return false; }
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;
 

@@ -8,61 +8,46 @@
 namespace census {
 namespace {
 
+// For velocities that are stored as the census takes them.
+class PlainReader : public ConvertingReader {
+ public:
+  PlainReader(const ModelGrid& model, const ReaderBox& box) : ConvertingReader(model, box) {}
+
+ private:
+  void convert(const Rect& row, bool /*follows*/, float* u, float* v) override {
+    rows_of(0).unpack(row.first_row, row.first_column, row.columns, u);
+    rows_of(1).unpack(row.first_row, row.first_column, row.columns, v);
+  }
+};
+
 class VelocityReader : public ConvertingReader {
  public:
-  VelocityReader(const ModelGrid& model, const bw::Box& box, std::int64_t snapshot)
-      : ConvertingReader(model, box, snapshot) {
-    for (std::int64_t i = box.lower[x_axis]; staggered_ && i < box.upper[x_axis]; ++i) {
+  VelocityReader(const ModelGrid& model, const ReaderBox& box)
+      : ConvertingReader(model, box), faces_(box.reach.shape()[x_axis]) {
+    for (std::int64_t i = box.reach.lower[x_axis]; staggered_ && i < box.reach.upper[x_axis]; ++i) {
       if (lacks_face(model.axes.x, i, u_faces_, period_)) columns_that_lack_a_face_.push_back(i);
     }
   }
 
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
-    u_rows_.expect(row + rows_at_once, queue);
-    v_rows_.expect(row + rows_at_once + 1, queue);
-  }
-
  private:
-  void select(const bw::Box& slice) override {
-    u_rows_.select(model().cells_read(0, slice));
-    v_rows_.select(model().cells_read(1, slice));
-  }
-
-  void unpack() override {
-    const auto [row, west, rows, columns] = in_hand();
-    const std::int64_t extra = staggered_ ? 1 : 0;
-    for (std::vector<float>* faces : {&u_, &v_}) {
-      faces->resize(std::max<std::size_t>(faces->size(), (rows + 1) * (columns + 1) + lanes));
+  void convert(const Rect& rect, bool follows, float* u, float* v) override {
+    const auto [row, west, rows, columns] = rect;
+    auto& [us, south, north] = faces_.rows;
+    rows_of(0).unpack(row, west + shift_, columns + (staggered_ ? 1 : 0), us);
+    if (staggered_ && follows) {
+      std::swap(south, north);
+    } else {
+      rows_of(1).unpack(row + shift_, west, columns, south);
     }
-    u_rows_.unpack({row, west + shift_, rows, columns + extra}, u_.data());
-    v_rows_.unpack({row + shift_, west, rows + extra, columns}, v_.data());
-    note_stored(0, u_.data(), rows * (columns + extra));
-    note_stored(1, v_.data(), (rows + extra) * columns);
-    stored_.u = u_.data();
-    stored_.v = v_.data();
-    if (!turned_) return;
-    stored_.turn = metrics_at(row, west).turn;
-    stored_.turn_stride = metrics_at(row, west).row_bytes / std::int64_t{sizeof(float)};
-  }
-
-  void convert(std::int64_t row, float* u, float* v) override {
-    const Rect rect{row, in_hand().first_column, 1, in_hand().columns};
-    if (turned_ && rect.columns <= 2 * lanes)
-      prefetch_turn(row - in_hand().first_row + rows_at_once);
-    cell_velocities(stored_, row - in_hand().first_row, rect.columns, u, v);
-    apply_mask(row, rect, u);
+    if (staggered_) rows_of(1).unpack(row + shift_ + 1, west, columns, north);
+    stored_.u = us;
+    stored_.v = {south, north};
+    if (turned_) stored_.turn = metrics_at(row, west).turn;
+    cell_velocities(stored_, columns, u, v);
+    apply_mask(rect, u);
     if (model().axes.curvilinear && !turned_)
-      mark_unusable(metrics_at(row, rect.first_column).usable, rect.columns, u);
+      mark_unusable(metrics_at(row, west).usable, columns, u);
     if (staggered_) mark_cells_that_lack_a_face(rect, u);
-  }
-
-  // Prefetches the rotation of a row. This is for reading a block's side, since elsewhere the
-  // smoothing prefetches it.
-  [[gnu::always_inline]] void prefetch_turn(std::int64_t row) const {
-    for (const float* plane : stored_.turn) {
-      __builtin_prefetch(plane + row * stored_.turn_stride);
-      __builtin_prefetch(plane + row * stored_.turn_stride + lanes - 1);
-    }
   }
 
   float sign_along(const Coordinate& axis) const {
@@ -100,17 +85,14 @@ class VelocityReader : public ConvertingReader {
                            .scales = {model().fields[0].scale, model().fields[1].scale},
                            .signs = {sign_along(model().axes.x), sign_along(model().axes.y)},
                            .zero_is_land = model().zero_is_land};
-  ModelRows u_rows_{model(), model().fields[0].values};
-  ModelRows v_rows_{model(), model().fields[1].values};
-  std::vector<float> u_;  // the faces of the band
-  std::vector<float> v_;
+  ScratchRows<3> faces_;
 };
 
 }  // namespace
 
-std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const bw::Box& box,
-                                             std::int64_t snapshot) {
-  return std::make_unique<VelocityReader>(model, box, snapshot);
+std::unique_ptr<Reader> make_velocity_reader(const ModelGrid& model, const ReaderBox& box) {
+  if (model.is_plain) return std::make_unique<PlainReader>(model, box);
+  return std::make_unique<VelocityReader>(model, box);
 }
 
 }  // namespace census

@@ -72,8 +72,7 @@ double MemoryModel::window_cells(const Portion& portion) const {
 }
 
 MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
-  const Components<Encoding>& encodings = source_.encodings(0);
-  const auto stored = static_cast<double>(encodings[0].cell_bytes() + encodings[1].cell_bytes());
+  const auto stored = static_cast<double>(source_.stored_cell_bytes());
   const double floats = 2 * sizeof(float);
   const double ghosts = Stages::ghost_share(cells_, grid_.blocks, stages_.ghost_width);
   const auto columns = static_cast<double>(cells_[y_axis] * cells_[x_axis]);
