@@ -34,7 +34,7 @@ void Smoother::unpack() {
 
 void Smoother::smooth() {
   queue_.clear();
-  for (int i = 0; i < step_rows; ++i) feed_.expect(own_.first_row + first_ + step_rows + i, queue_);
+  feed_.expect(own_.first_row + first_ + step_rows, step_rows, queue_);
   expect_metrics();
   PrefetchQueue::Cursor ahead = queue_.begin();
   // A pass starts once the passes before it have left it three rows.

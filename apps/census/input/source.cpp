@@ -28,13 +28,15 @@ Rect Rect::intersect(const Rect& other) const {
 
 void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
                std::int64_t out_stride_bytes) {
+  if (from.stride_bytes == row_bytes && out_stride_bytes == row_bytes)
+    return copy_row(from.first, rows * row_bytes, out);
   // Rows that lie far apart would cost a wait for memory each. The processor foresees the rest of a
   // long row by itself.
   constexpr std::int64_t rows_ahead = 16;
   const std::int64_t start_bytes = std::min(row_bytes, 4 * cache_line_bytes);
   for (std::int64_t j = -rows_ahead; j < rows; ++j) {
     if (j + rows_ahead < rows) prefetch(from.row(j + rows_ahead), start_bytes);
-    if (j >= 0) std::memcpy(out + j * out_stride_bytes, from.row(j), row_bytes);
+    if (j >= 0) copy_row(from.row(j), row_bytes, out + j * out_stride_bytes);
   }
 }
 
@@ -61,13 +63,12 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
 
 void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
                  const Rect& rect, bool zero_is_land, const Components<float*>& out) {
-  const Components<Plane> planes = reader.read(level, rect);
   for (std::int64_t j = 0; j < rect.rows; ++j) {
-    for (const int c : {0, 1}) {
-      encodings[c].unpack(planes[c].row(j), rect.columns, out[c] + j * rect.columns);
-    }
+    const Components<Plane> planes =
+        reader.read(level, {rect.first_row + j, rect.first_column, 1, rect.columns});
+    for (const int c : {0, 1})
+      encodings[c].unpack(planes[c].first, rect.columns, out[c] + j * rect.columns);
   }
-  for (const int c : {0, 1}) reader.note(c, level, out[c], rect.cells());
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 
