@@ -37,7 +37,7 @@ blockwork:
 everything:
 	$(call need,build python etcd bundle test)
 	$(call configure,default)
-	ninja -C build -j $(JOBS) all merge_bench gather_bench read_floor fast_cells chunk_bench storage_bench tls_bench huge_merge
+	ninja -C build -j $(JOBS) all merge_bench gather_bench read_floor decode_floor fast_cells chunk_bench storage_bench tls_bench huge_merge
 
 demo:
 	$(call need,build etcd map python)

@@ -39,7 +39,7 @@ inline std::int64_t count_cache_lines(const void* first, std::int64_t bytes) {
 // Asks for memory that will be wanted soon. Always inlined, as GCC drops calls that have no effect.
 [[gnu::always_inline]] inline void prefetch(const std::byte* from, std::int64_t bytes) {
   for (std::int64_t line = 0; line < count_cache_lines(from, bytes); ++line)
-    __builtin_prefetch(from + line * cache_line_bytes, 0, 2);
+    __builtin_prefetch(from + line * cache_line_bytes);
 }
 
 constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }

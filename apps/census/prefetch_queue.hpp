@@ -23,7 +23,7 @@ class PrefetchQueue {
 
     [[gnu::always_inline]] void take() {
       if (next >= end) return;
-      for (int i = 0; i < burst; ++i) __builtin_prefetch(*next++, 0, 2);
+      for (int i = 0; i < burst; ++i) __builtin_prefetch(*next++);
     }
     [[gnu::always_inline]] void take_all() {
       while (next < end) take();

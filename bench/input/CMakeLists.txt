@@ -10,3 +10,6 @@ target_link_libraries(fast_cells PRIVATE Blockwork::blockwork Blockwork::io)
 
 add_executable(download_floor download_floor.cpp)
 target_link_libraries(download_floor PRIVATE Blockwork::io fmt::fmt external::curl external::deflate)
+
+add_executable(decode_floor decode_floor.cpp)
+target_link_libraries(decode_floor PRIVATE Blockwork::io fmt::fmt)

@@ -72,7 +72,8 @@ bool decode_block(const Header& header, In block, Out room, Out out) {
     planes[byte] = take_piece(block, room.subspan(byte * count, count));
     if (planes[byte] == nullptr) return false;
   }
-  interleave(std::span(planes).first(header.element_bytes), count, out.data());
+  interleave(std::span(planes).first(header.element_bytes), count, out.data(),
+             header.decoded_bytes >= min_cold_bytes);
   return true;
 }
 

@@ -186,7 +186,7 @@ bool is_checksum(const Codec& codec) {
 
 // A small chunk's second buffer stays in the processor's cache. A large one's costs fresh pages.
 bool is_undone_in_place(const Codec& codec, std::size_t chunk_bytes) {
-  constexpr std::size_t min_bytes = 1 << 20;
+  constexpr std::size_t min_bytes = 4 << 20;
   constexpr std::uint32_t max_element_bytes = 16;
   return codec.kind == Codec::Kind::shuffle && chunk_bytes >= min_bytes &&
          !codec.parameters.empty() && codec.parameters[0] <= max_element_bytes;

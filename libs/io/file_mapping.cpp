@@ -7,6 +7,7 @@
 #include <array>
 #include <blockwork/detail/worker_context.hpp>
 #include <cerrno>
+#include <csetjmp>
 
 #include "base/arithmetic.hpp"
 #include "base/shared_memory.hpp"
@@ -14,15 +15,31 @@
 namespace bw::io {
 namespace {
 
-constexpr int populate_read = 22;  // MADV_POPULATE_READ, which Linux has from 5.14 on
-
 // The signal handler may take no lock, so the mappings are listed in a fixed table.
 std::array<std::atomic<const FileMapping*>, 1024> slots;
 struct sigaction earlier_action;
+// Set while this thread touches pages. The model spares the handler an allocation.
+[[gnu::tls_model("initial-exec")]] thread_local sigjmp_buf* volatile on_unreadable_page = nullptr;
 
-std::int64_t page_start(std::int64_t offset) {
-  static const std::int64_t page_bytes = sysconf(_SC_PAGESIZE);
-  return offset / page_bytes * page_bytes;
+const std::int64_t page_bytes = sysconf(_SC_PAGESIZE);
+
+std::int64_t page_start(std::int64_t offset) { return offset / page_bytes * page_bytes; }
+
+[[gnu::noinline]] void read_each_page(const volatile std::byte* page, const std::byte* end) {
+  for (; page < end; page += page_bytes) {
+    [[maybe_unused]] const std::byte seen = *page;
+  }
+}
+
+// A fault maps the neighboring pages too. MADV_POPULATE_READ would then look up each of them again,
+// which costs as much as mapping them. Returns false if a page cannot be read.
+bool touch(const std::byte* first, const std::byte* end) {
+  sigjmp_buf escape;
+  if (sigsetjmp(escape, /*savemask=*/1) != 0) return false;
+  on_unreadable_page = &escape;
+  read_each_page(first, end);
+  on_unreadable_page = nullptr;
+  return true;
 }
 
 }  // namespace
@@ -52,8 +69,8 @@ FileMapping::~FileMapping() {
   munmap(pages_.data(), pages_.size());
 }
 
-// The blocks of a row lie in the same pages, and going over a page again costs almost as much as
-// mapping it. So only the gaps between the stretches that are ready are populated.
+// The blocks of a row lie in the same pages, so only
+// the gaps between the stretches that are ready are populated.
 bool FileMapping::prepare(std::int64_t offset, std::int64_t bytes) {
   const std::int64_t begin = offset + (data_ - pages_.data());
   Stretch joined{begin, begin + bytes};
@@ -73,8 +90,7 @@ bool FileMapping::prepare(std::int64_t offset, std::int64_t bytes) {
 bool FileMapping::populate(Stretch stretch) {
   if (stretch.begin >= stretch.end) return true;
   detail::input_counters().bytes_mapped += stretch.end - stretch.begin;
-  const std::int64_t first = page_start(stretch.begin);
-  return madvise(&pages_[first], stretch.end - first, populate_read) == 0 || errno == EINVAL;
+  return touch(&pages_[page_start(stretch.begin)], pages_.data() + stretch.end);
 }
 
 bool FileMapping::install_guard() {
@@ -94,6 +110,10 @@ bool FileMapping::install_guard() {
 // If the storage itself has failed, no check would follow, so the process must not go on with
 // zeros.
 void FileMapping::on_bus_error(int signal, siginfo_t* info, void* /*context*/) {
+  if (sigjmp_buf* const escape = on_unreadable_page; escape != nullptr) {
+    on_unreadable_page = nullptr;
+    siglongjmp(*escape, 1);
+  }
   const int saved_errno = errno;
   const auto* address = static_cast<const std::byte*>(info->si_addr);
   for (const FileMapping* mapping : slots) {

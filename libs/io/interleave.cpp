@@ -4,6 +4,7 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "io/interleave.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -15,7 +16,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 // Returns how many elements it has written, which fill whole vectors. Each vector of the output is
 // made of short pieces of the planes, which are widened as they are loaded.
-template <class Word>
+template <class Word, bool Streams>
 std::size_t interleave_words([[maybe_unused]] const std::byte* const* planes,
                              [[maybe_unused]] std::size_t count, [[maybe_unused]] std::byte* out) {
 #if HWY_TARGET == HWY_SCALAR
@@ -40,21 +41,32 @@ std::size_t interleave_words([[maybe_unused]] const std::byte* const* planes,
         element = hn::Or(hn::ShiftLeft<8>(element), hn::PromoteTo(words, piece));
       }
     }
-    hn::StoreU(hn::BitCast(bytes, element), bytes,
-               reinterpret_cast<std::uint8_t*>(out) + i * sizeof(Word));
+    auto* const to = reinterpret_cast<std::uint8_t*>(out) + i * sizeof(Word);
+    Streams ? hn::Stream(hn::BitCast(bytes, element), bytes, to)
+            : hn::StoreU(hn::BitCast(bytes, element), bytes, to);
   }
+  if (Streams) hwy::FlushStream();
   return i;
 #endif
 }
 
+template <bool Streams>
+std::size_t interleave_vectors(std::span<const std::byte* const> planes, std::size_t count,
+                               std::byte* out) {
+  return planes.size() == 2   ? interleave_words<std::uint16_t, Streams>(planes.data(), count, out)
+         : planes.size() == 4 ? interleave_words<std::uint32_t, Streams>(planes.data(), count, out)
+         : planes.size() == 8 ? interleave_words<std::uint64_t, Streams>(planes.data(), count, out)
+                              : 0;
+}
+
 }  // namespace
 
-void interleave(std::span<const std::byte* const> planes, std::size_t count, std::byte* out) {
+void interleave(std::span<const std::byte* const> planes, std::size_t count, std::byte* out,
+                bool is_cold) {
   const std::size_t width = planes.size();
-  std::size_t i = width == 2   ? interleave_words<std::uint16_t>(planes.data(), count, out)
-                  : width == 4 ? interleave_words<std::uint32_t>(planes.data(), count, out)
-                  : width == 8 ? interleave_words<std::uint64_t>(planes.data(), count, out)
-                               : 0;
+  const bool streams = is_cold && reinterpret_cast<std::uintptr_t>(out) % 64 == 0;
+  std::size_t i = streams ? interleave_vectors<true>(planes, count, out)
+                          : interleave_vectors<false>(planes, count, out);
   for (; i < count; ++i) {
     for (std::size_t byte = 0; byte < width; ++byte) out[i * width + byte] = planes[byte][i];
   }
@@ -66,8 +78,9 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace bw::io {
 
-void interleave(std::span<const std::byte* const> planes, std::size_t count, std::byte* out) {
-  BW_DISPATCH(interleave)(planes, count, out);
+void interleave(std::span<const std::byte* const> planes, std::size_t count, std::byte* out,
+                bool is_cold) {
+  BW_DISPATCH(interleave)(planes, count, out, is_cold);
 }
 
 }  // namespace bw::io

@@ -102,7 +102,7 @@ void unshuffle(std::span<const std::byte> in, std::size_t element_bytes, std::sp
   const std::size_t count = element_bytes > 1 ? in.size() / element_bytes : 0;
   std::vector<const std::byte*> planes(count > 0 ? element_bytes : 0);
   for (std::size_t byte = 0; byte < planes.size(); ++byte) planes[byte] = &in[byte * count];
-  interleave(planes, count, out.data());
+  interleave(planes, count, out.data(), in.size() >= min_cold_bytes);
   // What does not make a whole element is stored as it is.
   std::ranges::copy(in.subspan(count * element_bytes), out.data() + count * element_bytes);
 }

@@ -39,6 +39,13 @@ bool is_read_directly(const Chunk& chunk) {
          (!array.is_compressed() && array.decoded_bytes() >= min_direct_bytes);
 }
 
+// Small chunks are better read together, and a large one would not stay in the processor's cache.
+bool is_in_page_cache(const ChunkLocation& location) {
+  return location.bytes >= 32 << 10 && location.bytes <= 4 << 20 &&
+         !location.file->is_on_shared_file_system() &&
+         location.file->is_cached(location.offset + location.bytes - 1);
+}
+
 EventCount::Topics topic_of(const ChunkKey& key) {
   constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
   return 1U << ((key.array + key.index) * golden_ratio >> 59);
@@ -90,6 +97,8 @@ struct ChunkCache::Read {
   ChunkLocation location{};
 
   bool is_plain = false;  // The bytes are the cells, and go straight to their place.
+  // The chunk counts as stored where it is. Its decoder copies it, and so finds it in its cache.
+  bool is_in_page_cache = false;
 
   bool is_direct() const { return location.bytes == 0; }  // also if it was never written
   Buffer buffer() const { return is_plain ? entry->cells.first(location.bytes) : entry->stored; }
@@ -244,8 +253,9 @@ bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
   const Clock::time_point start = Clock::now();
   huge_pages_.prepare(entry.cells, shared_.trims);
   try {
-    is_stored ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
-              : chunk.load(entry.cells);
+    is_stored && !entry.stored.empty()
+        ? chunk.array->decode(chunk.index, entry.stored, entry.skipped_codecs, entry.cells)
+        : chunk.load(entry.cells);
   } catch (...) {
     fail(entry, std::current_exception());
     throw;
@@ -387,6 +397,8 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
     try {
       if (!locate_and_allocate(read)) {
         next[i] = Next::defer;
+      } else if (read.is_in_page_cache) {
+        finish_group({&read, 1}, {});
       } else if (read.is_direct()) {
         load_directly(read);
       } else {
@@ -428,6 +440,8 @@ bool ChunkCache::locate_and_allocate(Read& read) {
   if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
     lock.unlock();
     read.location = read.chunk->array->locate(read.chunk->index);
+    read.is_in_page_cache = entry.is_compressed && is_in_page_cache(read.location);
+    if (read.is_in_page_cache) return true;
     lock.lock();
     entry.skipped_codecs = read.location.skipped_codecs;
     if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);

@@ -41,11 +41,12 @@ bool may_follow(State before, State after) {
 
 // Whether the entry holds what its state promises, and nothing that would leak. A claimed chunk's
 // buffers are allocated only after the claim, and the text of an error only after the failure.
+// Stored bytes may have been left in the page cache.
 bool holds_the_right_buffers(const ChunkTable::Entry& entry) {
   const State state = entry.state();
   const bool is_on_disk = entry.place_on_disk().chunk_bytes > 0;
   if (is_claimed(state)) return !is_on_disk;
-  return entry.stored.empty() == (state != State::stored) &&
+  return (entry.stored.empty() || state == State::stored) &&
          entry.cells.empty() == (state != State::stored && state != State::ready) &&
          is_on_disk == (state == State::spilled);
 }
