@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -13,17 +14,19 @@ namespace census {
 // memory beyond the nearest cache, asks for a few as it passes each column.
 class PrefetchQueue {
  public:
-  // A cursor takes this many lines at a time.
-  static constexpr int burst = 2;
+  // Each entry stands for this many consecutive lines.
+  static constexpr std::int64_t burst = 2;
 
   // A kernel copies this into its registers, and gives it back when it is done.
   struct Cursor {
     const std::byte* const* next = nullptr;
     const std::byte* const* end = nullptr;
+    std::int64_t rate = 1;  // the entries to take at a time
 
     [[gnu::always_inline]] void take() {
-      if (next >= end) return;
-      for (int i = 0; i < burst; ++i) __builtin_prefetch(*next++);
+      for (std::int64_t left = rate; left > 0 && next < end; --left, ++next) {
+        for (std::int64_t i = 0; i < burst; ++i) __builtin_prefetch(*next + i * cache_line_bytes);
+      }
     }
     [[gnu::always_inline]] void take_all() {
       while (next < end) take();
@@ -33,19 +36,26 @@ class PrefetchQueue {
   void clear() { count_ = 0; }
 
   void add(const void* first, std::int64_t bytes) {
-    const std::int64_t lines = count_cache_lines(first, bytes);
-    if (std::ssize(lines_) < count_ + lines + burst) lines_.resize(2 * (count_ + lines + burst));
-    const std::byte** const out = &lines_[count_];
-    for (std::int64_t i = 0; i < lines; ++i)
-      out[i] = static_cast<const std::byte*>(first) + i * cache_line_bytes;
-    count_ += lines;
+    constexpr std::int64_t at_once = 16;  // A loop of a known length is never mispredicted.
+    const std::int64_t entries = divide_up(count_cache_lines(first, bytes), burst);
+    if (std::ssize(entries_) < count_ + entries + at_once)
+      entries_.resize(2 * (count_ + entries) + 32 * at_once);
+    const std::byte** const out = &entries_[count_];
+    for (std::int64_t done = 0; done < entries; done += at_once) {
+      for (std::int64_t i = done; i < done + at_once; ++i)
+        out[i] = static_cast<const std::byte*>(first) + i * burst * cache_line_bytes;
+    }
+    count_ += entries;
   }
 
-  // Valid until the next add().
-  Cursor begin() const { return {lines_.data(), lines_.data() + count_}; }
+  // A cursor that is nearly done after `takes` calls. It is valid until the next add().
+  Cursor begin(std::int64_t takes) const {
+    return {entries_.data(), entries_.data() + count_,
+            divide_up(count_ - count_ / 8, std::max<std::int64_t>(takes, 1))};
+  }
 
  private:
-  std::vector<const std::byte*> lines_;  // with room for a whole burst past the last
+  std::vector<const std::byte*> entries_;
   std::int64_t count_ = 0;
 };
 

@@ -27,6 +27,21 @@ inline constexpr hn::CappedTag<double, lanes> doubles;
 inline constexpr int double_lanes = hn::MaxLanes(doubles);
 using Doubles = hn::Vec<decltype(doubles)>;
 
+// Some vectors that are meant to stay in registers, and are not initialized. GCC cannot compile a
+// std::array of them for NEON without an initializer, and with one it clears memory for them.
+template <class Vector, int Count>
+struct Registers {
+  HWY_INLINE Registers() {}  // NOLINT(modernize-use-equals-default): it needs the target's options.
+  HWY_INLINE explicit Registers(Vector value) {
+#pragma GCC unroll 32
+    for (int i = 0; i < Count; ++i) at[i] = value;
+  }
+  HWY_INLINE Vector& operator[](int index) { return at[index]; }
+  HWY_INLINE const Vector& operator[](int index) const { return at[index]; }
+
+  Vector at[Count];  // NOLINT(modernize-avoid-c-arrays)
+};
+
 // Calls `visit(first_lane, doubles)` for each part of a vector that fills one of doubles.
 HWY_INLINE void for_each_half(Floats values, const auto& visit) {
 #if HWY_TARGET == HWY_SCALAR

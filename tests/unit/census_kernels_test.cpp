@@ -237,7 +237,8 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
       }
       EXPECT_EQ(kept[0].size(), count + lanes);
       std::vector<float> got(pending.values, pending.values + pending.count);
-      std::erase_if(got, [](float value) { return std::isnan(value); });
+      std::erase_if(got, [](float value) { return same_bits(value, -0.0F); });
+      EXPECT_EQ(pending.defined, defined.size());
       ASSERT_TRUE(std::ranges::equal(got, defined, same_bits));
     }
   }
@@ -245,10 +246,10 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
 
 TEST_P(CensusKernels, MomentsLeaveOutWhatIsUndefinedAndDoNotCancel) {
   alignas(64) std::array<float, 7 * lanes> w;
-  for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{undefined, 1e7F, 1e7F + 2}[i % 3];
+  for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{-0.0F, 1e7F, 1e7F + 2}[i % 3];
   Moments moments;
   for (const int groups : {6, 3, 3}) {
-    PendingW pending{w.data(), nullptr, groups * lanes};
+    PendingW pending{w.data(), nullptr, groups * lanes, groups * lanes / 3 * 2};
     add_moments(pending, moments);
   }
   EXPECT_EQ(moments.count, 8 * lanes);

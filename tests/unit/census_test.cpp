@@ -29,9 +29,9 @@ TEST(CensusStencils, MomentsSurviveAMeanFarGreaterThanSigma) {
   Moments moments;
   for (int row = 0; row < 1000; ++row) {
     alignas(64) std::array<float, 64 + lanes> w;
-    w.fill(undefined);
+    w.fill(-0.0F);
     for (int i = row % 7; i < row % 7 + 50; ++i) w[i] = 8'000'000.0F + static_cast<float>(i % 2);
-    PendingW pending{w.data(), nullptr, 64};
+    PendingW pending{w.data(), nullptr, 64, 50};
     add_moments(pending, moments);
   }
   EXPECT_EQ(moments.count, 50'000);

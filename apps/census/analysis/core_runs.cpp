@@ -21,18 +21,34 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
+// Prefetches a part of the next band, as a loop goes through this one.
+class Trickle {
+ public:
+  HWY_INLINE explicit Trickle(std::span<const std::byte> bytes) : bytes_(bytes) {}
+
+  HWY_INLINE void take(std::size_t count) {
+    if (done_ >= bytes_.size()) return;
+    for (std::size_t at = 0; at < count; at += cache_line_bytes)
+      __builtin_prefetch(bytes_.data() + done_ + at);
+    done_ += count;
+  }
+
+ private:
+  std::span<const std::byte> bytes_;
+  std::size_t done_ = 0;
+};
+
 HWY_INLINE void store_picked(const Compressor& pick, Words values, std::uint32_t* out) {
   hn::StoreU(hn::BitCast(words, pick(hn::BitCast(floats, values))), words, out);
 }
 
-// Lists twice the place of each candidate. Their values come from memory meanwhile.
-HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRuns& runs,
-                            std::uint32_t* places) {
+// Lists twice the place of each candidate.
+HWY_INLINE void list_places(std::span<const CandidateGroup> groups, std::uint32_t* places,
+                            Trickle ahead) {
   const Words steps = hn::Iota(words, 0) + hn::Iota(words, 0);
   std::size_t count = 0;
   for (const CandidateGroup group : groups) {
-    __builtin_prefetch(runs.w + count, 0, 2);
-    __builtin_prefetch(runs.vorticity + count, 0, 2);
+    ahead.take(sizeof group);
 #pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
@@ -47,13 +63,14 @@ HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRu
 // A candidate's key is twice its place, plus 1 if its vorticity is positive. So the keys of a run
 // rise by 2. For each run this stores its first key in `column`, and its end in `cells`.
 HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candidates,
-                                 float threshold, const CoreRuns& runs) {
+                                 float threshold, const CoreRuns& runs, Trickle ahead) {
   std::size_t starts = 0;
   std::size_t ends = 0;
   Words indices = hn::Iota(words, 0);
   Floats keys_before = hn::Zero(floats);
   std::uint32_t cores = 0;  // bit 0 is for the candidate before the vector
   for (std::size_t i = 0; i <= candidates; i += vector_lanes) {
+    ahead.take(sizeof(Floats));
     const Mask is_positive = hn::Gt(hn::LoadU(floats, runs.vorticity + i), hn::Zero(floats));
     const Words place = hn::LoadU(words, places + i);
     const Words keys =
@@ -78,11 +95,12 @@ HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candid
   return starts;
 }
 
-std::size_t find_runs(const Slice::Band& band, int column_bits, float threshold,
-                      std::uint32_t* places, const CoreRuns runs) {
-  list_places(span_of<const CandidateGroup>(band.groups), runs, places);
-  const std::size_t count =
-      list_runs(places, span_of<float>(band.w).size() - lanes, threshold, runs);
+std::size_t find_runs(const Slice::Band& band, const Slice::Band& next, int column_bits,
+                      float threshold, std::uint32_t* places, const CoreRuns runs) {
+  list_places(span_of<const CandidateGroup>(band.groups), places,
+              Trickle(span_of<const std::byte>(next.groups)));
+  const std::size_t count = list_runs(places, span_of<float>(band.w).size() - lanes, threshold,
+                                      runs, Trickle(span_of<const std::byte>(next.w)));
   const Words first_row = hn::Set(words, band.first_row);
   const Words column_mask = hn::Set(words, (1U << column_bits) - 1);
   for (std::size_t i = 0; i < count; i += vector_lanes) {
@@ -101,28 +119,29 @@ std::size_t find_runs(const Slice::Band& band, int column_bits, float threshold,
 
 // A vector for each of as many runs as a vector has doubles.
 template <class Vector>
-using ForRuns = std::array<Vector, double_lanes>;
+using ForRuns = Registers<Vector, double_lanes>;
 
 // Adds the lanes of each vector, from first to last, to one lane of `sums`.
-HWY_INLINE Doubles add_in_order(ForRuns<Doubles> terms, Doubles sums) {
+HWY_INLINE Doubles add_in_order(ForRuns<Doubles>& terms, Doubles sums) {
 #pragma GCC unroll 3
   for (int done = 1; done < double_lanes; done *= 2) {
-    ForRuns<Doubles> next = terms;
+    ForRuns<Doubles> next;
 #pragma GCC unroll 4
     for (int k = 0; k < double_lanes / 2; ++k) {
       const Pair<Doubles> pair = deinterleave(terms[2 * k], terms[2 * k + 1]);
       next[k] = pair.first;
       next[k + double_lanes / 2] = pair.second;
     }
-    terms = next;
+#pragma GCC unroll 8
+    for (int k = 0; k < double_lanes; ++k) terms[k] = next[k];
   }
 #pragma GCC unroll 8
-  for (const Doubles term : terms) sums += term;
+  for (int k = 0; k < double_lanes; ++k) sums += terms[k];
   return sums;
 }
 
 // The least lane of each vector, in the first lanes.
-HWY_INLINE Floats least_lanes(ForRuns<Floats> values) {
+HWY_INLINE Floats least_lanes(ForRuns<Floats>& values) {
 #pragma GCC unroll 4
   for (int count = double_lanes; count > 0; count /= 2) {
 #pragma GCC unroll 4
@@ -134,47 +153,49 @@ HWY_INLINE Floats least_lanes(ForRuns<Floats> values) {
   return values[0];
 }
 
-// Adds up to `lanes` cells of each of the runs from `first` on, after the first `done` of them.
-// Returns whether any run has more.
-template <bool IsStart>
-HWY_INLINE bool add_cells(const CoreRuns& runs, std::size_t first, std::uint32_t done,
+// Adds a vector of cells of each of the runs from `first` on, after the first `done` of them. From
+// `lanes` on, those of a short run could lie past the end of the candidates.
+template <bool IsFar>
+HWY_INLINE void add_cells(const CoreRuns& runs, std::size_t first, std::uint32_t done,
                           const double* widths, Floats& min_w, Doubles& sums) {
-  ForRuns<Floats> w{};
-  std::array<ForRuns<Doubles>, lanes / double_lanes> terms{};
-  std::uint32_t longest = 0;
+  ForRuns<Floats> w;
+  ForRuns<Doubles> west;
+  ForRuns<Doubles> east;
+  const Ints cells = hn::Iota(ints, 0) + hn::Set(ints, done);
 #pragma GCC unroll 8
   for (int k = 0; k < double_lanes; ++k) {
-    const std::uint32_t skipped = IsStart ? 0 : std::min(runs.cells[first + k], done);
-    const std::uint32_t left = runs.cells[first + k] - skipped;
+    const std::size_t skipped = IsFar ? std::min(runs.cells[first + k], done) : done;
     const std::size_t candidate = runs.candidate[first + k] + skipped;
     const double* const width = widths + runs.column[first + k] + skipped;
-    longest = std::max(longest, left);
-#pragma GCC unroll 4
-    for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const Mask is_own = hn::RebindMask(floats, hn::Lt(hn::Iota(ints, lane), hn::Set(ints, left)));
-      const Floats own_w = hn::MaskedLoad(is_own, floats, runs.w + candidate + lane);
-      w[k] = lane == 0 ? own_w : hn::Min(w[k], own_w);
-      const Floats spin = hn::MaskedLoad(is_own, floats, runs.vorticity + candidate + lane);
-      for_each_half(spin, [&](int part, Doubles values) HWY_ATTR {
-        terms[(lane + part) / double_lanes][k] = values * hn::LoadU(doubles, width + lane + part);
-      });
-    }
+    const Mask is_own = hn::RebindMask(floats, hn::Lt(cells, hn::Set(ints, runs.cells[first + k])));
+    w[k] = hn::IfThenElseZero(is_own, hn::LoadU(floats, runs.w + candidate));
+    for_each_half(hn::IfThenElseZero(is_own, hn::LoadU(floats, runs.vorticity + candidate)),
+                  [&](int lane, Doubles values) HWY_ATTR {
+                    (lane == 0 ? west : east)[k] = values * hn::LoadU(doubles, width + lane);
+                  });
   }
   min_w = hn::Min(min_w, least_lanes(w));
-#pragma GCC unroll 8
-  for (const ForRuns<Doubles>& part : terms) sums = add_in_order(part, sums);
-  return longest > lanes;
+  sums = add_in_order(west, sums);
+  if (vector_lanes > 1) sums = add_in_order(east, sums);
 }
 
 // Each run has a lane, so its cells are added in the same order at every width of vector.
-void sum_rectilinear(const CoreRuns runs, const double* widths, float* all_min_w,
-                     double* all_sums) {
+HWY_FLATTEN void sum_rectilinear(const CoreRuns runs, const double* widths, float* all_min_w,
+                                 double* all_sums) {
+  constexpr std::size_t usual_candidates = 12;  // for each run
+  Trickle ahead(runs.wanted_soon);
   for (std::size_t first = 0; first < runs.count; first += double_lanes) {
+    ahead.take(usual_candidates * double_lanes * sizeof(float));
     Floats min_w = hn::Zero(floats);
     Doubles sums = hn::Zero(doubles);
-    bool has_more = add_cells<true>(runs, first, 0, widths, min_w, sums);
-    for (std::uint32_t done = lanes; has_more; done += lanes)
-      has_more = add_cells<false>(runs, first, done, widths, min_w, sums);
+    for (std::uint32_t done = 0; done < lanes; done += vector_lanes)
+      add_cells<false>(runs, first, done, widths, min_w, sums);
+    constexpr hn::Rebind<std::uint32_t, decltype(doubles)> narrow;
+    const auto cells = hn::LoadU(narrow, runs.cells + first);
+    for (std::uint32_t done = lanes; !hn::AllFalse(narrow, hn::Gt(cells, hn::Set(narrow, done)));
+         done += vector_lanes) {
+      add_cells<true>(runs, first, done, widths, min_w, sums);
+    }
     if (first + vector_lanes <= runs.count) {
       hn::StoreU(min_w, floats, all_min_w + first);
       hn::StoreU(sums, doubles, all_sums + first);
@@ -197,14 +218,11 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace census {
 
-CoreRuns CoreFinder::find(const Slice::Band& band) {
+CoreRuns CoreFinder::find(const Slice::Band& band, const Slice::Band& next) {
   constexpr std::size_t lists = 6;
   const std::size_t length = span_of<float>(band.w).size();
-  const std::size_t bytes = lists * length * sizeof(std::uint32_t);
-  if (room_.size() < bytes) room_ = bw::Bytes(std::bit_ceil(bytes));
-  const auto list = [&](std::size_t index) {
-    return &span_of<std::uint32_t>(room_)[index * length];
-  };
+  room_.make_room(std::bit_ceil(lists * length));
+  const auto list = [&](std::size_t index) { return &room_[index * length]; };
   CoreRuns runs{0,
                 list(0),
                 list(1),
@@ -212,8 +230,9 @@ CoreRuns CoreFinder::find(const Slice::Band& band) {
                 list(3),
                 list(4),
                 span_of<float>(band.w).data(),
-                span_of<float>(band.vorticity).data()};
-  runs.count = CENSUS_DISPATCH(find_runs)(band, column_bits_, threshold_, list(5), runs);
+                span_of<float>(band.vorticity).data(),
+                span_of<const std::byte>(next.vorticity)};
+  runs.count = CENSUS_DISPATCH(find_runs)(band, next, column_bits_, threshold_, list(5), runs);
   return runs;
 }
 

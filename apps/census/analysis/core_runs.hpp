@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "census/analysis/slice.hpp"
+#include "census/scratch.hpp"
 
 namespace census {
 
@@ -17,6 +18,7 @@ struct CoreRuns {
   std::uint32_t* candidate;  // the index of its first cell in the next two
   const float* w;
   const float* vorticity;
+  std::span<const std::byte> wanted_soon;  // for whoever sums the runs to prefetch
 };
 
 // Picks the runs of cores from the candidates of a slice.
@@ -26,13 +28,13 @@ class CoreFinder {
   CoreFinder(std::int64_t columns, float threshold)
       : column_bits_(Slice::column_bits(columns)), threshold_(threshold) {}
 
-  // The runs are valid until the next call, and while the band lives.
-  CoreRuns find(const Slice::Band& band);
+  // The runs are valid until the next call, and while the band lives. It prefetches some of `next`.
+  CoreRuns find(const Slice::Band& band, const Slice::Band& next);
 
  private:
   int column_bits_;
   float threshold_;
-  bw::Bytes room_;
+  Scratch<std::uint32_t> room_;
 };
 
 // Stores each run's least W, and the sum of its vorticity times the width of each cell, which is

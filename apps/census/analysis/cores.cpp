@@ -107,8 +107,9 @@ void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box&
   const std::uint32_t level_begin = cores.levels * layout.stride(depth_axis);
   const std::uint32_t row_stride = layout.stride(y_axis);
   CoreFinder finder(shape[x_axis], threshold);
+  const Slice::Band no_band;
   for (const Slice::Band& band : slice.bands) {
-    const CoreRuns runs = finder.find(band);
+    const CoreRuns runs = finder.find(band, &band == &slice.bands.back() ? no_band : (&band)[1]);
     const std::size_t first = cores.runs.size();
     cores.runs.resize(first + runs.count);
     cores.min_w.resize(first + runs.count);

@@ -1,6 +1,7 @@
 #include "census/analysis/line_buffer.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 #include <stdexcept>
 #include <utility>
@@ -31,15 +32,16 @@ LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t a
       groups_(divide_up(first_column_ + columns, group_columns_)),
       v_offset_(round_up(groups_ * group_columns_, lanes) + 2 * lanes),
       slots_(2 * passes + 2 + step_rows),
-      masks_(groups_),
-      seams_((passes * step_rows + 1) * lanes) {
+      masks_(groups_) {
   if (passes + step_rows >= 32 * band_rows) throw std::logic_error("too many passes for one sweep");
   // An odd number of cache lines keeps the rows of a column from competing for one set of the
   // cache.
   const std::int64_t stride = 2 * v_offset_ + lanes;
-  storage_.assign(slots_.size() * stride + 2 * lanes, undefined);
+  storage_.make_room(slots_.size() * stride + (passes * step_rows + 2) * lanes);
+  std::memset(storage_.data(), 0xFF, storage_.size() * sizeof(float));  // These floats are NaN.
   float* next = aligned(storage_.data()) + lanes;
   for (float*& slot : slots_) slot = std::exchange(next, next + stride);
+  seams_ = next;
 }
 
 void LineBuffer::restart() {
@@ -86,8 +88,7 @@ void LineBuffer::divide_now() {
 
 void LineBuffer::smooth(std::int64_t passes, PrefetchQueue::Cursor& ahead) {
   if ((sea_ & bands_of(0, passes + step_rows)) == 0) return;
-  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, defers_divisions_,
-               aligned(seams_.data()), ahead);
+  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, defers_divisions_, seams_, ahead);
 }
 
 bool LineBuffer::has_sea(std::int64_t row) const {

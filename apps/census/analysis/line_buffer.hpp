@@ -10,6 +10,7 @@
 #include "census/analysis/smoothing.hpp"
 #include "census/analysis/stencils.hpp"
 #include "census/geometry.hpp"
+#include "census/scratch.hpp"
 
 namespace census {
 
@@ -19,6 +20,7 @@ class LineBuffer {
   // which is 1 or more, is aligned to the widest vector.
   LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column = 1);
 
+  std::int64_t groups() const { return groups_; }
   void restart();
 
   // The sweep advances in steps of `step_rows` rows. In each step the caller calls advance(), fills
@@ -58,11 +60,11 @@ class LineBuffer {
   std::int64_t group_columns_ = group_columns();
   std::int64_t groups_;
   std::int64_t v_offset_;  // from a cell of u to the same cell of v
-  std::vector<float> storage_;
+  Scratch<float> storage_;
   std::vector<float*> slots_;    // They are aligned.
   std::vector<LandMask> masks_;  // of each group
   std::uint32_t sea_ = 0;        // that of any group
-  std::vector<float> seams_;
+  float* seams_;
   bool defers_divisions_ = false;  // until the level shows a tiny or a huge value
   // Overflow makes a NaN, which then counts as land but is not in the land mask. So once it is
   // possible, every cell is tested.

@@ -21,6 +21,7 @@ class Sweep {
         rows_(field.bounds.shape()[y_axis]),
         columns_(field.bounds.shape()[x_axis]) {
     std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_);
+    std::fill(ax_ + columns_, ax_ + groups_ * lanes, undefined);
     if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
   }
 
@@ -28,7 +29,7 @@ class Sweep {
     Moments moments;
     float limit = ceiling(moments);
     const auto take_moments = [&] {
-      if (criteria_.threshold) pending_.count = 0;
+      if (criteria_.threshold) pending_.defined = 0;
       add_moments(pending_, moments);
       limit = ceiling(moments);
     };
@@ -67,8 +68,8 @@ class Sweep {
   std::int64_t columns_;
   std::int64_t groups_ = divide_up(columns_, lanes);
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
-  std::vector<float> rows_of_floats_ =
-      std::vector<float>((3 * groups_ + 2) * lanes + cells_between_ceilings, undefined);
+  Scratch<float> rows_of_floats_ =
+      Scratch<float>((3 * groups_ + 2) * lanes + cells_between_ceilings);
   float* ax_ = aligned(rows_of_floats_.data());
   PendingW pending_{ax_ + 2 * groups_ * lanes, ax_ + groups_* lanes};
   BandWriter bands_{rows_, columns_};

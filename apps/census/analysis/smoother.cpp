@@ -36,7 +36,7 @@ void Smoother::smooth() {
   queue_.clear();
   feed_.expect(own_.first_row + first_ + step_rows, step_rows, queue_);
   expect_metrics();
-  PrefetchQueue::Cursor ahead = queue_.begin();
+  PrefetchQueue::Cursor ahead = queue_.begin(2 * passes_ * lines_.groups());
   // A pass starts once the passes before it have left it three rows.
   lines_.smooth(std::min(passes_, (first_ + reach_ + step_rows - 1) / 2), ahead);
   ahead.take_all();

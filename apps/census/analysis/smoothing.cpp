@@ -35,7 +35,7 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
 }
 
 using StepRows = std::array<float*, step_rows + 2>;
-using Column = std::array<Floats, step_rows>;
+using Column = Registers<Floats, step_rows>;
 
 HWY_INLINE Pair<Floats> load_group(const float* at) {
   return {hn::Load(floats, at), hn::Load(floats, at + vector_lanes)};
@@ -86,13 +86,13 @@ template <Ending End>
 HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
                                PrefetchQueue::Cursor& queue) {
   StepRows rows;
-  Column before{};  // Without the braces, GCC cannot compile this for NEON.
+  Column before;
 #pragma GCC unroll 16
   for (int row = 0; row < step_rows + 2; ++row) rows[row] = strip.rows[row];
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row)
     before[row] = hn::Load(floats, strip.seam + row * vector_lanes);
-  PrefetchQueue::Cursor ahead{queue.next, queue.end};
+  PrefetchQueue::Cursor ahead{queue.next, queue.end, queue.rate};
   const std::uint32_t bands = strip.bands;
   const Floats scale = hn::Set(floats, strip.scale);
   const LandMask* const end = masks + strip.end_group;

@@ -55,52 +55,47 @@ class Differences {
 };
 
 // Which cells of the sea have a W, when `count` cells of the row are left.
-HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats /*w*/, std::int64_t /*count*/, Mask is_sea) {
-  return is_sea;
+HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats w, std::int64_t /*count*/) {
+  return is_defined(w);
 }
-HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask is_sea) {
+HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count) {
   const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
-  return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+  return hn::And(is_inside, hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
 }
 
-// Stores W and the vorticity of a row.
+// Stores W and the vorticity of the vector of cells from `i` on. Returns the bits of its
+// candidates.
 template <class Grid>
-HWY_INLINE void compute_row(Differences u, Differences v, Grid grid, std::int64_t count, float* ws,
-                            float* vorticities) {
-  for (std::int64_t i = 0, end = round_up(count, lanes); i < end; i += vector_lanes) {
-    const Mask is_sea = is_defined(u.move_to(i));
-    v.move_to(i);
-    if (HWY_UNLIKELY(hn::AllFalse(floats, is_sea))) {
-      hn::Store(hn::Set(floats, undefined), floats, ws + i);
-      continue;
-    }
-    const Gradient du = grid.gradient(u.along(i), u.across(i), i);
-    const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
-    const Floats normal_strain = du.x - dv.y;
-    const Floats shear_strain = dv.x + du.y;
-    const Floats vorticity = dv.x - du.y;
-    const Floats w =
-        (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-    hn::Store(undefined_unless(has_w(grid, w, count - i, is_sea), w), floats, ws + i);
-    hn::Store(vorticity, floats, vorticities + i);
+HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid& grid,
+                                     std::int64_t i, std::int64_t count, float ceiling, float* ws,
+                                     float* vorticities, Ints& defined) {
+  const Floats no_w = hn::Set(floats, -0.0F);
+  const Mask is_sea = is_defined(u.move_to(i));
+  v.move_to(i);
+  if (HWY_UNLIKELY(hn::AllFalse(floats, is_sea))) {
+    hn::Store(no_w, floats, ws + i);
+    return 0;
   }
+  const Gradient du = grid.gradient(u.along(i), u.across(i), i);
+  const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
+  const Floats normal_strain = du.x - dv.y;
+  const Floats shear_strain = dv.x + du.y;
+  const Floats vorticity = dv.x - du.y;
+  const Floats w =
+      (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
+  const Mask is_valid = hn::And(is_sea, has_w(grid, w, count - i));
+  const Floats valid_w = hn::IfThenElse(is_valid, w, no_w);
+  hn::Store(valid_w, floats, ws + i);
+  hn::Store(vorticity, floats, vorticities + i);
+  defined = hn::IfThenElse(hn::RebindMask(ints, is_valid), defined + hn::Set(ints, 1), defined);
+  return bits_of(hn::Lt(valid_w, hn::Set(floats, ceiling)));
 }
 
-// These are loops of their own, which is quicker than one long chain from the loads to the stores.
-// Half of the groups have no candidate, and so need not be compressed.
-HWY_INLINE void keep_candidates(const float* ws, const float* vorticities, std::int64_t count,
-                                float ceiling, CandidateCursor& candidates) {
+// Copies the candidates of the groups up to `end`, and moves the cursor past them. This is a loop
+// of its own, which is quicker than one long chain from the loads to the stores.
+HWY_INLINE void keep_candidates(const float* ws, const float* vorticities, CandidateGroup* end,
+                                CandidateCursor& candidates) {
   const CandidateCursor out = candidates;
-  CandidateGroup* end = out.group;
-  for (std::int64_t first = 0; first < count; first += lanes) {
-    std::uint32_t bits = 0;
-#pragma GCC unroll 4
-    for (int lane = 0; lane < lanes; lane += vector_lanes)
-      bits |= bits_of(hn::Lt(hn::Load(floats, ws + first + lane), hn::Set(floats, ceiling)))
-              << lane;
-    *end = {static_cast<std::uint32_t>(out.row_place + first), bits};
-    end += bits != 0 ? 1 : 0;
-  }
   constexpr std::int64_t values_ahead = 256;
   float* w = out.w;
   float* vorticity = out.vorticity;
@@ -126,84 +121,89 @@ HWY_INLINE void keep_candidates(const float* ws, const float* vorticities, std::
 }
 
 template <class Grid>
-HWY_INLINE void scan_row(const Rows& u, const Rows& v, Grid grid, std::int64_t count, float ceiling,
+HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t count, float ceiling,
                          PendingW& pending, CandidateCursor& candidates) {
   float* const ws = pending.values + pending.count;
-  compute_row(Differences(u), Differences(v), grid, count, ws, pending.vorticity);
-  keep_candidates(ws, pending.vorticity, count, ceiling, candidates);
+  float* const vorticities = pending.vorticity;
+  const std::uint32_t row_place = candidates.row_place;
+  CandidateGroup* group = candidates.group;
+  Ints defined = hn::Zero(ints);
+  for (std::int64_t first = 0; first < count; first += lanes) {
+    std::uint32_t bits = 0;
+#pragma GCC unroll 2
+    for (int lane = 0; lane < lanes; lane += vector_lanes)
+      bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined)
+              << lane;
+    *group = {static_cast<std::uint32_t>(row_place + first), bits};
+    group += bits != 0 ? 1 : 0;
+  }
+  keep_candidates(ws, vorticities, group, candidates);
+  pending.defined += hn::GetLane(hn::SumOfLanes(ints, defined));
   pending.count += round_up(count, lanes);
 }
 
 void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
                      float ceiling, PendingW& pending, CandidateCursor& candidates) {
-  scan_row(u, v, Rectilinear{metric}, count, ceiling, pending, candidates);
+  scan_row(Differences(u), Differences(v), Rectilinear{metric}, count, ceiling, pending,
+           candidates);
 }
 
 void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
                      std::int64_t count, float ceiling, PendingW& pending,
                      CandidateCursor& candidates) {
-  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, pending, candidates);
+  scan_row(Differences(u), Differences(v), Curvilinear{metrics.gradient}, count, ceiling, pending,
+           candidates);
 }
 
 // This many values in turn have sums of their own, so that the order of additions is the same at
 // every width of vector.
 constexpr int sum_lanes = 2 * lanes;
-using LaneSums = std::array<Doubles, sum_lanes / double_lanes>;
+using LaneSums = Registers<Doubles, sum_lanes / double_lanes>;
 
-HWY_INLINE double total_of(const LaneSums& sums) {
-  std::array<double, sum_lanes> values;
-  for (std::size_t k = 0; k < sums.size(); ++k) {
-    hn::StoreU(sums[k], doubles, &values[k * double_lanes]);
-  }
-#pragma GCC unroll 5
-  for (int half = sum_lanes / 2; half > 0; half /= 2) {
-    for (int lane = 0; lane < half; ++lane) values[lane] += values[lane + half];
-  }
+HWY_INLINE double total_of(LaneSums& sums) {
+#pragma GCC unroll 32
+  for (int k = sum_lanes / double_lanes - 1; k > 0; --k)
+    sums[k - std::bit_floor(static_cast<unsigned>(k))] += sums[k];
+  std::array<double, double_lanes> values;
+  hn::StoreU(sums[0], doubles, values.data());
+#pragma GCC unroll 8
+  for (unsigned k = double_lanes - 1; k > 0; --k) values[k - std::bit_floor(k)] += values[k];
   return values[0];
 }
 
-// Of the defined values' deviations from an origin.
-struct Sums {
-  double count;
-  double sum;
-  double squares;
-};
-
-// Without an origin the squares are exact, so fusing them with their sum changes no bit.
+// The sum of the values' deviations from `origin`, and of their squares. Without an origin, the
+// cells that have no W add nothing, and the squares are exact, so fusing them changes no bit.
 template <bool HasOrigin>
-HWY_INLINE Sums sums_of(const PendingW& pending, double origin) {
-  LaneSums sums{};
-  for (Doubles& sum : sums) sum = hn::Zero(doubles);  // On NEON, braces leave a vector unset.
-  LaneSums squares = sums;
-  std::int64_t count = 0;
+HWY_INLINE std::pair<double, double> sums_of(const PendingW& pending, double origin) {
+  constexpr hn::Rebind<float, decltype(doubles)> narrow;
+  constexpr hn::RebindToSigned<decltype(doubles)> bits;
+  LaneSums sums(hn::Zero(doubles));
+  LaneSums squares(hn::Zero(doubles));
   for (const float* w = pending.values; w < pending.values + pending.count; w += sum_lanes) {
-#pragma GCC unroll 8
-    for (int lane = 0; lane < sum_lanes; lane += vector_lanes) {
-      Floats values = hn::Load(floats, w + lane);
-      count += hn::CountTrue(floats, is_defined(values));
-      if (!HasOrigin) values = hn::IfThenElseZero(is_defined(values), values);
-      for_each_half(values, [&](int first, Doubles value) HWY_ATTR {
-        const int k = (lane + first) / double_lanes;
-        if (HasOrigin)
-          value = hn::IfThenElseZero(hn::Eq(value, value), value - hn::Set(doubles, origin));
-        sums[k] += value;
-        squares[k] = HasOrigin ? squares[k] + value * value : hn::MulAdd(value, value, squares[k]);
-      });
+#pragma GCC unroll 16
+    for (int k = 0; k < sum_lanes / double_lanes; ++k) {
+      Doubles value = hn::PromoteTo(doubles, hn::Load(narrow, w + k * double_lanes));
+      if (HasOrigin) {
+        const auto is_missing = hn::Eq(hn::BitCast(bits, value), hn::Set(bits, INT64_MIN));
+        value = hn::IfThenZeroElse(hn::RebindMask(doubles, is_missing),
+                                   value - hn::Set(doubles, origin));
+      }
+      sums[k] += value;
+      squares[k] = HasOrigin ? squares[k] + value * value : hn::MulAdd(value, value, squares[k]);
     }
   }
-  return {static_cast<double>(count), total_of(sums), total_of(squares)};
+  return {total_of(sums), total_of(squares)};
 }
 
 // The mean of W is usually far less than its deviation. Where it is not, plain sums would cancel,
 // so they are made again around that mean.
 Moments moments_of(const PendingW& pending) {
-  const auto [count, sum, squares] = sums_of<false>(pending, 0);
-  if (count == 0) return {};
+  const auto count = static_cast<double>(pending.defined);
+  const auto [sum, squares] = sums_of<false>(pending, 0);
   const double mean = sum / count;
   if (!(sum * mean > squares / 2)) return {count, mean, squares - sum * mean};
-  const Sums rest = sums_of<true>(pending, mean);
-  const double step = rest.sum / count;
-  return {count, mean + step, std::max(rest.squares - rest.sum * step, 0.0)};
+  const auto [rest, spread] = sums_of<true>(pending, mean);
+  return {count, mean + rest / count, std::max(spread - rest * (rest / count), 0.0)};
 }
 
 }  // namespace
@@ -225,9 +225,9 @@ void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Me
 }
 
 void add_moments(PendingW& pending, Moments& moments) {
-  std::fill_n(pending.values + pending.count, lanes, undefined);
-  moments.add(CENSUS_DISPATCH(moments_of)(pending));
-  pending.count = 0;
+  std::fill_n(pending.values + pending.count, lanes, -0.0F);
+  if (pending.defined > 0) moments.add(CENSUS_DISPATCH(moments_of)(pending));
+  pending.count = pending.defined = 0;
 }
 
 }  // namespace census

@@ -17,11 +17,13 @@ struct Rows {
   const float* north;
 };
 
-// Rows of W that wait to be added to the moments. Each is undefined up to a multiple of `lanes`.
+// Rows of W that wait to be added to the moments. Each is padded to a multiple of `lanes`. A cell
+// without a W has -0, which no W can be.
 struct PendingW {
   float* values;     // aligned, with room for `lanes` more than are written
   float* vorticity;  // aligned room for one row
   std::int64_t count = 0;
+  std::int64_t defined = 0;
 };
 
 // Computes W in a row of `count` cells, and appends the results. A cell with W below `ceiling`,

@@ -75,10 +75,10 @@ class Terrain {
   // its rank is above the sea level's. `depth` is from 0 at the surface to 1 at the bottom.
   std::uint8_t sea_level(double depth) const { return sample_at(depth) - sample_at(1); }
 
-  // In C order, and then a vector's worth of padding.
+  // In C order.
   std::vector<std::uint8_t> ground(const Rect& rect) const {
     const std::span levels(&samples_[sample_at(1)], &samples_[sample_at(0) + 1]);
-    std::vector<std::uint8_t> ranks(rect.cells() + lanes);
+    std::vector<std::uint8_t> ranks(rect.cells());
     std::ranges::transform(heights(rect), ranks.begin(), [&](float height) -> std::size_t {
       if (height <= levels.front()) return 0;
       if (height > levels.back()) return levels.size();
@@ -287,16 +287,20 @@ class Painter : public Reader {
       : ocean_(ocean), scene_(std::move(scene)) {}
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    for (std::vector<float>& values : planes_)
-      values.resize(std::max<std::size_t>(values.size(), rect.cells() + lanes));
-    paint(level, rect, [&](std::int64_t j) {
-      return Components<float*>{&planes_[0][j * rect.columns], &planes_[1][j * rect.columns]};
+    const std::int64_t extra =
+        (rect.first_column - scene_->bounds.first_column) % PaintedRows::column_unit;
+    const Rect wide{rect.first_row, rect.first_column - extra, rect.rows, rect.columns + extra};
+    const std::int64_t stride = round_up(wide.columns, lanes);
+    float* const u = aligned(planes_.make_room(2 * wide.rows * stride + lanes));
+    float* const v = u + wide.rows * stride;
+    paint(level, wide, [&](std::int64_t j) {
+      return Components<float*>{u + j * stride, v + j * stride};
     });
-    const auto plane = [&](const std::vector<float>& values) {
-      return Plane{reinterpret_cast<const std::byte*>(values.data()),
-                   rect.columns * std::int64_t{sizeof(float)}};
+    const auto plane = [&](const float* values) {
+      return Plane{reinterpret_cast<const std::byte*>(values + extra),
+                   stride * std::int64_t{sizeof(float)}};
     };
-    return {plane(planes_[0]), plane(planes_[1])};
+    return {plane(u), plane(v)};
   }
 
   bool make_rows(std::int64_t level, std::int64_t row,
@@ -347,7 +351,7 @@ class Painter : public Reader {
   std::int64_t level_ = -1;
   std::uint8_t sea_level_ = 0;
   float strength_ = 0;
-  Components<std::vector<float>> planes_;
+  Scratch<float> planes_;
 };
 
 Axes make_axes(const bw::Coords& shape) {

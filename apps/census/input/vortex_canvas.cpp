@@ -29,7 +29,7 @@ static_assert(PaintedRows::most <= Ground::square_rows && lanes <= Ground::squar
 
 // A tile is one vector wide, and its sums of u and v take half of the registers.
 constexpr int tile_rows = HWY_TARGET == HWY_AVX3 || HWY_ARCH_ARM_A64 ? 8 : 4;
-using Tile = std::array<Floats, tile_rows>;
+using Tile = Registers<Floats, tile_rows>;
 
 // The first cell past a position.
 HWY_INLINE std::int64_t after(double position) {
@@ -39,6 +39,7 @@ HWY_INLINE std::int64_t after(double position) {
 void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect block,
                  Level& level) {
   for (std::size_t i = 0; const Vortex vortex : vortices) {
+    __builtin_prefetch(vortices.data() + i + 32);
     const float x = vortex.x + vortex.tilt_x * depth_share;
     const double y = vortex.y + vortex.tilt_y * depth_share;
     const auto column = static_cast<std::int32_t>(vortex.column - block.first_column);
@@ -74,11 +75,8 @@ HWY_INLINE std::size_t pick(std::size_t first, std::size_t end, const auto& bits
 // Makes the strokes of the picked discs. `at` counts from the block's first row, which is `origin`.
 // The lists for the tiles are made here, so that their loops need not wait for any vector.
 HWY_INLINE void make_strokes(std::size_t count, std::int64_t origin, const Rect at, Level& level) {
-  if (level.strokes.size() < count) {
-    level.strokes.resize(round_up(count, 64));
-    level.tile_strokes.resize(divide_up(count, 64));
-  }
-  const std::span lists(level.tile_strokes.data(), divide_up(count, 64));
+  level.strokes.make_room(round_up(count, 64));
+  const std::span lists(level.tile_strokes.make_room(divide_up(count, 64)), divide_up(count, 64));
   const std::int64_t tiles = divide_up(at.columns, vector_lanes);
   for (auto& list : lists) std::fill_n(list.begin(), tiles, 0);
   const std::int64_t row = at.first_row;
@@ -138,7 +136,6 @@ HWY_INLINE void finish_tile(const Tile& u, const Tile& v, const PaintedRows& row
   constexpr hn::Rebind<std::uint8_t, decltype(ints)> bytes;
   const Floats v_scale = hn::Set(floats, rows.v_scale);
   const Ints lowest_land = hn::Set(ints, rows.sea_level + 1);
-  const std::int64_t stride = ground.bounds().columns;
   const std::uint8_t* const heights = ground.at(at.first_row, at.first_column + i);
 #pragma GCC unroll 8
   for (int k = 0; k < tile_rows; ++k) {
@@ -150,8 +147,8 @@ HWY_INLINE void finish_tile(const Tile& u, const Tile& v, const PaintedRows& row
       hn::StoreU(east, floats, rows.out[j][0] + i);
       hn::StoreU(north, floats, rows.out[j][1] + i);
     } else {
-      __builtin_prefetch(heights + (j + PaintedRows::most) * stride, 0, 2);
-      const Ints height = hn::PromoteTo(ints, hn::LoadU(bytes, heights + j * stride));
+      const Ints height =
+          hn::PromoteTo(ints, hn::LoadU(bytes, heights + j * Ground::square_columns));
       const Mask is_sea = hn::RebindMask(floats, hn::Lt(height, lowest_land));
       store_up_to(at.columns - i, undefined_unless(is_sea, east), rows.out[j][0] + i);
       store_up_to(at.columns - i, undefined_unless(is_sea, north), rows.out[j][1] + i);
@@ -177,9 +174,8 @@ HWY_INLINE void paint_columns(Level& level, std::size_t strokes, const PaintedRo
   const Ints columns = hn::Iota(ints, 0) + hn::Set(ints, west);
   for (int first_row = 0; first_row < std::min<int>(at.rows, PaintedRows::most);
        first_row += tile_rows) {
-    Tile u{};
-    for (Floats& sum : u) sum = hn::Zero(floats);  // On NEON, braces leave a vector unset.
-    Tile v = u;
+    Tile u(hn::Zero(floats));
+    Tile v(hn::Zero(floats));
     for (std::size_t first = 0; first < strokes; first += 64) {
       for (std::uint64_t bits = level.tile_strokes[first / 64][tile]; bits != 0; bits &= bits - 1)
         add_stroke(level.strokes[first + std::countr_zero(bits)], first_row, columns, u, v);
@@ -196,6 +192,7 @@ void paint_rows(Level& level, std::size_t first, std::size_t end, const PaintedR
   const Rect& block = ground.bounds();
   const Rect at{rows.rect.first_row - block.first_row, rows.rect.first_column - block.first_column,
                 rows.rect.rows, rows.rect.columns};
+  ground.prefetch_north_of(at.first_row, at.first_column, at.columns);
   for (std::int64_t west = 0; west < at.columns; west += piece_columns) {
     const std::int64_t east = std::min(west + piece_columns, at.columns);
     const auto bits_at = [&](std::size_t index) HWY_ATTR {
@@ -218,15 +215,15 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void VortexCanvas::Ranges::make_room(std::size_t count) {
-  first.resize(count + lanes);
-  end.resize(count + lanes);
+  std::fill_n(first.make_room(count + lanes) + count, lanes, 0);
+  std::fill_n(end.make_room(count + lanes) + count, lanes, 0);
 }
 
 void VortexCanvas::start_level(float depth_share) {
-  level_.discs.resize(vortices_.size());
+  level_.discs.make_room(vortices_.size());
   level_.rows.make_room(vortices_.size());
   level_.columns.make_room(vortices_.size());
-  level_.picked.resize(vortices_.size() + lanes);
+  level_.picked.make_room(vortices_.size() + lanes);
   CENSUS_DISPATCH(place_discs)(vortices_, depth_share, ground_.bounds(), level_);
 }
 

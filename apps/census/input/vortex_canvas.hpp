@@ -3,10 +3,10 @@
 // Paints the vortices of the synthetic ocean.
 
 #include <span>
-#include <vector>
 
 #include "census/input/source.hpp"
 #include "census/input/synthetic_ground.hpp"
+#include "census/scratch.hpp"
 
 namespace census {
 
@@ -31,8 +31,9 @@ struct Vortex {
 // A few rows to paint, and how their summed vortices become velocities.
 struct PaintedRows {
   static constexpr int most = 8;
+  static constexpr std::int64_t column_unit = Ground::square_columns;
 
-  Rect rect;
+  Rect rect;  // Its first column is a multiple of `column_unit` past the block's.
   std::array<Components<float*>, most> out;  // A vector past the end is read and written back.
   std::array<float, most> flow;              // added to u
   std::array<float, most> u_scale;
@@ -63,8 +64,8 @@ class VortexCanvas {
 
   // The rows or the columns of the block that each of some discs reaches, and then `lanes` more.
   struct Ranges {
-    std::vector<std::int32_t> first;
-    std::vector<std::int32_t> end;
+    Scratch<std::int32_t> first;
+    Scratch<std::int32_t> end;
 
     void make_room(std::size_t count);
   };
@@ -73,13 +74,13 @@ class VortexCanvas {
 
   // What the kernel works on.
   struct Level {
-    std::vector<Disc> discs;
+    Scratch<Disc> discs;
     Ranges rows;
     Ranges columns;
-    std::vector<std::int32_t> picked;
-    std::vector<Stroke> strokes;
+    Scratch<std::int32_t> picked;
+    Scratch<Stroke> strokes;
     // For each 64 strokes, and each tile from west to east, a bit for those that reach it.
-    std::vector<std::array<std::uint64_t, most_tiles + 1>> tile_strokes;
+    Scratch<std::array<std::uint64_t, most_tiles + 1>> tile_strokes;
   };
 
   // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
