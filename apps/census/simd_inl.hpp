@@ -110,18 +110,6 @@ HWY_INLINE Pair<Vector> deinterleave(Vector low, Vector high) {
 #endif
 }
 
-// Highway's own form takes six shuffles with AVX-512.
-HWY_INLINE void store_interleaved(Floats even, Floats odd, float* out) {
-#if HWY_TARGET == HWY_AVX3
-  const __m512i low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-  const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
-  _mm512_store_ps(out, _mm512_permutex2var_ps(even.raw, low, odd.raw));
-  _mm512_store_ps(out + vector_lanes, _mm512_permutex2var_ps(even.raw, high, odd.raw));
-#else
-  hn::StoreInterleaved2(even, odd, floats, out);
-#endif
-}
-
 HWY_INLINE Floats undefined_unless(Mask mask, Floats values) {
   return hn::IfThenElse(mask, values, hn::Set(floats, undefined));
 }

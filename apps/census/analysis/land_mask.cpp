@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 
 #include "census/analysis/smoothing.hpp"
@@ -13,7 +14,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/analysis/phases_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
@@ -22,16 +23,14 @@ namespace {
 constexpr float huge = 0x1p62F;
 static_assert(62 + 3 * most_deferred_divisions < 127);
 
-constexpr int group_lanes = 2 * vector_lanes;
-
 // One group of columns in the rows of a band.
 struct Tile {
   std::array<float*, band_rows> rows;
   std::int64_t u_first;
   std::int64_t v_first;
 
-  HWY_INLINE float* at(int row, int component, int half = 0) const {
-    return rows[row] + (component == 0 ? u_first : v_first) + half * vector_lanes;
+  HWY_INLINE float* at(int row, int component, int part = 0) const {
+    return rows[row] + (component == 0 ? u_first : v_first) + part * vector_lanes;
   }
 };
 
@@ -41,103 +40,105 @@ struct Group {
   std::uint32_t land = 0;  // a bit for each column that has any
 };
 
-// Stores a row of a tile. `least` keeps the bits of twice the least magnitude, less 1, which leaves
-// out the zeros.
-template <bool Deinterleaves>
-HWY_INLINE void store(Floats low, Floats high, float* out, Words& least) {
-  Pair<Floats> cells{low, high};
-  if constexpr (Deinterleaves) {
-    const auto size = [](Floats values) HWY_ATTR {
-      return hn::BitCast(words, values) + hn::BitCast(words, values) - hn::Set(words, 1);
-    };
-    least = hn::Min(least, hn::Min(size(low), size(high)));
-    cells = deinterleave(low, high);
+// Calls `visit(part, u, v)` with the addresses of each vector of a tile's cells.
+HWY_INLINE void for_each_vector(const Tile& tile, const auto& visit) {
+#pragma GCC unroll 16
+  for (int i = 0; i < phases * band_rows; ++i) {
+    const int part = i / band_rows;
+    visit(part, tile.at(i % band_rows, 0, part), tile.at(i % band_rows, 1, part));
   }
-  hn::Store(cells.first, floats, out);
-  hn::Store(cells.second, floats, out + vector_lanes);
 }
 
 // Most tiles are open sea, or land that is undefined already. That takes few operations to see.
 HWY_INLINE bool is_open_sea(const Tile& tile, Land land) {
-  Pair<Floats> squares{hn::Zero(floats), hn::Zero(floats)};
-#pragma GCC unroll 8
-  for (int i = 0; i < 2 * band_rows; ++i) {
-    const Floats u = hn::Load(floats, tile.at(i / 2, 0, i % 2));
-    const Floats v = hn::Load(floats, tile.at(i / 2, 1, i % 2));
-    squares = {hn::MulAdd(u, u, squares.first), hn::MulAdd(v, v, squares.second)};
-  }
-  if (!hn::AllTrue(floats, hn::Lt(squares.first + squares.second, hn::Set(floats, huge * huge))))
-    return false;
+  Registers<Floats, 4> squares(hn::Zero(floats));
+  for_each_vector(tile, [&](int part, const float* u, const float* v) HWY_ATTR {
+    const int k = part % 2 * 2;
+    squares[k] = hn::MulAdd(hn::Load(floats, u), hn::Load(floats, u), squares[k]);
+    squares[k + 1] = hn::MulAdd(hn::Load(floats, v), hn::Load(floats, v), squares[k + 1]);
+  });
+  const Floats total = (squares[0] + squares[1]) + (squares[2] + squares[3]);
+  // Without room for a tile in the registers, GCC would copy all of it to the stack.
+  if (phases > 2) std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (!hn::AllTrue(floats, hn::Lt(total, hn::Set(floats, huge * huge)))) return false;
   if (land != Land::also_zero) return true;
   Words least = hn::Set(words, 1);
-#pragma GCC unroll 8
-  for (int i = 0; i < 2 * band_rows; ++i) {
-    const Floats either = hn::Or(hn::Load(floats, tile.at(i / 2, 0, i % 2)),
-                                 hn::Load(floats, tile.at(i / 2, 1, i % 2)));
+  for_each_vector(tile, [&](int /*part*/, const float* u, const float* v) HWY_ATTR {
+    const Floats either = hn::Or(hn::Load(floats, u), hn::Load(floats, v));
     least = hn::Min(least, hn::BitCast(words, hn::Abs(either)));
-  }
+  });
   return hn::AllFalse(words, hn::Eq(least, hn::Zero(words)));
 }
 
 HWY_INLINE bool is_all_undefined(const Tile& tile) {
   Floats common_bits = hn::Set(floats, undefined);
-#pragma GCC unroll 16
-  for (int i = 0; i < 4 * band_rows; ++i)
-    common_bits = hn::And(common_bits, hn::Load(floats, tile.at(i / 4, i / 2 % 2, i % 2)));
+  for_each_vector(tile, [&](int /*part*/, const float* u, const float* v) HWY_ATTR {
+    common_bits = hn::And(common_bits, hn::And(hn::Load(floats, u), hn::Load(floats, v)));
+  });
   return hn::AllFalse(floats, is_defined(common_bits));
 }
 
-template <bool Deinterleaves>
-HWY_INLINE Group mixed_group(const Tile& tile, Land land, Words& least, bool& has_huge_value) {
-  const Floats infinity = hn::Set(floats, INFINITY);
-  const Floats limit = hn::Set(floats, huge);
-  const Floats land_speed = hn::Set(floats, land == Land::also_zero ? 0 : undefined);
-  Mask any_sea = hn::FirstN(floats, 0);
-  Mask any_huge = any_sea;
-  Pair<Mask> all_sea{hn::Not(any_sea), hn::Not(any_sea)};
-  const auto marked = [&](int row, int half, Mask& all) HWY_ATTR {
-    Floats u = hn::Load(floats, tile.at(row, 0, half));
-    Floats v = hn::Load(floats, tile.at(row, 1, half));
-    if (land == Land::marked) {
-      any_sea = hn::Or(any_sea, hn::Or(is_defined(u), is_defined(v)));
-      all = hn::And(all, hn::And(is_defined(u), is_defined(v)));
-    } else {
-      const Mask is_finite = hn::And(hn::Lt(hn::Abs(u), infinity), hn::Lt(hn::Abs(v), infinity));
-      const Mask is_sea = hn::AndNot(hn::Eq(hn::Abs(u) + hn::Abs(v), land_speed), is_finite);
-      u = undefined_unless(is_sea, u);
-      v = undefined_unless(is_sea, v);
+HWY_INLINE Group mixed_group(const Tile& tile, Land land, bool& has_huge_value) {
+  const auto magnitude = [](Floats values) HWY_ATTR { return hn::BitCast(ints, hn::Abs(values)); };
+  const Ints infinity = magnitude(hn::Set(floats, INFINITY));
+  const Ints land_speed = hn::Set(ints, land == Land::also_zero ? 0 : -1);
+  const Ints limit = magnitude(hn::Set(floats, huge));
+  Group group;
+  auto any_huge = hn::FirstN(ints, 0);
+  for (int part = 0; part < phases; ++part) {
+    auto any_sea = hn::FirstN(ints, 0);
+    auto all_sea = hn::Not(any_sea);
+    const auto note = [&](Ints speed, auto is_sea) HWY_ATTR {
       any_sea = hn::Or(any_sea, is_sea);
-      all = hn::And(all, is_sea);
+      all_sea = hn::And(all_sea, is_sea);
+      any_huge = hn::Or(any_huge, hn::And(is_sea, hn::Gt(speed, limit)));
+    };
+    for (int row = 0; row < band_rows; ++row) {
+      const Floats u = hn::Load(floats, tile.at(row, 0, part));
+      const Floats v = hn::Load(floats, tile.at(row, 1, part));
+      if (land == Land::marked) {
+        note(magnitude(u), hn::RebindMask(ints, is_defined(u)));
+        note(magnitude(v), hn::RebindMask(ints, is_defined(v)));
+        continue;
+      }
+      const Ints speed = hn::Max(magnitude(u), magnitude(v));  // NaN is above infinity.
+      const auto is_sea = hn::And(hn::Lt(speed, infinity), hn::Gt(speed, land_speed));
+      note(speed, is_sea);
+      hn::Store(undefined_unless(hn::RebindMask(floats, is_sea), u), floats, tile.at(row, 0, part));
+      hn::Store(undefined_unless(hn::RebindMask(floats, is_sea), v), floats, tile.at(row, 1, part));
     }
-    any_huge = hn::Or(any_huge, hn::Or(hn::Gt(hn::Abs(u), limit), hn::Gt(hn::Abs(v), limit)));
-    return Pair<Floats>{u, v};
-  };
-#pragma GCC unroll band_rows
-  for (int row = 0; row < band_rows; ++row) {
-    const Pair<Floats> low = marked(row, 0, all_sea.first);
-    const Pair<Floats> high = marked(row, 1, all_sea.second);
-    store<Deinterleaves>(low.first, high.first, tile.at(row, 0), least);
-    store<Deinterleaves>(low.second, high.second, tile.at(row, 1), least);
+    group.has_sea |= !hn::AllFalse(ints, any_sea);
+    group.land |= bits_of(hn::RebindMask(floats, hn::Not(all_sea))) << part * vector_lanes;
   }
-  has_huge_value |= !hn::AllFalse(floats, any_huge);
-  return {!hn::AllFalse(floats, any_sea),
-          bits_of(hn::Not(all_sea.first)) | bits_of(hn::Not(all_sea.second)) << vector_lanes};
+  has_huge_value |= !hn::AllFalse(ints, any_huge);
+  return group;
+}
+
+// `least` keeps the bits of twice the least magnitude, less 1, which leaves out the zeros.
+HWY_INLINE void deinterleave_tile(const Tile& tile, Words& least) {
+#pragma GCC unroll 8
+  for (int i = 0; i < 2 * band_rows; ++i) {
+    Phases cells;
+    load_deinterleaved(tile.at(i / 2, i % 2), cells);
+#pragma GCC unroll 4
+    for (int k = 0; k < phases; ++k) {
+      const Words bits = hn::BitCast(words, cells[k]);
+      least = hn::Min(least, bits + bits - hn::Set(words, 1));
+      hn::Store(cells[k], floats, tile.at(i / 2, i % 2, k));
+    }
+  }
 }
 
 template <bool Deinterleaves>
 HWY_INLINE Group mask_group(const Tile& tile, Land land, Words& least, bool& has_huge_value) {
-  if (!is_open_sea(tile, land)) {
-    return is_all_undefined(tile) ? Group{.land = UINT32_MAX >> (32 - group_lanes)}
-                                  : mixed_group<Deinterleaves>(tile, land, least, has_huge_value);
+  if (is_open_sea(tile, land)) {
+    if (Deinterleaves) deinterleave_tile(tile, least);
+    return {.has_sea = true};
   }
-  if constexpr (Deinterleaves) {
-#pragma GCC unroll 8
-    for (int i = 0; i < 2 * band_rows; ++i) {
-      float* const cells = tile.at(i / 2, i % 2);
-      store<true>(hn::Load(floats, cells), hn::Load(floats, cells + vector_lanes), cells, least);
-    }
-  }
-  return {.has_sea = true};
+  if (is_all_undefined(tile)) return {.land = UINT32_MAX >> (32 - group_lanes)};
+  const Group group = mixed_group(tile, land, has_huge_value);
+  if (Deinterleaves && group.has_sea) deinterleave_tile(tile, least);
+  return group;
 }
 
 template <bool Deinterleaves>

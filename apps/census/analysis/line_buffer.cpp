@@ -11,6 +11,20 @@
 namespace census {
 namespace {
 
+// The distance between rows. Addresses that differ by about a multiple of 4 KiB compete for the
+// same sets of the cache, and a load from one waits for a store to the other. No two rows of a pass
+// do.
+std::int64_t stride_for(std::int64_t columns) {
+  constexpr std::int64_t page_lines = 4096 / cache_line_bytes;
+  constexpr std::int64_t near_lines = 3;
+  for (std::int64_t lines = divide_up(columns, lanes) + 1;; ++lines) {
+    bool collides = false;
+    for (int rows = 1; rows < step_rows + 2; ++rows)
+      collides |= (rows * lines + near_lines) % page_lines <= 2 * near_lines;
+    if (!collides) return lines * lanes;
+  }
+}
+
 // Makes whole vectors of columns undefined.
 BW_KERNEL void wipe(const std::array<float*, step_rows>& slots, std::int64_t v_offset,
                     std::int64_t first, std::int64_t end) {
@@ -30,18 +44,16 @@ LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t a
       aligned_at_(round_up(aligned_column, lanes)),
       first_column_(aligned_at_ - aligned_column),
       groups_(divide_up(first_column_ + columns, group_columns_)),
-      v_offset_(round_up(groups_ * group_columns_, lanes) + 2 * lanes),
+      stride_(stride_for(groups_ * group_columns_)),
+      v_offset_((2 * passes + 2 + step_rows) * stride_),
       slots_(2 * passes + 2 + step_rows),
       masks_(groups_) {
   if (passes + step_rows >= 32 * band_rows) throw std::logic_error("too many passes for one sweep");
-  // An odd number of cache lines keeps the rows of a column from competing for one set of the
-  // cache.
-  const std::int64_t stride = 2 * v_offset_ + lanes;
-  storage_.make_room(slots_.size() * stride + (passes * step_rows + 2) * lanes);
+  storage_.make_room(2 * v_offset_ + (passes * step_rows + 2) * lanes);
   std::memset(storage_.data(), 0xFF, storage_.size() * sizeof(float));  // These floats are NaN.
   float* next = aligned(storage_.data()) + lanes;
-  for (float*& slot : slots_) slot = std::exchange(next, next + stride);
-  seams_ = next;
+  for (float*& slot : slots_) slot = std::exchange(next, next + stride_);
+  seams_ = next + v_offset_;
 }
 
 void LineBuffer::restart() {
@@ -81,7 +93,8 @@ void LineBuffer::divide_now() {
   for (std::int64_t pass = 1; pass < passes_; ++pass) {
     scale /= 8;
     for (float* slot : std::span(slots_.end() - (step_rows + 2 + 2 * pass), 2)) {
-      for (float& cell : std::span(slot, 2 * v_offset_)) cell *= scale;
+      for (float& cell : std::span(slot, stride_)) cell *= scale;
+      for (float& cell : std::span(slot + v_offset_, stride_)) cell *= scale;
     }
   }
 }

@@ -59,6 +59,7 @@ class LineBuffer {
   std::int64_t first_column_;  // the place of column 0
   std::int64_t group_columns_ = group_columns();
   std::int64_t groups_;
+  std::int64_t stride_;
   std::int64_t v_offset_;  // from a cell of u to the same cell of v
   Scratch<float> storage_;
   std::vector<float*> slots_;    // They are aligned.

@@ -11,13 +11,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/analysis/phases_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
-
-constexpr int group_lanes = 2 * vector_lanes;
 
 // What a pass does with its sums.
 enum class Ending : std::uint8_t { none, scale, scale_and_interleave };
@@ -31,43 +29,53 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
     return End == Ending::none ? hn::MulAdd(four, c, around) : around + four * c;
   }
   // The products are exact unless they overflow, so fusing them with the sums changes no bit.
+#ifdef UNIT
+  Floats one = hn::Set(floats, 1);
+  asm("" : "+v"(one.raw));
+  return hn::MulAdd(four, c, (w + e) + hn::MulAdd(s, one, n));
+#endif
   return hn::MulAdd(four, c, (w + e) + (s + n));
 }
 
 using StepRows = std::array<float*, step_rows + 2>;
 using Column = Registers<Floats, step_rows>;
 
-HWY_INLINE Pair<Floats> load_group(const float* at) {
-  return {hn::Load(floats, at), hn::Load(floats, at + vector_lanes)};
-}
-
 // The results of a group overwrite the western neighbors of the next, so `before` keeps those.
 template <bool NearLand, Ending End>
 HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Column& before) {
-  Pair<Floats> south = load_group(rows[0] + i);
-  Pair<Floats> center = load_group(rows[1] + i);
+  Phases south;
+  Phases center;
+#pragma GCC unroll 4
+  for (int k = 0; k < phases; ++k) {
+    south[k] = hn::Load(floats, rows[0] + i + k * vector_lanes);
+    center[k] = hn::Load(floats, rows[1] + i + k * vector_lanes);
+  }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
-    const Pair<Floats> north = load_group(rows[row + 2] + i);
-    const Floats west = west_of(center.second, before[row]);
-    const Floats east = east_of(center.first, hn::Load(floats, rows[row + 1] + i + group_lanes));
-    Floats even =
-        sum_around<NearLand, End>(center.first, west, center.second, south.first, north.first);
-    Floats odd =
-        sum_around<NearLand, End>(center.second, center.first, east, south.second, north.second);
-    if constexpr (End != Ending::none) {
-      even *= scale;
-      odd *= scale;
+#if defined(BL) && HWY_TARGET == HWY_AVX2
+    Floats west{_mm256_blend_ps(_mm256_loadu_ps(rows[row + 1] + i + group_lanes - 9),
+                                _mm256_broadcast_ss((const float*)&before[row] + 7), 1)};
+    const Floats last_east{_mm256_blend_ps(_mm256_loadu_ps(rows[row + 1] + i + 1),
+                                           _mm256_broadcast_ss(rows[row + 1] + i + group_lanes),
+                                           128)};
+#else
+    Floats west = west_of(center[phases - 1], before[row]);
+    const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
+#endif
+    before[row] = center[phases - 1];
+    Phases sums;
+#pragma GCC unroll 4
+    for (int k = 0; k < phases; ++k) {
+      const Floats north = hn::Load(floats, rows[row + 2] + i + k * vector_lanes);
+      const Floats east = k + 1 < phases ? center[(k + 1) % phases] : last_east;
+      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north);
+      if (End != Ending::none) sums[k] *= scale;
+      if (End != Ending::scale_and_interleave)
+        hn::Store(sums[k], floats, rows[row] + i + k * vector_lanes);
+      west = south[k] = center[k];
+      center[k] = north;
     }
-    if constexpr (End == Ending::scale_and_interleave) {
-      store_interleaved(even, odd, rows[row] + i);
-    } else {
-      hn::Store(even, floats, rows[row] + i);
-      hn::Store(odd, floats, rows[row] + i + vector_lanes);
-    }
-    before[row] = center.second;
-    south = center;
-    center = north;
+    if (End == Ending::scale_and_interleave) store_interleaved(sums, rows[row] + i);
   }
 }
 

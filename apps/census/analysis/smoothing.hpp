@@ -1,8 +1,8 @@
 #pragma once
 
-// The two kernels of a LineBuffer. Both work on a few rows, in groups of two vectors of columns.
-// From before the first pass until the last, a group is deinterleaved: one vector holds its even
-// columns, and the other its odd ones. One neighbor in the row then needs no shift of lanes.
+// The two kernels of a LineBuffer. Both work on a few rows, in groups of two or four vectors of
+// columns. From before the first pass until the last, a group is deinterleaved: its columns are
+// dealt to its vectors in turn. Most neighbors in the row then need no shift of lanes.
 
 #include <cstdint>
 

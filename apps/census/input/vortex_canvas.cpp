@@ -43,11 +43,19 @@ void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect
     const float x = vortex.x + vortex.tilt_x * depth_share;
     const double y = vortex.y + vortex.tilt_y * depth_share;
     const auto column = static_cast<std::int32_t>(vortex.column - block.first_column);
-    level.columns.first[i] = column + after(x - vortex.radius);
-    level.columns.end[i] = column + after(x + vortex.radius);
+    const float inverse_square = 1 / (vortex.radius * vortex.radius);
+    const auto is_inside = [&](std::int64_t offset) {
+      const float dx = static_cast<float>(offset) - x;
+      return dx * dx * inverse_square < 1;
+    };
+    const std::int64_t west = after(x - vortex.radius);
+    const std::int64_t east = after(x + vortex.radius);
+    level.columns.first[i] = column + west;
+    level.columns.end[i] = column + east;
     level.rows.first[i] = after(y - vortex.radius) - block.first_row;
     level.rows.end[i] = after(y + vortex.radius) - block.first_row;
-    level.discs[i++] = {y, column, x, vortex.spin, 1 / (vortex.radius * vortex.radius)};
+    level.discs[i++] = {y,           column,         x,
+                        vortex.spin, inverse_square, is_inside(west - 1) || is_inside(east)};
   }
 }
 
@@ -76,9 +84,12 @@ HWY_INLINE std::size_t pick(std::size_t first, std::size_t end, const auto& bits
 // The lists for the tiles are made here, so that their loops need not wait for any vector.
 HWY_INLINE void make_strokes(std::size_t count, std::int64_t origin, const Rect at, Level& level) {
   level.strokes.make_room(round_up(count, 64));
-  const std::span lists(level.tile_strokes.make_room(divide_up(count, 64)), divide_up(count, 64));
+  const std::span lists(level.stroke_bits.make_room(divide_up(count, 64)), divide_up(count, 64));
   const std::int64_t tiles = divide_up(at.columns, vector_lanes);
-  for (auto& list : lists) std::fill_n(list.begin(), tiles, 0);
+  for (auto& list : lists) {
+    list.halves = {};
+    std::fill_n(list.columns.begin(), tiles + 1, 0);
+  }
   const std::int64_t row = at.first_row;
   constexpr hn::Rebind<float, decltype(doubles)> narrow;
   constexpr hn::RebindToSigned<decltype(narrow)> narrow_ints;
@@ -88,12 +99,21 @@ HWY_INLINE void make_strokes(std::size_t count, std::int64_t origin, const Rect 
     const auto south = hn::Set(narrow_ints, level.rows.first[index]);
     const auto north = hn::Set(narrow_ints, level.rows.end[index]);
     Stroke& stroke = level.strokes[k];
-    stroke.first_column = level.columns.first[index];
-    stroke.end_column = level.columns.end[index];
-    const std::size_t west = std::max<std::int64_t>(stroke.first_column - at.first_column, 0);
-    const std::size_t east = std::min(stroke.end_column - at.first_column, at.columns);
-    lists[k / 64][west / vector_lanes] ^= std::uint64_t{1} << k % 64;
-    lists[k / 64][(east + vector_lanes - 1) / vector_lanes] ^= std::uint64_t{1} << k % 64;
+    const std::int64_t first = level.columns.first[index] - at.first_column;
+    const std::int64_t end = level.columns.end[index] - at.first_column;
+    const std::uint64_t bit = std::uint64_t{1} << k % 64;
+    auto& [halves, columns] = lists[k / 64];
+    columns[static_cast<std::size_t>(std::max<std::int64_t>(first, 0)) / vector_lanes] ^= bit;
+    columns[(std::min<std::size_t>(end, at.columns) + vector_lanes - 1) / vector_lanes] ^= bit;
+    if (tile_rows < PaintedRows::most) {
+      halves[0] |= level.rows.first[index] < row + tile_rows ? bit : 0;
+      halves[1] |= level.rows.end[index] > row + tile_rows ? bit : 0;
+    }
+    stroke.column = static_cast<float>(disc.column - at.first_column);
+    if (disc.spills) {
+      stroke.first_column = static_cast<float>(first);
+      stroke.end_column = static_cast<float>(end);
+    }
     stroke.disc = disc;
     for (int j = 0; j < PaintedRows::most; j += double_lanes) {
       const Doubles y = hn::Iota(doubles, j) + hn::Set(doubles, static_cast<double>(origin + row));
@@ -106,17 +126,18 @@ HWY_INLINE void make_strokes(std::size_t count, std::int64_t origin, const Rect 
                  &stroke.dy_squared[j]);
     }
   }
-  for (auto& list : lists)
-    std::partial_sum(list.begin(), list.begin() + tiles, list.begin(), std::bit_xor());
+  for (auto& [halves, columns] : lists)
+    std::partial_sum(columns.begin(), columns.begin() + tiles, columns.begin(), std::bit_xor());
 }
 
-HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Ints columns, Tile& u, Tile& v) {
-  const auto is_reached = hn::AndNot(hn::Lt(columns, hn::Set(ints, stroke.first_column)),
-                                     hn::Lt(columns, hn::Set(ints, stroke.end_column)));
-  const Floats dx = hn::ConvertTo(floats, columns - hn::Set(ints, stroke.disc.column)) -
-                    hn::Set(floats, stroke.disc.x);
-  const Floats dx_squared =
-      hn::IfThenElse(hn::RebindMask(floats, is_reached), dx * dx, hn::Set(floats, INFINITY));
+HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Floats columns, Tile& u, Tile& v) {
+  const Floats dx = (columns - hn::Set(floats, stroke.column)) - hn::Set(floats, stroke.disc.x);
+  Floats dx_squared = dx * dx;
+  if (HWY_UNLIKELY(stroke.disc.spills)) {
+    const Mask is_reached = hn::And(hn::Ge(columns, hn::Set(floats, stroke.first_column)),
+                                    hn::Lt(columns, hn::Set(floats, stroke.end_column)));
+    dx_squared = hn::IfThenElse(is_reached, dx_squared, hn::Set(floats, INFINITY));
+  }
   const Floats spin = hn::Set(floats, stroke.disc.spin);
   const Floats inverse_square = hn::Set(floats, stroke.disc.inverse_square);
 #pragma GCC unroll 8
@@ -171,13 +192,17 @@ HWY_INLINE void paint_columns(Level& level, std::size_t strokes, const PaintedRo
   const bool is_plain = heights.highest <= rows.sea_level && at.rows == PaintedRows::most &&
                         east - west == vector_lanes;
   const std::size_t tile = static_cast<std::size_t>(i) / vector_lanes % VortexCanvas::most_tiles;
-  const Ints columns = hn::Iota(ints, 0) + hn::Set(ints, west);
+  const Floats columns =
+      hn::Iota(floats, 0) + hn::Set(floats, static_cast<int>(tile) * vector_lanes);
   for (int first_row = 0; first_row < std::min<int>(at.rows, PaintedRows::most);
        first_row += tile_rows) {
     Tile u(hn::Zero(floats));
     Tile v(hn::Zero(floats));
     for (std::size_t first = 0; first < strokes; first += 64) {
-      for (std::uint64_t bits = level.tile_strokes[first / 64][tile]; bits != 0; bits &= bits - 1)
+      const VortexCanvas::StrokeBits& list = level.stroke_bits[first / 64];
+      std::uint64_t bits = list.columns[tile];
+      if (tile_rows < PaintedRows::most) bits &= list.halves[first_row / tile_rows];
+      for (; bits != 0; bits &= bits - 1)
         add_stroke(level.strokes[first + std::countr_zero(bits)], first_row, columns, u, v);
     }
     is_plain ? finish_tile<true>(u, v, rows, ground, at, first_row, i)

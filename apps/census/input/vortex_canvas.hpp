@@ -51,6 +51,8 @@ class VortexCanvas {
     float x;
     float spin;
     float inverse_square;  // of its radius
+    bool spills;  // Rounding would give it a speed in a column just outside its range, which is
+                  // rare.
   };
 
   // A disc's part in some PaintedRows.
@@ -58,8 +60,10 @@ class VortexCanvas {
     std::array<float, PaintedRows::most> dy;
     std::array<float, PaintedRows::most> dy_squared;  // infinite in the rows that it misses
     Disc disc;
-    std::int32_t first_column;
-    std::int32_t end_column;
+    // These three count from the first column that the strokes are made for.
+    float column;
+    float first_column;
+    float end_column;
   };
 
   // The rows or the columns of the block that each of some discs reaches, and then `lanes` more.
@@ -72,6 +76,12 @@ class VortexCanvas {
 
   static constexpr int most_tiles = 64;  // side by side, for one list of strokes
 
+  // A bit for each stroke that reaches some cells.
+  struct StrokeBits {
+    std::array<std::uint64_t, 2> halves;                // the southern and the northern rows
+    std::array<std::uint64_t, most_tiles + 1> columns;  // those of each tile, from west to east
+  };
+
   // What the kernel works on.
   struct Level {
     Scratch<Disc> discs;
@@ -79,8 +89,7 @@ class VortexCanvas {
     Ranges columns;
     Scratch<std::int32_t> picked;
     Scratch<Stroke> strokes;
-    // For each 64 strokes, and each tile from west to east, a bit for those that reach it.
-    Scratch<std::array<std::uint64_t, most_tiles + 1>> tile_strokes;
+    Scratch<StrokeBits> stroke_bits;  // for each 64 strokes
   };
 
   // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
