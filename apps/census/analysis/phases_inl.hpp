@@ -13,10 +13,7 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 
 // More phases need fewer shifts, but make more cells count as near land.
-#ifndef PH
-#define PH 4
-#endif
-inline constexpr int phases = std::min<int>(PH, 2 * lanes / vector_lanes);
+inline constexpr int phases = std::min<int>(4, 2 * lanes / vector_lanes);
 inline constexpr int group_lanes = phases * vector_lanes;
 
 // One row of a group. Column i is in vector i % phases, at lane i / phases.
@@ -40,8 +37,6 @@ HWY_INLINE void store_interleaved(const Phases& cells, float* out) {
   const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
   _mm512_store_ps(out, _mm512_permutex2var_ps(cells[0].raw, low, cells[1].raw));
   _mm512_store_ps(out + vector_lanes, _mm512_permutex2var_ps(cells[0].raw, high, cells[1].raw));
-#elif PH == 2
-  hn::StoreInterleaved2(cells[0], cells[1], floats, out);
 #else
   hn::StoreInterleaved4(cells[0], cells[1], cells[2], cells[3], floats, out);
 #endif

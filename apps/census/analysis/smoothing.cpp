@@ -29,11 +29,6 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
     return End == Ending::none ? hn::MulAdd(four, c, around) : around + four * c;
   }
   // The products are exact unless they overflow, so fusing them with the sums changes no bit.
-#ifdef UNIT
-  Floats one = hn::Set(floats, 1);
-  asm("" : "+v"(one.raw));
-  return hn::MulAdd(four, c, (w + e) + hn::MulAdd(s, one, n));
-#endif
   return hn::MulAdd(four, c, (w + e) + (s + n));
 }
 
@@ -52,16 +47,8 @@ HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale,
   }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
-#if defined(BL) && HWY_TARGET == HWY_AVX2
-    Floats west{_mm256_blend_ps(_mm256_loadu_ps(rows[row + 1] + i + group_lanes - 9),
-                                _mm256_broadcast_ss((const float*)&before[row] + 7), 1)};
-    const Floats last_east{_mm256_blend_ps(_mm256_loadu_ps(rows[row + 1] + i + 1),
-                                           _mm256_broadcast_ss(rows[row + 1] + i + group_lanes),
-                                           128)};
-#else
     Floats west = west_of(center[phases - 1], before[row]);
     const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
-#endif
     before[row] = center[phases - 1];
     Phases sums;
 #pragma GCC unroll 4

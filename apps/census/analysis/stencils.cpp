@@ -128,67 +128,15 @@ HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t c
   const std::uint32_t row_place = candidates.row_place;
   CandidateGroup* group = candidates.group;
   Ints defined = hn::Zero(ints);
-#ifdef PIPE
-  {
-    const Floats nan = hn::Set(floats, undefined);
-    Floats sn = nan, ss = nan, vo = nan, c = nan;
-    const auto start = [&](std::int64_t i) HWY_ATTR __attribute__((always_inline)) {
-      c = u.move_to(i);
-      v.move_to(i);
-      if (HWY_UNLIKELY(hn::AllFalse(floats, is_defined(c)))) return;
-      const Gradient du = grid.gradient(u.along(i), u.across(i), i);
-      const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
-      sn = du.x - dv.y;
-      ss = dv.x + du.y;
-      vo = dv.x - du.y;
-    };
-    const auto fin = [&](std::int64_t i, Floats sn, Floats ss, Floats vo, Floats c) HWY_ATTR
-        __attribute__((always_inline)) {
-      hn::Store(undefined_unless(is_defined(c), (sn * sn + ss * ss) - vo * vo), floats, ws + i);
-      hn::Store(vo, floats, vorticities + i);
-    };
-    const std::int64_t end = round_up(count, lanes);
-    if (PIPE == 1) {
-      start(0);
-      for (std::int64_t i = vector_lanes; i < end; i += vector_lanes) {
-        const Floats a = sn, b = ss, d = vo, e = c;
-        start(i);
-        fin(i - vector_lanes, a, b, d, e);
-      }
-      fin(end - vector_lanes, sn, ss, vo, c);
-    } else
-      for (std::int64_t i = 0; i < end; i += vector_lanes) {
-        start(i);
-        if (hn::AllFalse(floats, is_defined(c)))
-          hn::Store(c, floats, ws + i);
-        else
-          fin(i, sn, ss, vo, c);
-      }
-  }
   for (std::int64_t first = 0; first < count; first += lanes) {
     std::uint32_t bits = 0;
 #pragma GCC unroll 2
-    for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const Floats w = hn::Load(floats, ws + first + lane);
-      const Mask ok = has_w(grid, w, count - first - lane);
-      hn::Store(hn::IfThenElse(ok, w, hn::Set(floats, -0.0F)), floats, ws + first + lane);
-      defined = hn::IfThenElse(hn::RebindMask(ints, ok), defined + hn::Set(ints, 1), defined);
-      bits |= bits_of(hn::Lt(w, hn::Set(floats, ceiling))) << lane;
-    }
+    for (int lane = 0; lane < lanes; lane += vector_lanes)
+      bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined)
+              << lane;
     *group = {static_cast<std::uint32_t>(row_place + first), bits};
     group += bits != 0 ? 1 : 0;
   }
-  if (0)
-#endif
-    for (std::int64_t first = 0; first < count; first += lanes) {
-      std::uint32_t bits = 0;
-#pragma GCC unroll 2
-      for (int lane = 0; lane < lanes; lane += vector_lanes)
-        bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined)
-                << lane;
-      *group = {static_cast<std::uint32_t>(row_place + first), bits};
-      group += bits != 0 ? 1 : 0;
-    }
   keep_candidates(ws, vorticities, group, candidates);
   pending.defined += hn::GetLane(hn::SumOfLanes(ints, defined));
   pending.count += round_up(count, lanes);
