@@ -82,4 +82,18 @@ inline Buffer mixed_data(std::size_t size, std::uint32_t seed) {
   return data;
 }
 
+// Like the low bytes of floats, with some land: nearly every literal gets a word of 8 bits.
+inline Buffer even_noise(std::size_t size, std::uint32_t seed) {
+  std::mt19937 random(seed);
+  Buffer data;
+  while (data.size() < size) {
+    for (int i = 0; i < 1024; ++i) data.push_back(static_cast<std::byte>(i));
+    std::shuffle(data.end() - 1024, data.end(), random);
+    const std::size_t distance = 1 + random() % (random() % 2 == 0 ? 40 : 1000);
+    for (auto n = 100 + random() % 300; n > 0; --n) data.push_back(data[data.size() - distance]);
+  }
+  data.resize(size);
+  return data;
+}
+
 }  // namespace bw::deflating

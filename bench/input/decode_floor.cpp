@@ -19,7 +19,8 @@ double ns_for_a_cell(const bw::Variable& variable) {
     const bw::io::ChunkLocation location = array.locate(chunk);
     bw::io::StoredArray::read(location, stored.emplace_back(location.bytes));
   }
-  std::vector<std::byte> cells(array.decoded_bytes());
+  std::vector<std::byte> room(array.decoded_bytes() + 64);  // The cache's buffers are aligned too.
+  const auto cells = std::span(room).subspan(-reinterpret_cast<std::uintptr_t>(room.data()) % 64);
   double seconds = INFINITY;
   for (int pass = 0; pass < 3; ++pass) {
     const std::clock_t start = std::clock();

@@ -1,13 +1,12 @@
 #include "io/blosc_lz4.hpp"
 
-#include <lz4.h>
-
 #include <array>
 #include <cstring>
 #include <optional>
 
 #include "io/codecs.hpp"
 #include "io/interleave.hpp"
+#include "io/lz4_block.hpp"
 #include "io/unshuffle.hpp"
 
 namespace bw::io {
@@ -54,10 +53,7 @@ const std::byte* take_piece(In& block, Out room) {
   const std::byte* stored = block.data();
   block = block.subspan(*size);
   if (*size == room.size()) return stored;
-  const int bytes = LZ4_decompress_safe(reinterpret_cast<const char*>(stored),
-                                        reinterpret_cast<char*>(room.data()),
-                                        static_cast<int>(*size), static_cast<int>(room.size()));
-  return bytes == std::ssize(room) ? room.data() : nullptr;
+  return decode_lz4({stored, *size}, room) ? room.data() : nullptr;
 }
 
 bool decode_block(const Header& header, In block, Out room, Out out) {

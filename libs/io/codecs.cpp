@@ -5,7 +5,6 @@
 #include <isa-l/crc.h>
 #include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
-#include <lz4.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #include <zstd.h>
@@ -22,6 +21,7 @@ extern "C" {
 #include "io/blosc_lz4.hpp"
 #include "io/data_type.hpp"
 #include "io/inflate/inflate.hpp"
+#include "io/lz4_block.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
 
@@ -109,9 +109,7 @@ std::size_t decompress_blosc(In in, Out out) {
 
 std::size_t decompress_lz4(In in, Out out) {
   const std::size_t size = word_at(in, 0);
-  require(size <= out.size() && size <= INT_MAX && in.size() <= INT_MAX &&
-              LZ4_decompress_safe(chars(in) + 4, chars(out), static_cast<int>(in.size() - 4),
-                                  static_cast<int>(size)) == static_cast<int>(size),
+  require(size <= out.size() && decode_lz4(in.subspan(4), out.first(size)),
           "it does not decompress with LZ4");
   return size;
 }

@@ -15,6 +15,7 @@ constexpr std::size_t chunk_bytes = 66'000;  // which can be a block and the sta
 std::vector<Bytes> seeds() {
   std::string cells;
   while (cells.size() < chunk_bytes) cells += static_cast<char>(cells.size() / 700);
+  for (std::size_t i = 0; i < chunk_bytes; i += 1 + i * i % 211) cells[i] = static_cast<char>(i);
   std::vector<Bytes> inputs;
   for (const std::size_t element_bytes : {2, 4, 8}) {
     std::string out(2 * chunk_bytes, '\0');

@@ -44,7 +44,8 @@ std::size_t room_of(unsigned choice) { return std::array{40, 600, 8000, 60'000}[
 std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs;
   for (unsigned choice = 0; choice < 256; choice += 3) {
-    Buffer input = deflate_with_zlib(mixed_data(room_of(choice), choice), settings_of(choice));
+    const auto make = room_of(choice) == 8000 && choice % 16 < 4 ? even_noise : mixed_data;
+    Buffer input = deflate_with_zlib(make(room_of(choice), choice), settings_of(choice));
     input.insert(input.begin(), static_cast<std::byte>(choice));
     inputs.push_back(Bytes::copy_of({reinterpret_cast<char*>(input.data()), input.size()}));
   }

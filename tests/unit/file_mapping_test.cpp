@@ -31,5 +31,16 @@ TEST(FileMapping, PreparesEachByteOnceInWhateverOrderItIsAskedFor) {
   }
 }
 
+TEST(FileMapping, SaysEachTimeThatAPageCannotBeRead) {
+  const storage_rig::Scratch scratch;
+  std::ofstream(scratch / "cells") << std::string(500'000, 'x');
+  const auto mapping = FileMapping::map(InputFile::open(scratch / "cells"), 0, 500'000);
+  std::filesystem::resize_file(scratch / "cells", 100'000);
+  EXPECT_FALSE(mapping->prepare(0, 500'000));
+  EXPECT_FALSE(mapping->prepare(300'000, 1));
+  ASSERT_TRUE(mapping->prepare(0, 100'000));
+  EXPECT_EQ(mapping->data()[99'999], std::byte{'x'});
+}
+
 }  // namespace
 }  // namespace bw::io

@@ -5,6 +5,8 @@
 
 #include "deflating.hpp"
 #include "io/codecs.hpp"
+#include "io/inflate/byte_runs.hpp"
+#include "unit/guarded_buffer.hpp"
 #include "unit/instruction_sets.hpp"
 
 namespace bw::deflating {
@@ -55,6 +57,39 @@ TEST(Inflate, TakesCodesInWhichLanesSeldomFallIntoStep) {
     Buffer data(100'000);
     for (std::byte& one : data) one = static_cast<std::byte>(random() % alphabet);
     expect_round_trip(data, {.strategy = Z_HUFFMAN_ONLY});
+  }
+}
+
+TEST(Inflate, TakesBlocksOfEvenNoiseInRunsOfBytes) {
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    expect_round_trip(even_noise(3000 + 3001 * seed, seed), {.level = 1 + int(seed % 9)});
+  }
+  const Buffer stored = deflate_with_zlib(even_noise(40'000, 1));
+  io::deflate::BitReader in(stored);
+  in.skip(16 + 3);
+  const auto codes = io::deflate::BlockCodes::read(in);
+  io::deflate::TokenTable table;
+  table.build(codes);
+  std::vector<std::uint8_t> bytes(40'000);
+  io::deflate::Output out{bytes.data(), bytes.data(), bytes.data() + bytes.size()};
+  EXPECT_TRUE(inflate_byte_runs(codes.main, table, in, out)) << "the first block is of that kind";
+}
+
+TEST(Inflate, RunsOfBytesKeepWithinADamagedStreamAndItsRoom) {
+  const Buffer data = even_noise(5000, 2);
+  const Buffer sound = deflate_with_zlib(data);
+  const GuardedBuffer in(sound.size());
+  const GuardedBuffer out(data.size());
+  const auto inflates = [&](std::span<const std::byte> stored, std::size_t room) {
+    return io::deflate::try_inflate(in.copy_of(stored), Frame::zlib, out.last(room)).has_value();
+  };
+  for (std::size_t room = 0; room < data.size(); ++room) ASSERT_FALSE(inflates(sound, room));
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    ASSERT_FALSE(inflates(std::span(sound).first(at), data.size()));
+    Buffer stored = sound;
+    stored[at] ^= static_cast<std::byte>(1 << at % 8);
+    ASSERT_TRUE(!inflates(stored, data.size()) ||
+                inflate_with_zlib(stored, Frame::zlib, data.size()));
   }
 }
 

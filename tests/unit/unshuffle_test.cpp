@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "unit/guarded_buffer.hpp"
 #include "unit/instruction_sets.hpp"
 
 namespace bw::io {
@@ -37,6 +38,22 @@ TEST(Unshuffle, FollowsTheDefinitionInPlaceAndWithASecondBuffer) {
         EXPECT_TRUE(bytes == expected) << size << " bytes in elements of " << element_bytes;
       });
     }
+  }
+}
+
+TEST(Unshuffle, FollowsTheDefinitionWhereItWritesPastTheCache) {
+  std::mt19937 random(2);
+  std::vector<std::byte> shuffled((1 << 20) + 72);
+  for (std::byte& one : shuffled) one = static_cast<std::byte>(random());
+  const GuardedBuffer pages(2 << 20);
+  const std::span aligned = pages.last(2 << 20).first(shuffled.size());
+  for (const std::size_t element_bytes : {2, 4, 8}) {
+    const std::vector<std::byte> expected = by_definition(shuffled, element_bytes);
+    for_each_instruction_set([&] {
+      std::ranges::fill(aligned, std::byte());
+      unshuffle(shuffled, element_bytes, aligned);
+      EXPECT_TRUE(std::ranges::equal(aligned, expected)) << element_bytes;
+    });
   }
 }
 

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "io/inflate/byte_runs.hpp"
+
 namespace bw::io::deflate {
 namespace {
 
@@ -16,6 +18,7 @@ static_assert(catch_up_groups <= min_groups);
 
 void BlockInflater::inflate(const BlockCodes& codes) {
   lanes_.table.build(codes);
+  if (inflate_byte_runs(codes.main, lanes_.table, in_, out_)) return;
   for (has_ended_ = false; !has_ended_;) run_round();
   last_block_tokens_ = std::exchange(block_tokens_, 0);
 }

@@ -9,6 +9,7 @@
 //   Lanes           the loop that decodes tokens
 //   BlockInflater   where the lanes begin, and which of their tokens are true
 //   write_tokens    from tokens to bytes
+//   byte_runs       a shorter way for the blocks that hold the low bytes of floats
 
 #include <cstdint>
 #include <optional>

@@ -64,8 +64,7 @@ void TokenTable::build(const BlockCodes& codes) {
   }
 }
 
-Token TokenTable::decode(std::uint64_t bits, Token before) const {
-  if (const Token token = look_up(bits, before); token != too_long) return token;
+Token TokenTable::decode_long(std::uint64_t bits, Token before) const {
   if (is_length(before)) return distance_token(codes_->distances.decode(bits));
   const Word& word = codes_->main.decode(bits);
   return main_token(word, bits >> word.length);

@@ -53,9 +53,16 @@ class TokenTable {
     return tokens_[(bits & ((1 << index_bits) - 1)) * 2 + (before >> length_shift)];
   }
   // Is never `too_long`.
-  Token decode(std::uint64_t bits, Token before) const;
+  Token decode(std::uint64_t bits, Token before) const {
+    const Token token = look_up(bits, before);
+    if (token != too_long) [[likely]]
+      return token;
+    return decode_long(bits, before);
+  }
 
  private:
+  Token decode_long(std::uint64_t bits, Token before) const;
+
   // The two codes take turns.
   alignas(64) std::array<Token, 2 << index_bits> tokens_;
   const BlockCodes* codes_ = nullptr;

@@ -7,13 +7,13 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "io/match_copy_inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace bw::io::deflate::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr std::size_t max_step_bytes = 32;  // A quick copy may go this far past its end.
+using namespace io::HWY_NAMESPACE;
 
 // Tokens in the form that copying needs. The literals between two matches are adjacent values.
 struct Unpacked {
@@ -41,69 +41,6 @@ HWY_INLINE void unpack(const Token* tokens, std::size_t count, Unpacked& out) {
   }
   if (count % 64 != 0) out.is_distance[count / 64] &= (std::uint64_t{1} << count % 64) - 1;
 }
-
-HWY_INLINE void copy_match_exactly(std::size_t distance, std::size_t count, std::uint8_t* to) {
-  for (; count > 0; --count, ++to) *to = *(to - distance);
-}
-
-#if HWY_TARGET == HWY_SCALAR
-
-HWY_INLINE void copy_steps(const std::uint8_t* from, std::size_t count, std::uint8_t* to) {
-  std::copy_n(from, count, to);
-}
-HWY_INLINE void copy_match(std::size_t distance, std::size_t count, std::uint8_t* to) {
-  copy_match_exactly(distance, count, to);
-}
-
-#else
-
-constexpr hn::CappedTag<std::uint8_t, max_step_bytes> step;
-constexpr std::size_t step_bytes = hn::MaxLanes(step);
-
-HWY_INLINE void copy_steps(const std::uint8_t* from, std::size_t count, std::uint8_t* to) {
-  hn::StoreU(hn::LoadU(step, from), step, to);
-  for (std::size_t i = step_bytes; i < count; i += step_bytes) {
-    hn::StoreU(hn::LoadU(step, from + i), step, to + i);
-  }
-}
-
-// How to repeat the first bytes of a vector, for each period up to its length. A shuffle takes from
-// 16 bytes, and gives 0 for `elsewhere`.
-struct Repeats {
-  static constexpr std::uint8_t elsewhere = 0x80;
-  alignas(64) std::uint8_t orders[step_bytes + 1][2][step_bytes]{};
-  std::uint8_t whole_periods_bytes[step_bytes + 1]{};
-
-  constexpr Repeats() {
-    for (std::size_t period = 1; period <= step_bytes; ++period) {
-      whole_periods_bytes[period] = step_bytes / period * period;
-      for (std::size_t i = 0; i < step_bytes; ++i) {
-        orders[period][0][i] = i % period < 16 ? i % period : elsewhere;
-        orders[period][1][i] = i % period < 16 ? elsewhere : i % period - 16;
-      }
-    }
-  }
-};
-constexpr Repeats repeats;
-
-// Whether a match overlaps its source cannot be predicted, so its first step takes no branch.
-HWY_INLINE void copy_match(std::size_t distance, std::size_t count, std::uint8_t* to) {
-  const std::uint8_t* from = to - distance;
-  const std::size_t period = std::min(distance, step_bytes);
-  const auto half = [&](std::size_t i) HWY_ATTR {
-    return hn::TableLookupBytesOr0(hn::LoadDup128(step, from + 16 * i),
-                                   hn::Load(step, repeats.orders[period][i]));
-  };
-  const auto first = hn::Or(half(0), half(1));
-  hn::StoreU(first, step, to);
-  if (HWY_LIKELY(count <= step_bytes)) return;
-  if (distance > step_bytes)
-    return copy_steps(from + step_bytes, count - step_bytes, to + step_bytes);
-  const std::size_t stride = repeats.whole_periods_bytes[period];
-  for (std::size_t i = stride; i < count; i += stride) hn::StoreU(first, step, to + i);
-}
-
-#endif
 
 // Whether the matches of any 64 tokens, and the literals that wait, would stay within the output.
 HWY_INLINE bool is_far_from_the_ends(const Output& output) {
