@@ -4,6 +4,7 @@
 #include <blockwork/grid.hpp>
 #include <blockwork/input.hpp>
 #include <blockwork/io/encoding.hpp>
+#include <cstring>
 #include <memory>
 
 #include "census/geometry.hpp"
@@ -56,6 +57,19 @@ struct Plane {
   const std::byte* row(std::int64_t index) const { return first + index * stride_bytes; }
 };
 
+// The rows of a block's sides are so short that a call of memcpy would take most of their time.
+inline void copy_row(const std::byte* from, std::size_t bytes, void* out) {
+  const auto copy_ends = [&](std::size_t part) {
+    std::memcpy(out, from, part);
+    std::memcpy(static_cast<std::byte*>(out) + bytes - part, from + bytes - part, part);
+  };
+  if (bytes < 8 || bytes > 64) {
+    std::memcpy(out, from, bytes);
+  } else {
+    bytes >= 32 ? copy_ends(32) : bytes >= 16 ? copy_ends(16) : copy_ends(8);
+  }
+}
+
 void copy_rows(const Plane& from, std::int64_t rows, std::int64_t row_bytes, std::byte* out,
                std::int64_t out_stride_bytes);
 
@@ -97,6 +111,11 @@ class Reader {
   // A vector's worth of cells past its end may be read and written back. If it returns false, use
   // read().
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {
+    return false;
+  }
+  // The same for several rows from `row` on, for a reader that is quicker so.
+  virtual bool make_rows(std::int64_t /*level*/, std::int64_t /*row*/,
+                         std::span<const Components<float*>> /*out*/) {
     return false;
   }
   // Adds the memory that will soon be read for this row of the same level, if it has any.
