@@ -254,6 +254,22 @@ void CurvilinearGrid::prefetch_metrics(const Box& box) const {
   impl_->prefetch_metrics(own_cells(*this, box));
 }
 
+CurvilinearGrid::Table CurvilinearGrid::tabulate(
+    std::function<float(const Position&)> number_at) const {
+  const std::int64_t stride = columns() + padding;
+  const auto table = std::make_shared<TiledRows>(
+      impl_->cells, stride * sizeof(float),
+      [number_at = std::move(number_at)](const auto& rows, std::int64_t column, std::int64_t count,
+                                         std::byte* row) {
+        std::transform(rows[1], rows[1] + count, reinterpret_cast<float*>(row) + column, number_at);
+      });
+  return [grid = *this, table, stride](const Box& box) {
+    const grids::Planes cells = own_cells(grid, box);
+    return Numbers{reinterpret_cast<const float*>(table->rows_of(cells)) + cells.first_column,
+                   stride};
+  };
+}
+
 Array<double> CurvilinearGrid::areas(const Box& box) const {
   Array<double> result(box, NAN);
   impl_->for_each_place(

@@ -41,7 +41,7 @@ class CensusRows : public testing::TestWithParam<InstructionSet> {
       for (Stored& value : missing) value = one_of(pool);
       const Encoding encoding{.missing = missing,
                               .scale = one_of<double>({1, 1, 1, 6.1e-4, -1e-43, 1e36}),
-                              .offset = one_of<double>({0, 0, 0.3}),
+                              .offset = one_of<double>({0, 0, 0.3, 21}),
                               .swapped = random_() % 3 == 0,
                               .is_unsigned = random_() % 8 == 0,
                               .valid_min = limit(-INFINITY),
@@ -59,7 +59,7 @@ class CensusRows : public testing::TestWithParam<InstructionSet> {
       std::vector<float> got = wanted;
       encoding.unpack(&stored[1], count, &wanted[first]);
       ValueRange range;
-      RowUnpacker(encoding, trial % 2 == 0 ? &range : nullptr)(&stored[1], count, &got[first]);
+      RowUnpacker(encoding, trial % 2 == 0 ? &range : nullptr)({&stored[1]}, count, &got[first]);
       ASSERT_TRUE(std::ranges::equal(got, wanted, same_bits)) << trial;
       for (int side = 0; trial % 2 == 0 && side < 2; ++side) {
         float height = -INFINITY;
@@ -84,7 +84,8 @@ INSTANTIATE_TEST_SUITE_P(InstructionSets, CensusRows,
 TEST_P(CensusRows, UnpackingGivesTheBitsOfTheEncodingAndWritesOnlyItsRow) {
   check_unpacking(odd_floats_);
   check_unpacking<std::int16_t>({0, 1, -1, 255, -7000, 9000, INT16_MIN, -INT16_MAX, INT16_MAX});
-  check_unpacking<double>({0, 0.1, 1e300, NAN});
+  check_unpacking<std::int32_t>({0, -1, 16'777'217, INT32_MIN, -INT32_MAX, INT32_MAX});
+  check_unpacking<double>({0, -0.0, 0.1, 1e-42, 1e20, 1e20F, 1e300, -INFINITY, NAN});
 }
 
 // The search for lost land reads a level again only if this sees a flat spot at an extreme.
@@ -92,7 +93,7 @@ TEST_P(CensusRows, ARangeSeesAnExtremeAndAFlatSpotWhereverTheyLie) {
   const auto range_of = [](const std::vector<float>& values) {
     ValueRange range;
     std::vector<float> out = values;
-    RowUnpacker({}, &range)(std::as_bytes(std::span(values)).data(), std::ssize(values),
+    RowUnpacker({}, &range)({std::as_bytes(std::span(values)).data()}, std::ssize(values),
                             out.data());
     return range;
   };
@@ -143,7 +144,8 @@ TEST_P(CensusRows, VelocitiesOfCellsFollowTheDefinitionForAnyValues) {
                             .scales = {one_of<float>({1, 0.01F}), one_of<float>({1, -100})},
                             .signs = {1, -1},
                             .zero_is_land = (trial & 2) != 0,
-                            .turn = {}};
+                            .turn = {},
+                            .turn_row_bytes = 0};
     if ((trial & 4) != 0) std::copy_n(&cells.rows[3], 4, stored.turn.begin());
     std::vector<float> u(columns + lanes, 7);
     std::vector<float> v = u;

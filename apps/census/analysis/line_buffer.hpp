@@ -31,17 +31,6 @@ class LineBuffer {
   void mask_land(int first_row, Land land);
   void smooth(std::int64_t passes, PrefetchQueue::Cursor& ahead);
 
-  // Where the rows in use have sea, in columns from the aligned one.
-  void for_each_stretch(const auto& visit) const {
-    const std::uint32_t bands = bands_of(0, passes_ + step_rows);
-    for (std::int64_t end = 0; end < groups_; ++end) {
-      const std::int64_t first = end;
-      while (end < groups_ && (masks_[end].sea & bands) != 0) ++end;
-      if (end > first)
-        visit(first * group_columns_ - aligned_at_, end * group_columns_ - aligned_at_);
-    }
-  }
-
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;
 

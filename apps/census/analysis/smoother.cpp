@@ -10,9 +10,7 @@ Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t pa
       reach_(passes + lead),
       land_(field.unpacked ? Land::marked
             : zero_is_land ? Land::also_zero
-                           : Land::not_finite) {
-  if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
-}
+                           : Land::not_finite) {}
 
 void Smoother::unpack() {
   const std::int64_t end = std::min(own_.first_row + own_.rows + reach_, grid_rows_);
@@ -35,33 +33,10 @@ void Smoother::unpack() {
 void Smoother::smooth() {
   queue_.clear();
   feed_.expect(own_.first_row + first_ + step_rows, step_rows, queue_);
-  expect_metrics();
   PrefetchQueue::Cursor ahead = queue_.begin(2 * passes_ * lines_.groups());
   // A pass starts once the passes before it have left it three rows.
   lines_.smooth(std::min(passes_, (first_ + reach_ + step_rows - 1) / 2), ahead);
   ahead.take_all();
-}
-
-// A curvilinear grid has eight planes of metrics, which are too many for the processor's cache to
-// keep from one level to the next. They are needed only at sea, and the next step's sea lies mostly
-// where this one's does.
-void Smoother::expect_metrics() {
-  if (!metrics_) return;
-  const bw::CurvilinearGrid::Metrics& metrics = *metrics_;
-  constexpr std::int64_t float_bytes = sizeof(float);
-  lines_.for_each_stretch([&](std::int64_t west, std::int64_t east) {
-    west = std::max<std::int64_t>(west, 0);
-    const auto expect = [&](const std::array<const float*, 4>& planes, std::int64_t row) {
-      if (row < 0 || row >= own_.rows) return;
-      for (const float* plane : planes)
-        queue_.add(plane + row * metrics.row_bytes / float_bytes + west,
-                   (east - west) * float_bytes);
-    };
-    for (std::int64_t i = 0; i < step_rows; ++i) {
-      expect(metrics.turn, first_ + step_rows + i);
-      expect(metrics.gradient, first_ + step_rows + i - reach_);
-    }
-  });
 }
 
 }  // namespace census

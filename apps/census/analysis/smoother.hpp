@@ -33,7 +33,6 @@ class Smoother {
  private:
   void unpack();
   void smooth();
-  void expect_metrics();
 
   const Field& field_;
   Rect own_ = Rect::of(field_.bounds);
@@ -41,7 +40,6 @@ class Smoother {
   std::int64_t passes_;
   std::int64_t reach_;
   Land land_;
-  std::optional<bw::CurvilinearGrid::Metrics> metrics_;
   Feed feed_{field_};
   PrefetchQueue queue_;
   LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};

@@ -76,6 +76,7 @@ HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid&
     hn::Store(no_w, floats, ws + i);
     return 0;
   }
+  grid.expect_next_row(i);
   const Gradient du = grid.gradient(u.along(i), u.across(i), i);
   const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
   const Floats normal_strain = du.x - dv.y;
@@ -151,8 +152,8 @@ void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std:
 void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
                      std::int64_t count, float ceiling, PendingW& pending,
                      CandidateCursor& candidates) {
-  scan_row(Differences(u), Differences(v), Curvilinear{metrics.gradient}, count, ceiling, pending,
-           candidates);
+  scan_row(Differences(u), Differences(v), Curvilinear{metrics.gradient, metrics.row_bytes}, count,
+           ceiling, pending, candidates);
 }
 
 // This many values in turn have sums of their own, so that the order of additions is the same at

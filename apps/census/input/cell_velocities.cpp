@@ -71,10 +71,11 @@ HWY_INLINE void convert_row(const StoredVelocities stored, std::int64_t columns,
     } else if (hn::AllFalse(floats, is_defined(u))) {
       v = u;  // The geometry of land need not come from memory.
     } else {
-      const auto turn = [&](int k) HWY_ATTR { return hn::LoadU(floats, stored.turn[k] + i); };
-      const Floats along = u;
-      u = turn(0) * along + turn(1) * v;
-      v = turn(2) * along + turn(3) * v;
+      const Curvilinear turn{stored.turn, stored.turn_row_bytes};  // It is the same product.
+      turn.expect_next_row(i);
+      const Gradient turned = turn.gradient(u, v, i);
+      u = turned.x;
+      v = turned.y;
     }
     store_up_to(columns - i, u, east + i);
     store_up_to(columns - i, v, north + i);
@@ -107,11 +108,19 @@ HWY_INLINE void balance_row(HeightRow heights, Grid grid, const auto& factor_at,
                             float* north) {
   for (std::int64_t i = 0; i < heights.columns; i += vector_lanes) {
     const float* const at = heights.center + i;
+    const Mask is_sea = is_defined(hn::Load(floats, at));
+    // The geometry of land need not come from memory.
+    if (std::is_same_v<Grid, Curvilinear> && hn::AllFalse(floats, is_sea)) {
+      store_up_to(heights.columns - i, hn::Set(floats, undefined), east + i);
+      store_up_to(heights.columns - i, hn::Set(floats, undefined), north + i);
+      continue;
+    }
+    grid.expect_next_row(i);
     const Gradient slope = grid.gradient(
         hn::LoadU(floats, at + 1) - hn::LoadU(floats, at - 1),
         hn::LoadU(floats, heights.north + i) - hn::LoadU(floats, heights.south + i), i);
     const Floats factor = factor_at(i);
-    const Floats u = undefined_unless(is_defined(hn::LoadU(floats, at)), hn::Neg(factor * slope.y));
+    const Floats u = undefined_unless(is_sea, hn::Neg(factor * slope.y));
     store_up_to(heights.columns - i, u, east + i);
     store_up_to(heights.columns - i, factor * slope.x, north + i);
   }
@@ -123,11 +132,13 @@ void rectilinear_balance(const HeightRow& heights, const RowMetric& metric, floa
   balance_row(heights, Rectilinear{metric}, factor_at, east, north);
 }
 
-void curvilinear_balance(const HeightRow& heights, const std::array<const float*, 4>& gradient,
-                         const float* factors, float* east, float* north) {
-  const auto factor_at = [factors](std::int64_t i)
-                             HWY_ATTR { return hn::LoadU(floats, factors + i); };
-  balance_row(heights, Curvilinear{gradient}, factor_at, east, north);
+void curvilinear_balance(const HeightRow& heights, const bw::CurvilinearGrid::Metrics& metrics,
+                         bw::CurvilinearGrid::Numbers factors, float* east, float* north) {
+  const auto factor_at = [factors](std::int64_t i) HWY_ATTR {
+    __builtin_prefetch(factors.first + factors.stride + i);
+    return hn::LoadU(floats, factors.first + i);
+  };
+  balance_row(heights, Curvilinear{metrics.gradient, metrics.row_bytes}, factor_at, east, north);
 }
 
 }  // namespace
@@ -151,9 +162,9 @@ void geostrophic_velocities(const HeightRow& heights, const RowMetric& metric, f
   CENSUS_DISPATCH(rectilinear_balance)(heights, metric, factor, east, north);
 }
 
-void geostrophic_velocities(const HeightRow& heights, const std::array<const float*, 4>& gradient,
-                            const float* factors, float* east, float* north) {
-  CENSUS_DISPATCH(curvilinear_balance)(heights, gradient, factors, east, north);
+void geostrophic_velocities(const HeightRow& heights, const bw::CurvilinearGrid::Metrics& metrics,
+                            bw::CurvilinearGrid::Numbers factors, float* east, float* north) {
+  CENSUS_DISPATCH(curvilinear_balance)(heights, metrics, factors, east, north);
 }
 
 }  // namespace census

@@ -19,6 +19,7 @@ struct StoredVelocities {
   bool zero_is_land;
   // They are null unless the components lie along a curvilinear grid.
   std::array<const float*, 4> turn;
+  std::int64_t turn_row_bytes;
 };
 
 // Land becomes undefined.
@@ -42,7 +43,7 @@ void to_metres(float* heights, std::int64_t columns, float scale, bool zero_is_l
 // is for a curvilinear grid, and has a factor for each cell.
 void geostrophic_velocities(const HeightRow& heights, const RowMetric& metric, float factor,
                             float* east, float* north);
-void geostrophic_velocities(const HeightRow& heights, const std::array<const float*, 4>& gradient,
-                            const float* factors, float* east, float* north);
+void geostrophic_velocities(const HeightRow& heights, const bw::CurvilinearGrid::Metrics& metrics,
+                            bw::CurvilinearGrid::Numbers factors, float* east, float* north);
 
 }  // namespace census

@@ -60,10 +60,6 @@ Components<Plane> ConvertingReader::read(std::int64_t level, const Rect& rect) {
   return {plane(0), plane(1)};
 }
 
-void ConvertingReader::expect_row(std::int64_t row, PrefetchQueue& queue) const {
-  for (std::size_t c = 0; c < fields_.size(); ++c) fields_[c].expect(row + rows_ahead_[c], queue);
-}
-
 void ConvertingReader::apply_mask(const Rect& row, float* cells) {
   if (!mask_rows_) return;
   mask_.resize(row.columns);

@@ -13,7 +13,6 @@ class ConvertingReader : public Reader {
   Rect reach(const Rect& /*own*/) const final { return reach_; }
   bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) final;
   Components<Plane> read(std::int64_t level, const Rect& rect) final;
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const final;
   void look_for_lost_land(Extremes& extremes) const final { watch_.check(extremes); }
 
  protected:

@@ -9,34 +9,41 @@ namespace census {
 namespace {
 
 // Gravity over the Coriolis parameter. Within 5 degrees of the equator the balance does not hold.
-[[gnu::always_inline]] inline float geostrophic_factor(double sin_latitude) {
+float geostrophic_factor(double sin_latitude) {
   const auto factor = static_cast<float>(9.81 / (1.45842e-4 * sin_latitude));
   return std::abs(sin_latitude) < 0.0871 ? undefined : factor;
-}
-
-BW_KERNEL void find_factors(const bw::Position* positions, std::int64_t count,
-                            float* __restrict factors) {
-  for (std::int64_t i = 0; i < count; ++i) factors[i] = geostrophic_factor(positions[i][2]);
 }
 
 class GeostrophicReader : public ConvertingReader {
  public:
   GeostrophicReader(const ModelGrid& model, const HeightGeometry& geometry, const ReaderBox& box)
-      : ConvertingReader(model, box), geometry_(geometry), heights_(box.reach.shape()[x_axis]) {}
+      : ConvertingReader(model, box), geometry_(geometry), heights_(box.reach.shape()[x_axis]) {
+    const std::optional<bw::CurvilinearGrid>& grid = model.axes.curvilinear;
+    if (!grid) return;
+    factors_ = geometry.factors_of(box.reach);
+    const Rect wide = Rect::of(box.reach).widened(1);
+    const std::int64_t south = std::max<std::int64_t>(wide.first_row, 0);
+    const std::int64_t north = std::min(wide.first_row + wide.rows, grid->rows());
+    const auto add = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+      stretches_.emplace_back(Rect{south, column, north - south, count},
+                              grid->metrics({{south, inside}, {north, inside + count}}));
+    };
+    bw::for_each_stretch(wide.first_column, wide.first_column + wide.columns, grid->columns(),
+                         grid->periodic(), add);
+  }
 
  private:
-  static constexpr std::int64_t factor_rows = 8;  // that are computed at once
-
   void convert(const Rect& rect, bool follows, float* u, float* v) override {
     const auto [row, west, rows, columns] = rect;
-    const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
-    if (grid && (!follows || !band_.has_row(row))) start_band(*grid, rect);
     for (std::int64_t j = follows ? row + 1 : row - 1; j <= row + 1; ++j)
       add_heights({j, west - 1, 1, columns + 2});
     const HeightRow heights{heights_.rows[0], heights_.rows[1], heights_.rows[2], columns};
-    if (grid) {
-      const float* const factors = &factors_[(row - band_.first_row) * columns];
-      return geostrophic_velocities(heights, metrics_at(row, west).gradient, factors, u, v);
+    if (model().axes.curvilinear) {
+      const Rect all = reach(rect);
+      const float* const factors =
+          factors_.first + (row - all.first_row) * factors_.stride + (west - all.first_column);
+      return geostrophic_velocities(heights, metrics_at(row, west), {factors, factors_.stride}, u,
+                                    v);
     }
     const RowMetric metric{&geometry_.ax[west], geometry_.ay[row], geometry_.cy[row]};
     geostrophic_velocities(heights, metric, geometry_.factors[row], u, v);
@@ -56,29 +63,10 @@ class GeostrophicReader : public ConvertingReader {
     }
   }
 
-  void start_band(const bw::CurvilinearGrid& grid, const Rect& first) {
-    band_ =
-        reach(first).intersect({first.first_row, first.first_column, factor_rows, first.columns});
-    factors_.resize(std::max<std::size_t>(factors_.size(), band_.cells() + lanes));
-    find_factors(grid.positions(band_.box()).values().data(), band_.cells(), factors_.data());
-    const Rect wide = band_.widened(1);
-    const std::int64_t south = std::max<std::int64_t>(wide.first_row, 0);
-    const std::int64_t north = std::min(wide.first_row + wide.rows, grid.rows());
-    stretches_.clear();
-    const auto add = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-      stretches_.emplace_back(Rect{south, column, north - south, count},
-                              grid.metrics({{south, inside}, {north, inside + count}}));
-    };
-    bw::for_each_stretch(wide.first_column, wide.first_column + wide.columns, grid.columns(),
-                         grid.periodic(), add);
-  }
-
   const HeightGeometry& geometry_;
   ScratchRows<3> heights_;  // They are in metres, and undefined on land and off the grid.
-  // On a curvilinear grid: some rows, their factors, and the metrics of the cells in and around
-  // them.
-  Rect band_;
-  std::vector<float> factors_;
+  // On a curvilinear grid: the factors within reach, and the metrics in and around that.
+  bw::CurvilinearGrid::Numbers factors_{};
   std::vector<std::pair<Rect, Metrics>> stretches_;
 };
 
@@ -88,6 +76,9 @@ HeightGeometry::HeightGeometry(const Axes& grid) : Geometry(grid) {
   ax.insert(ax.end(), lanes, undefined);
   for (const double latitude : axes.y.values)
     factors.push_back(geostrophic_factor(bw::sin_degrees(latitude)));
+  if (!axes.curvilinear) return;
+  factors_of = axes.curvilinear->tabulate(
+      [](const bw::Position& position) { return geostrophic_factor(position[2]); });
 }
 
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model,

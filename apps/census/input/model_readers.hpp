@@ -8,11 +8,13 @@
 
 namespace census {
 
-// What turns a height into velocities on a rectilinear grid. Its `ax` has `lanes` more values.
+// What turns a height into velocities. Its `ax` has `lanes` more values.
 struct HeightGeometry : Geometry {
   explicit HeightGeometry(const Axes& grid);
 
-  std::vector<float> factors;  // of each row: gravity over the Coriolis parameter
+  // Gravity over the Coriolis parameter: of each row, or on a curvilinear grid, of each cell.
+  std::vector<float> factors;
+  bw::CurvilinearGrid::Table factors_of;
 };
 
 // What a reader is for.

@@ -90,11 +90,4 @@ void ModelRows::prefetch(const Rect& rect) const {
   }
 }
 
-void ModelRows::expect(std::int64_t row, PrefetchQueue& queue) const {
-  for (const Part& part : parts_) {
-    if (!part.rect.has_row(row)) continue;
-    queue.add(part.at(row, part.rect.first_column), part.rect.columns * part.view.strides[x_axis]);
-  }
-}
-
 }  // namespace census

@@ -29,7 +29,7 @@ class ModelRows {
       if (stored.first == nullptr) {
         std::fill_n(out, count, undefined);
       } else if constexpr (std::is_same_v<T, float>) {
-        unpacker_(stored.row(row - band_.first_row), count, out);
+        unpacker_({stored.row(row - band_.first_row), stored.stride_bytes}, count, out);
       } else {
         parts_[0].view.encoding->unpack(stored.row(row - band_.first_row), count, out);
       }
@@ -37,8 +37,6 @@ class ModelRows {
     }
   }
 
-  // Adds the stored cells of one of its rows.
-  void expect(std::int64_t row, PrefetchQueue& queue) const;
   void prefetch(const Rect& rect) const;
 
  private:

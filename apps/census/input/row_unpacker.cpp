@@ -1,5 +1,7 @@
 #include "census/input/row_unpacker.hpp"
 
+#include <map>
+
 #include "census/simd.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -14,6 +16,9 @@ namespace census::HWY_NAMESPACE {
 namespace {
 
 using Rule = RowUnpacker::Rule;
+
+// Rows lie too far apart for the processor to foresee.
+constexpr std::int64_t rows_ahead = 2;
 
 template <class Tag>
 struct Bounds {
@@ -75,97 +80,195 @@ HWY_INLINE void note(Tag tag, const float* out, std::int64_t count, ValueRange& 
   flat.store(range.flat);
 }
 
-void unpack_any(const Rule& rule, const std::byte* stored, std::int64_t count, float* out,
-                ValueRange* range) {
-  rule.encoding->unpack(stored, count, out);
-  if (range == nullptr) return;
+void unpack_any(const Rule& rule, Plane stored, std::int64_t count, float* out) {
+  prefetch(stored.row(rows_ahead), count * rule.encoding->cell_bytes());
+  rule.encoding->unpack(stored.first, count, out);
+  if (rule.range == nullptr) return;
   const auto note_by = [&](auto tag) HWY_ATTR {
-    note(tag, out, count, *range, [&](std::int64_t i) HWY_ATTR { return hn::LoadU(tag, out + i); });
+    note(tag, out, count, *rule.range,
+         [&](std::int64_t i) HWY_ATTR { return hn::LoadU(tag, out + i); });
   };
   count >= vector_lanes ? note_by(floats) : note_by(hn::CappedTag<float, 1>());
 }
 
 #if HWY_TARGET != HWY_SCALAR
 
-// The stored values, as floats.
-template <class Stored, bool Swapped, class Tag>
-HWY_INLINE hn::Vec<Tag> load(Tag tag, const std::byte* stored) {
-  const hn::Rebind<Stored, Tag> cells;
+template <bool Swapped, class Tag>
+HWY_INLINE hn::Vec<Tag> load(Tag cells, const std::byte* stored) {
   const hn::Repartition<std::uint8_t, decltype(cells)> bytes;
   auto raw = hn::LoadU(bytes, reinterpret_cast<const std::uint8_t*>(stored));
   if constexpr (Swapped) {
     alignas(64) static constexpr auto order = [] {
       std::array<std::uint8_t, 64> places{};
-      for (std::size_t i = 0; i < places.size(); ++i) places[i] = i % 16 ^ (sizeof(Stored) - 1);
+      for (std::size_t i = 0; i < places.size(); ++i)
+        places[i] = i % 16 ^ (sizeof(hn::TFromD<Tag>) - 1);
       return places;
     }();
     raw = hn::TableLookupBytes(raw, hn::Load(bytes, order.data()));
   }
-  if constexpr (std::is_same_v<Stored, float>) {
-    return hn::BitCast(tag, raw);
-  } else {
-    return hn::ConvertTo(tag, hn::PromoteTo(hn::RebindToSigned<Tag>(), hn::BitCast(cells, raw)));
-  }
+  return hn::BitCast(cells, raw);
 }
 
-template <class Tag>
-HWY_INLINE hn::Vec<Tag> scaled(Tag tag, hn::Vec<Tag> values, double scale, double offset) {
-  const hn::Half<Tag> half;
-  const hn::Rebind<double, decltype(half)> doubles;
-  const auto in_float64 = [&](auto some) HWY_ATTR __attribute__((always_inline)) {
-    return hn::DemoteTo(
-        half, hn::PromoteTo(doubles, some) * hn::Set(doubles, scale) + hn::Set(doubles, offset));
-  };
-  return hn::Combine(tag, in_float64(hn::UpperHalf(half, values)),
-                     in_float64(hn::LowerHalf(half, values)));
+template <class Vector>
+HWY_INLINE auto widened(Vector cells) {
+  if constexpr (sizeof(hn::TFromV<Vector>) == sizeof(std::int32_t)) {
+    return cells;
+  } else {
+    return hn::PromoteTo(hn::Rebind<std::int32_t, hn::DFromV<Vector>>(), cells);
+  }
 }
 
 // Unless it is `Elaborate`, the rule has at most one missing value, and no valid range.
-template <class Stored, bool Swapped, bool Elaborate, int Width = vector_lanes>
-void unpack_usual(const Rule& given, const std::byte* stored, std::int64_t count, float* out,
-                  ValueRange* range) {
-  if (count < Width) {
-    return count < 4 ? unpack_any(given, stored, count, out, range)
-                     : unpack_usual<Stored, Swapped, true, 4>(given, stored, count, out, range);
+template <bool Elaborate, class Tag>
+HWY_INLINE hn::Vec<Tag> unless_missing(Tag tag, const Rule& rule, hn::Vec<Tag> stored,
+                                       hn::Vec<Tag> values) {
+  const auto all = [&](double one)
+                       HWY_ATTR { return hn::Set(tag, static_cast<hn::TFromD<Tag>>(one)); };
+  auto is_missing = hn::Eq(stored, all(rule.missing[0]));
+  if constexpr (Elaborate) {
+    is_missing =
+        hn::Or(hn::Or(is_missing, hn::Eq(stored, all(rule.missing[1]))),
+               hn::Or(hn::Lt(stored, all(rule.valid_min)), hn::Gt(stored, all(rule.valid_max))));
   }
-  const hn::CappedTag<float, Width> tag;
-  const Rule rule = given;  // Local copies stay in registers across the stores.
-  const double scale = rule.encoding->scale;
-  const double offset = rule.encoding->offset;
-  const auto unpack = [&](std::int64_t i) HWY_ATTR __attribute__((always_inline)) {
-    auto values = load<Stored, Swapped>(tag, stored + i * sizeof(Stored));
-    auto is_missing = hn::Eq(values, hn::Set(tag, rule.missing[0]));
-    if constexpr (Elaborate) {
-      is_missing = hn::Or(hn::Or(is_missing, hn::Eq(values, hn::Set(tag, rule.missing[1]))),
-                          hn::Or(hn::Lt(values, hn::Set(tag, rule.valid_min)),
-                                 hn::Gt(values, hn::Set(tag, rule.valid_max))));
+  return hn::IfThenElse(is_missing, all(NAN), values);
+}
+
+struct Packing {
+  double scale;
+  double offset;
+
+  template <class Tag>
+  HWY_INLINE hn::Vec<Tag> in_float64(Tag tag, hn::Vec<Tag> stored) const {
+    return stored * hn::Set(tag, scale) + hn::Set(tag, offset);
+  }
+
+  template <class Tag>
+  HWY_INLINE hn::Vec<Tag> in_float32(Tag tag, hn::Vec<Tag> stored) const {
+    const auto high = static_cast<float>(scale);
+    const auto rest = hn::MulAdd(stored, hn::Set(tag, static_cast<float>(scale - high)),
+                                 hn::Set(tag, static_cast<float>(offset)));
+    return hn::MulAdd(stored, hn::Set(tag, high), rest);
+  }
+
+  // Whether the two give the same bits for every int16, as they do for most packings.
+  bool suits_float32() const {
+    constexpr hn::Half<decltype(floats)> half;
+    constexpr hn::Rebind<double, decltype(half)> wide;
+    constexpr hn::RebindToSigned<decltype(half)> bits;
+    for (int first = INT16_MIN; first <= INT16_MAX; first += vector_lanes / 2) {
+      const auto stored = hn::Iota(half, 0) + hn::Set(half, static_cast<float>(first));
+      const auto wanted = hn::DemoteTo(half, in_float64(wide, hn::PromoteTo(wide, stored)));
+      if (!hn::AllTrue(
+              bits, hn::Eq(hn::BitCast(bits, wanted), hn::BitCast(bits, in_float32(half, stored)))))
+        return false;
     }
-    if constexpr (!std::is_same_v<Stored, float>) values = scaled(tag, values, scale, offset);
-    values = hn::IfThenElse(is_missing, hn::Set(tag, undefined), values);
+    return true;
+  }
+};
+
+bool suits_float32(const bw::Encoding& encoding) {
+  constexpr std::size_t max_known = 64;  // Each file may have a packing of its own.
+  thread_local std::map<std::array<std::uint64_t, 2>, bool> known;
+  if (known.size() > max_known) known.clear();
+  const Packing packing{encoding.scale, encoding.offset};
+  const auto [found, is_new] =
+      known.try_emplace(std::bit_cast<std::array<std::uint64_t, 2>>(packing));
+  if (is_new) found->second = packing.suits_float32();
+  return found->second;
+}
+
+// It computes in `Real`, which holds each stored value exactly.
+template <class Stored, class Real, bool Swapped, bool Elaborate, int Width = vector_lanes>
+void unpack_usual(const Rule& given, Plane stored, std::int64_t count, float* out) {
+  if (count < Width) {
+    return count < 4 ? unpack_any(given, stored, count, out)
+                     : unpack_usual<Stored, Real, Swapped, true, 4>(given, stored, count, out);
+  }
+  constexpr hn::CappedTag<float, Width> tag;
+  constexpr hn::Repartition<Real, decltype(tag)> reals;
+  const Rule rule = given;  // Local copies stay in registers across the stores.
+  const Packing packing{rule.encoding->scale, rule.encoding->offset};
+  const auto reals_at = [&](std::int64_t i) HWY_ATTR __attribute__((always_inline)) {
+    const auto cells =
+        load<Swapped>(hn::Rebind<Stored, decltype(reals)>(), stored.first + i * sizeof(Stored));
+    if constexpr (std::is_same_v<Stored, float>) {
+      return unless_missing<Elaborate>(reals, rule, cells, cells);
+    } else if constexpr (std::is_same_v<Stored, double>) {
+      return unless_missing<Elaborate>(reals, rule, cells, packing.in_float64(reals, cells));
+    } else if constexpr (std::is_same_v<Real, float>) {
+      const auto exact = hn::ConvertTo(reals, widened(cells));
+      return unless_missing<Elaborate>(reals, rule, exact, packing.in_float32(reals, exact));
+    } else {
+      const auto exact = hn::PromoteTo(reals, widened(cells));
+      return unless_missing<Elaborate>(reals, rule, exact, packing.in_float64(reals, exact));
+    }
+  };
+  const std::byte* const ahead = stored.row(rows_ahead);
+  const auto unpack = [&](std::int64_t i) HWY_ATTR __attribute__((always_inline)) {
+    for (std::size_t line = 0; line < Width * sizeof(Stored); line += cache_line_bytes)
+      __builtin_prefetch(ahead + i * sizeof(Stored) + line);
+    auto values = hn::Zero(tag);
+    if constexpr (std::is_same_v<Real, float>) {
+      values = reals_at(i);
+    } else {
+      constexpr hn::Half<decltype(tag)> half;
+      values = hn::Combine(tag, hn::DemoteTo(half, reals_at(i + Width / 2)),
+                           hn::DemoteTo(half, reals_at(i)));
+    }
     hn::StoreU(values, tag, out + i);
     return values;
   };
-  range != nullptr ? note(tag, out, count, *range, unpack)
-                   : for_each_vector(tag, out, count, unpack);
+  __builtin_prefetch(ahead + count * sizeof(Stored) - 1);
+  rule.range != nullptr ? note(tag, out, count, *rule.range, unpack)
+                        : for_each_vector(tag, out, count, unpack);
 }
 
+// Returns false if the rule cannot say all that its encoding does.
 template <class Stored>
-RowUnpacker::Kernel kernel_for(const Rule& rule) {
+bool fill_in(Rule& rule) {
+  const bw::Encoding& encoding = *rule.encoding;
+  std::size_t count = 0;
+  for (const double value : std::get<std::vector<Stored>>(encoding.missing)) {
+    if (std::isnan(value) || std::ranges::count(rule.missing, value) > 0) continue;
+    if (count == rule.missing.size()) return false;
+    rule.missing[count++] = value;
+  }
+  const auto take = [](double limit, double& exact) {
+    using Limits = std::numeric_limits<Stored>;
+    if (std::isinf(limit)) return true;
+    exact = limit;
+    // The encoding takes the extreme values of a float for infinities.
+    const bool is_inside = Limits::is_integer ? limit >= Limits::lowest() && limit <= Limits::max()
+                                              : std::abs(limit) < Limits::max();
+    return is_inside && static_cast<Stored>(limit) == limit;
+  };
+  return !encoding.is_unsigned && encoding.valid_min <= encoding.valid_max &&
+         take(encoding.valid_min, rule.valid_min) && take(encoding.valid_max, rule.valid_max);
+}
+
+template <class Stored, class Real>
+RowUnpacker::Kernel kernel_for(Rule& rule) {
+  if (!fill_in<Stored>(rule)) return unpack_any;
   const bool is_elaborate =
       !std::isnan(rule.missing[1]) || !std::isnan(rule.valid_min) || !std::isnan(rule.valid_max);
-  return rule.encoding->swapped ? unpack_usual<Stored, true, true>
-         : is_elaborate         ? unpack_usual<Stored, false, true>
-                                : unpack_usual<Stored, false, false>;
+  return rule.encoding->swapped ? unpack_usual<Stored, Real, true, true>
+         : is_elaborate         ? unpack_usual<Stored, Real, false, true>
+                                : unpack_usual<Stored, Real, false, false>;
 }
 
 #endif
 
-RowUnpacker::Kernel choose_kernel([[maybe_unused]] const Rule& rule,
-                                  [[maybe_unused]] bool is_usual) {
+RowUnpacker::Kernel choose_kernel([[maybe_unused]] Rule& rule) {
 #if HWY_TARGET != HWY_SCALAR
-  if (is_usual) {
-    return rule.encoding->type() == bw::DataType::float32 ? kernel_for<float>(rule)
-                                                          : kernel_for<std::int16_t>(rule);
+  using enum bw::DataType;
+  const bw::Encoding& encoding = *rule.encoding;
+  if (encoding.type() == float32 && encoding.scale == 1 && encoding.offset == 0)
+    return kernel_for<float, float>(rule);
+  if (encoding.type() == float64) return kernel_for<double, double>(rule);
+  if (encoding.type() == int32) return kernel_for<std::int32_t, double>(rule);
+  if (encoding.type() == int16) {
+    return suits_float32(encoding) ? kernel_for<std::int16_t, float>(rule)
+                                   : kernel_for<std::int16_t, double>(rule);
   }
 #endif
   return unpack_any;
@@ -177,39 +280,10 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace census {
-namespace {
-
-// Returns false if the rule cannot say all that its encoding does.
-template <class Stored>
-bool fill_in(RowUnpacker::Rule& rule) {
-  const auto* missing = std::get_if<std::vector<Stored>>(&rule.encoding->missing);
-  if (missing == nullptr) return false;
-  std::size_t count = 0;
-  for (const float value : *missing) {
-    if (std::isnan(value) || std::ranges::count(rule.missing, value) > 0) continue;
-    if (count == rule.missing.size()) return false;
-    rule.missing[count++] = value;
-  }
-  const auto take = [](double limit, float& exact) {
-    if (std::isinf(limit)) return true;
-    using Limits = std::numeric_limits<Stored>;
-    if (!(limit > Limits::lowest() && limit <= Limits::max())) return false;
-    exact = static_cast<Stored>(limit);
-    return exact == limit && exact < std::numeric_limits<float>::max();
-  };
-  return rule.encoding->valid_min <= rule.encoding->valid_max &&
-         take(rule.encoding->valid_min, rule.valid_min) &&
-         take(rule.encoding->valid_max, rule.valid_max);
-}
-
-}  // namespace
 
 RowUnpacker::RowUnpacker(const bw::Encoding& encoding, ValueRange* range)
-    : rule_{&encoding}, range_(range) {
-  const bool is_usual = (encoding.scale == 1 && encoding.offset == 0 && fill_in<float>(rule_)) ||
-                        (!encoding.is_unsigned && fill_in<std::int16_t>(rule_));
-  kernel_ = CENSUS_DISPATCH(choose_kernel)(rule_, is_usual);
-}
+    : rule_{.encoding = &encoding, .range = range},
+      kernel_(CENSUS_DISPATCH(choose_kernel)(rule_)) {}
 
 }  // namespace census
 #endif

@@ -24,6 +24,8 @@ class VelocityReader : public ConvertingReader {
  public:
   VelocityReader(const ModelGrid& model, const ReaderBox& box)
       : ConvertingReader(model, box), faces_(box.reach.shape()[x_axis]) {
+    if (turned_)
+      stored_.turn_row_bytes = metrics_at(box.own.lower[y_axis], box.own.lower[x_axis]).row_bytes;
     for (std::int64_t i = box.reach.lower[x_axis]; staggered_ && i < box.reach.upper[x_axis]; ++i) {
       if (lacks_face(model.axes.x, i, u_faces_, period_)) columns_that_lack_a_face_.push_back(i);
     }

@@ -128,6 +128,16 @@ class CurvilinearGrid {
   static constexpr std::int64_t padding = 16;
   static constexpr std::int64_t metrics_bytes_per_cell = 49;
 
+  // A number of one's own for each cell, such as the Coriolis parameter, which is computed and
+  // shared as the metrics are. Call this before Job::run. The result is called with a box, as
+  // metrics() is.
+  struct Numbers {
+    const float* first;
+    std::int64_t stride;  // from one row to the next
+  };
+  using Table = std::function<Numbers(const Box& box)>;
+  Table tabulate(std::function<float(const Position&)> number_at) const;
+
  private:
   class Impl;
   std::shared_ptr<const Impl> impl_;
