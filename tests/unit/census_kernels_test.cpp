@@ -100,8 +100,7 @@ void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes,
       for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], lines.newest(row)[c]);
     }
     for (int row = 0; row < step_rows; row += band_rows) lines.mask_land(row, land);
-    PrefetchQueue::Cursor nothing;
-    lines.smooth(passes, nothing);
+    lines.smooth(passes);
     for (int row = std::max(2 * passes - first, 0); row < step_rows; ++row) {
       for (int cell = 0; cell < 2 * (columns - 2 * passes); ++cell) {
         const int i = passes + cell / 2;
@@ -282,7 +281,7 @@ bw::Bytes sweep_an_ocean() {
   const std::unique_ptr<Reader> reader = ocean->open(box, 0);
   const Criteria criteria{.smooth = 3};
   const std::vector<Slice> slices =
-      okubo_weiss({box, *reader, {}, ocean->encodings(0), 4}, Geometry(ocean->axes()), criteria);
+      okubo_weiss({box, *reader, {}, 4}, Geometry(ocean->axes()), criteria);
   Cores cores;
   for (const Slice& slice : slices) {
     add_cores(cores, slice, slice.moments.threshold(criteria.sigma), box, Geometry(ocean->axes()));

@@ -45,9 +45,6 @@ class Chunked : public Source {
       : ocean_(make_synthetic(shape, 1)), chunk_shape_(chunk_shape) {}
 
   const Axes& axes() const override { return ocean_->axes(); }
-  const Components<Encoding>& encodings(std::int64_t t) const override {
-    return ocean_->encodings(t);
-  }
   bw::Coords chunk_shape() const override { return chunk_shape_; }
   std::unique_ptr<Reader> open(const bw::Box&, std::int64_t) override { return nullptr; }
 

@@ -90,9 +90,9 @@ BoundaryRects::BoundaryRects(const bw::Block& block, const bw::Links& links, boo
   if (rects_.empty()) rects_.push_back({corner[y_axis], corner[x_axis], 1, 1});
 }
 
-void BoundaryRects::copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
-                         std::int64_t snapshot, BoundaryCells& boundary_cells) const {
-  std::vector<Velocities> cells = copy_rects(reader, encodings, box, rects_);
+void BoundaryRects::copy(Reader& reader, const bw::Box& box, std::int64_t snapshot,
+                         BoundaryCells& boundary_cells) const {
+  std::vector<Velocities> cells = copy_rects(reader, box, rects_);
   for (std::size_t i = 0; i < destinations_.size(); ++i) {
     boundary_cells[destinations_[i].first].push_back(
         {snapshot, destinations_[i].second, std::move(cells[i])});
@@ -105,7 +105,7 @@ BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::
   if (box.cells() == 0) return boundary_cells;
   const BoundaryRects rects(block, links, source.has_margin());
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
-    rects.copy(*source.open(box, t), source.encodings(t), box, t, boundary_cells);
+    rects.copy(*source.open(box, t), box, t, boundary_cells);
   }
   return boundary_cells;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // The census's ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
-// ghosts are used straight from the messages that brought them, in the file's own encoding.
+// ghosts are used straight from the messages that brought them.
 
 #include <blockwork/block.hpp>
 #include <blockwork/links.hpp>
@@ -31,8 +31,8 @@ class BoundaryRects {
   BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam = false);
 
   // Adds their cells, through all levels of the reader's box, to `boundary_cells`.
-  void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
-            std::int64_t snapshot, BoundaryCells& boundary_cells) const;
+  void copy(Reader& reader, const bw::Box& box, std::int64_t snapshot,
+            BoundaryCells& boundary_cells) const;
 
  private:
   std::vector<Rect> rects_;

@@ -59,6 +59,7 @@ LineBuffer::LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t a
 void LineBuffer::restart() {
   defers_divisions_ = passes_ <= most_deferred_divisions;
   may_overflow_ = false;
+  std::ranges::fill(masks_, LandMask{});
 }
 
 void LineBuffer::advance() {
@@ -99,9 +100,9 @@ void LineBuffer::divide_now() {
   }
 }
 
-void LineBuffer::smooth(std::int64_t passes, PrefetchQueue::Cursor& ahead) {
+void LineBuffer::smooth(std::int64_t passes) {
   if ((sea_ & bands_of(0, passes + step_rows)) == 0) return;
-  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, defers_divisions_, seams_, ahead);
+  smooth_lines(lines_from(step_rows + 2), masks_.data(), passes, defers_divisions_, seams_);
 }
 
 bool LineBuffer::has_sea(std::int64_t row) const {

@@ -20,7 +20,6 @@ class LineBuffer {
   // which is 1 or more, is aligned to the widest vector.
   LineBuffer(std::int64_t passes, std::int64_t columns, std::int64_t aligned_column = 1);
 
-  std::int64_t groups() const { return groups_; }
   void restart();
 
   // The sweep advances in steps of `step_rows` rows. In each step the caller calls advance(), fills
@@ -29,7 +28,7 @@ class LineBuffer {
   void advance();
   Components<float*> newest(int row) const;
   void mask_land(int first_row, Land land);
-  void smooth(std::int64_t passes, PrefetchQueue::Cursor& ahead);
+  void smooth(std::int64_t passes);
 
   // Rows are counted from the first of the latest step, and go back at most passes + 1.
   bool has_sea(std::int64_t row) const;

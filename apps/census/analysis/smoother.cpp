@@ -13,30 +13,30 @@ Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t pa
                            : Land::not_finite) {}
 
 void Smoother::unpack() {
-  const std::int64_t end = std::min(own_.first_row + own_.rows + reach_, grid_rows_);
-  lines_.advance();
   const std::int64_t first = own_.first_row + first_;
-  std::array<Components<float*>, step_rows> inside;
-  std::size_t count = 0;
+  const std::int64_t columns = own_.columns + 2 * field_.ghost_width;
+  const std::int64_t end = std::min(own_.first_row + own_.rows + reach_, grid_rows_);
+  const std::int64_t first_read = std::clamp<std::int64_t>(-first, 0, step_rows);
+  const std::int64_t end_read = std::clamp<std::int64_t>(end - first, first_read, step_rows);
+  lines_.advance();
+  std::array<Components<float*>, step_rows> rows;
+  for (int i = 0; i < step_rows; ++i) rows[i] = lines_.newest(i);
+  feed_.unpack(first + first_read, std::span(rows).subspan(first_read, end_read - first_read));
   for (int i = 0; i < step_rows; ++i) {
-    if (first + i >= 0 && first + i < end) {
-      inside[count++] = lines_.newest(i);
-      continue;
+    if (i >= first_read && i < end_read) continue;
+    for (const int c : {0, 1}) {
+      // No result depends on a row beyond the reach. As land, it would make a coast of the whole
+      // step.
+      first_ + i >= own_.rows + reach_ ? std::copy_n(rows[i - 1][c], columns, rows[i][c])
+                                       : std::fill_n(rows[i][c], columns, undefined);
     }
-    for (float* cells : lines_.newest(i))
-      std::fill_n(cells, own_.columns + 2 * field_.ghost_width, undefined);
   }
-  feed_.unpack(std::max<std::int64_t>(first, 0), {inside.data(), count});
   for (int i = 0; i < step_rows; i += band_rows) lines_.mask_land(i, land_);
 }
 
 void Smoother::smooth() {
-  queue_.clear();
-  feed_.expect(own_.first_row + first_ + step_rows, step_rows, queue_);
-  PrefetchQueue::Cursor ahead = queue_.begin(2 * passes_ * lines_.groups());
   // A pass starts once the passes before it have left it three rows.
-  lines_.smooth(std::min(passes_, (first_ + reach_ + step_rows - 1) / 2), ahead);
-  ahead.take_all();
+  lines_.smooth(std::min(passes_, (first_ + reach_ + step_rows - 1) / 2));
 }
 
 }  // namespace census

@@ -41,7 +41,6 @@ class Smoother {
   std::int64_t reach_;
   Land land_;
   Feed feed_{field_};
-  PrefetchQueue queue_;
   LineBuffer lines_{passes_, own_.columns + 2 * field_.ghost_width, field_.ghost_width};
   std::int64_t first_ = 0;  // the first row of the step, counted from the block's own first
 };

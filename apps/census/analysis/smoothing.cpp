@@ -78,8 +78,7 @@ struct Strip {
 };
 
 template <Ending End>
-HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
-                               PrefetchQueue::Cursor& queue) {
+HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   StepRows rows;
   Column before;
 #pragma GCC unroll 16
@@ -87,13 +86,11 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row)
     before[row] = hn::Load(floats, strip.seam + row * vector_lanes);
-  PrefetchQueue::Cursor ahead{queue.next, queue.end, queue.rate};
   const std::uint32_t bands = strip.bands;
   const Floats scale = hn::Set(floats, strip.scale);
   const LandMask* const end = masks + strip.end_group;
   std::int64_t i = strip.offset + strip.first_group * group_lanes;
   for (const LandMask* mask = masks + strip.first_group; mask < end; ++mask, i += group_lanes) {
-    ahead.take();
     if ((mask->sea & bands) == 0) {
 #pragma GCC unroll step_rows
       for (int row = 0; row < step_rows; ++row) before[row] = hn::Set(floats, undefined);
@@ -103,7 +100,6 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
       smooth_group<true, End>(rows, i, scale, before);
     }
   }
-  queue.next = ahead.next;
   float* const seam = strip.seam;
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row)
@@ -115,7 +111,7 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
 // column is not valid after a pass, so it does not matter what the seam holds before the first
 // strip.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead) {
+                  bool defers_divisions, float* seams) {
   constexpr std::int64_t strip_groups = 512 / group_lanes;
   const std::int64_t strips = divide_up(lines.groups, strip_groups);
   const std::int64_t width = divide_up(lines.groups, strips);
@@ -135,11 +131,11 @@ void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes
                           scale,
                           seams + pass * step_rows * lanes};
         if (pass + 1 == lines.passes) {
-          smooth_strip<Ending::scale_and_interleave>(strip, masks, ahead);
+          smooth_strip<Ending::scale_and_interleave>(strip, masks);
         } else if (defers_divisions) {
-          smooth_strip<Ending::none>(strip, masks, ahead);
+          smooth_strip<Ending::none>(strip, masks);
         } else {
-          smooth_strip<Ending::scale>(strip, masks, ahead);
+          smooth_strip<Ending::scale>(strip, masks);
         }
       }
     }
@@ -154,8 +150,8 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead) {
-  CENSUS_DISPATCH(smooth_lines)(lines, masks, passes, defers_divisions, seams, ahead);
+                  bool defers_divisions, float* seams) {
+  CENSUS_DISPATCH(smooth_lines)(lines, masks, passes, defers_divisions, seams);
 }
 
 }  // namespace census

@@ -6,8 +6,6 @@
 
 #include <cstdint>
 
-#include "census/prefetch_queue.hpp"
-
 namespace census {
 
 // Each smoothing pass advances by this many rows at a time, which it keeps in registers.
@@ -68,6 +66,6 @@ BandSummary mask_land(const Lines& lines, Land land, LandMask* masks);
 // each of its inner rows over the row to its south. Groups that are not near land must hold no huge
 // value. `seams` is aligned room for `passes` * `step_rows` * `lanes` values.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead);
+                  bool defers_divisions, float* seams);
 
 }  // namespace census

@@ -14,8 +14,6 @@ constexpr double negligible_ghosts = 1 << 21;  // in all blocks together
 constexpr std::int64_t narrowest_layer = 4;
 constexpr std::int64_t widest_layer = 17;
 
-const Components<Encoding> plain_floats{};
-
 class BatchReader : public Reader {
  public:
   BatchReader(const bw::Box& box, const Components<std::vector<float>>& values)
@@ -73,8 +71,7 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& ex
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
     const std::unique_ptr<Reader> reader = source.open(box, t);
     for (std::int64_t k = box.lower[depth_axis]; k < box.upper[depth_axis]; ++k) {
-      unpack_rect(*reader, source.encodings(t), k, rect, zero_is_land,
-                  {&values_[0][filled], &values_[1][filled]});
+      unpack_rect(*reader, k, rect, zero_is_land, {&values_[0][filled], &values_[1][filled]});
       filled += rect.cells();
     }
     reader->look_for_lost_land(extremes);
@@ -85,14 +82,13 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& ex
 BoundaryCells Batch::boundary_cells(const bw::Block& block, const bw::Links& links) const {
   BoundaryCells boundary_cells;
   BatchReader reader(box_, values_);
-  if (box_.cells() > 0)
-    BoundaryRects(block, links).copy(reader, plain_floats, box_, 0, boundary_cells);
+  if (box_.cells() > 0) BoundaryRects(block, links).copy(reader, box_, 0, boundary_cells);
   return boundary_cells;
 }
 
 void Batch::smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry) {
   BatchReader reader(box_, values_);
-  const Field field{box_, reader, ghosts, plain_floats, stages.ghost_width, true};
+  const Field field{box_, reader, ghosts, stages.ghost_width, true};
   smooth_only(field, geometry, {values_[0].data(), values_[1].data()});
 }
 
@@ -103,7 +99,7 @@ std::vector<std::vector<Slice>> Batch::finish(std::span<const Patch> ghosts, con
   Criteria rest = criteria;
   rest.smooth -= static_cast<int>(stages.early_swaps * stages.ghost_width);
   BatchReader reader(box_, values_);
-  const Field field{box_, reader, ghosts, plain_floats, stages.ghost_width, true};
+  const Field field{box_, reader, ghosts, stages.ghost_width, true};
   std::vector<std::vector<Slice>> snapshots;
   for (Slice& slice : okubo_weiss(field, geometry, rest)) {
     if (snapshots.empty() || std::ssize(snapshots.back()) == levels_) snapshots.emplace_back();

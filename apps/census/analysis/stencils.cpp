@@ -72,7 +72,7 @@ HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid&
   const Floats no_w = hn::Set(floats, -0.0F);
   const Mask is_sea = is_defined(u.move_to(i));
   v.move_to(i);
-  if (HWY_UNLIKELY(hn::AllFalse(floats, is_sea))) {
+  if (hn::AllFalse(floats, is_sea)) {
     hn::Store(no_w, floats, ws + i);
     return 0;
   }
@@ -129,6 +129,7 @@ HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t c
   const std::uint32_t row_place = candidates.row_place;
   CandidateGroup* group = candidates.group;
   Ints defined = hn::Zero(ints);
+#pragma GCC unroll 3
   for (std::int64_t first = 0; first < count; first += lanes) {
     std::uint32_t bits = 0;
 #pragma GCC unroll 2

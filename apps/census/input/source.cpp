@@ -54,38 +54,37 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
   std::vector<float> sea;
   for (const auto [level, row] : lines) {
     const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
-    unpack_rect(*open(box, 0), encodings(0), level, Rect::of(box), zero_is_land,
-                {u.data(), v.data()});
+    unpack_rect(*open(box, 0), level, Rect::of(box), zero_is_land, {u.data(), v.data()});
     for (const float east : u) sea.push_back(std::isnan(east) ? 0 : 1);
   }
   return sea;
 }
 
-void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
-                 const Rect& rect, bool zero_is_land, const Components<float*>& out) {
+void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero_is_land,
+                 const Components<float*>& out) {
   for (std::int64_t j = 0; j < rect.rows; ++j) {
     const Components<Plane> planes =
         reader.read(level, {rect.first_row + j, rect.first_column, 1, rect.columns});
     for (const int c : {0, 1})
-      encodings[c].unpack(planes[c].first, rect.columns, out[c] + j * rect.columns);
+      std::memcpy(out[c] + j * rect.columns, planes[c].first, rect.columns * sizeof(float));
   }
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 
-std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,
-                                   const bw::Box& box, std::span<const Rect> rects) {
+std::vector<Velocities> copy_rects(Reader& reader, const bw::Box& box,
+                                   std::span<const Rect> rects) {
   const std::int64_t levels = box.shape()[depth_axis];
-  const Components<std::int64_t> cell_bytes{encodings[0].cell_bytes(), encodings[1].cell_bytes()};
+  constexpr std::int64_t cell_bytes = sizeof(float);
   std::vector<Velocities> copies;
   for (const Rect& rect : rects) {
-    copies.push_back({bw::Bytes(levels * rect.cells() * cell_bytes[0]),
-                      bw::Bytes(levels * rect.cells() * cell_bytes[1])});
+    copies.push_back({bw::Bytes(levels * rect.cells() * cell_bytes),
+                      bw::Bytes(levels * rect.cells() * cell_bytes)});
   }
   for (std::int64_t k = 0; k < levels; ++k) {
     for (std::size_t i = 0; i < rects.size(); ++i) {
       const Components<Plane> planes = reader.read(box.lower[depth_axis] + k, rects[i]);
       for (const int c : {0, 1}) {
-        const std::int64_t row_bytes = rects[i].columns * cell_bytes[c];
+        const std::int64_t row_bytes = rects[i].columns * cell_bytes;
         std::byte* out = copies[i][c].data() + k * rects[i].rows * row_bytes;
         copy_rows(planes[c], rects[i].rows, row_bytes, out, row_bytes);
       }

@@ -8,13 +8,13 @@
 #include <memory>
 
 #include "census/geometry.hpp"
-#include "census/prefetch_queue.hpp"
+#include "census/kernel.hpp"
 
 namespace census {
 
 using bw::Encoding;
 
-// The cells of a box in one snapshot, in C order and still encoded.
+// The cells of a box in one snapshot, as floats in C order.
 using Velocities = Components<bw::Bytes>;
 
 // A rectangle of one level.
@@ -49,7 +49,7 @@ struct Line {
   std::int64_t row = 0;
 };
 
-// The encoded cells of a rectangle, wherever they happen to lie.
+// The floats of a rectangle, wherever they happen to lie.
 struct Plane {
   const std::byte* first = nullptr;
   std::int64_t stride_bytes = 0;  // from one row to the next
@@ -118,8 +118,6 @@ class Reader {
                          std::span<const Components<float*>> /*out*/) {
     return false;
   }
-  // Adds the memory that will soon be read for this row of the same level, if it has any.
-  virtual void expect_row(std::int64_t /*row*/, PrefetchQueue& /*queue*/) const {}
 
   // Throws BadInput for land that has become a number: see lost_land.hpp. Call it once every cell
   // of the box has been read, and before the box is released.
@@ -135,10 +133,6 @@ class Source {
   virtual ~Source() = default;
 
   virtual const Axes& axes() const = 0;
-  virtual const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const {
-    static const Components<Encoding> plain_floats{};
-    return plain_floats;
-  }
   // Of both components, in the cache.
   virtual std::int64_t stored_cell_bytes() const { return 2 * sizeof(float); }
 
@@ -178,11 +172,10 @@ class Source {
 };
 
 // Reads a rectangle into floats, in C order, with both components undefined on land.
-void unpack_rect(Reader& reader, const Components<Encoding>& encodings, std::int64_t level,
-                 const Rect& rect, bool zero_is_land, const Components<float*>& out);
+void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero_is_land,
+                 const Components<float*>& out);
 
 // Copies of some rectangles of the reader's box, each through all of its levels.
-std::vector<Velocities> copy_rects(Reader& reader, const Components<Encoding>& encodings,
-                                   const bw::Box& box, std::span<const Rect> rects);
+std::vector<Velocities> copy_rects(Reader& reader, const bw::Box& box, std::span<const Rect> rects);
 
 }  // namespace census

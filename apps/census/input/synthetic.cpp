@@ -383,9 +383,6 @@ class Synthetic : public Source {
 
   const Axes& axes() const override { return ocean_.axes; }
   bool computes_cells() const override { return true; }
-  const Components<Encoding>& encodings(std::int64_t /*snapshot*/) const override {
-    return encodings_;
-  }
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {
     return std::make_unique<Painter>(ocean_, scenes_.of(ocean_, Rect::of(box), snapshot));
   }
@@ -394,7 +391,6 @@ class Synthetic : public Source {
  private:
   Ocean ocean_;
   SceneCache scenes_;
-  Components<Encoding> encodings_;
 };
 
 }  // namespace

@@ -47,7 +47,7 @@ void write_displaced_coordinates(NetcdfFile& file, const Axes& axes,
 
 Velocities read_cells(Source& source, const bw::Box& box) {
   const std::int64_t t = box.lower[time_axis];
-  return copy_rects(*source.open(box, t), source.encodings(t), box, std::array{Rect::of(box)})[0];
+  return copy_rects(*source.open(box, t), box, std::array{Rect::of(box)})[0];
 }
 
 // Each cell's eastern and northern faces, for whole rows. A face beside land is missing.

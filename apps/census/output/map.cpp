@@ -56,7 +56,7 @@ Background sample_background(Source& source, bool zero_is_land) {
   Background background;
   for (std::int64_t j = 0; j < shape[y_axis]; j += step, ++background.rows) {
     const Rect row{j, 0, 1, columns};
-    unpack_rect(*reader, source.encodings(last), 0, row, zero_is_land, {u.data(), v.data()});
+    unpack_rect(*reader, 0, row, zero_is_land, {u.data(), v.data()});
     const auto positions =
         axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
     for (std::int64_t i = 0; i < columns; i += step) {
