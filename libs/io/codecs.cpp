@@ -5,7 +5,6 @@
 #include <isa-l/crc.h>
 #include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
-#include <lz4.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #include <zstd.h>
@@ -22,6 +21,7 @@ extern "C" {
 #include "io/blosc_lz4.hpp"
 #include "io/data_type.hpp"
 #include "io/inflate/inflate.hpp"
+#include "io/lz4_block.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
 
@@ -109,9 +109,7 @@ std::size_t decompress_blosc(In in, Out out) {
 
 std::size_t decompress_lz4(In in, Out out) {
   const std::size_t size = word_at(in, 0);
-  require(size <= out.size() && size <= INT_MAX && in.size() <= INT_MAX &&
-              LZ4_decompress_safe(chars(in) + 4, chars(out), static_cast<int>(in.size() - 4),
-                                  static_cast<int>(size)) == static_cast<int>(size),
+  require(size <= out.size() && decode_lz4(in.subspan(4), out.first(size)),
           "it does not decompress with LZ4");
   return size;
 }
@@ -186,7 +184,7 @@ bool is_checksum(const Codec& codec) {
 
 // A small chunk's second buffer stays in the processor's cache. A large one's costs fresh pages.
 bool is_undone_in_place(const Codec& codec, std::size_t chunk_bytes) {
-  constexpr std::size_t min_bytes = 1 << 20;
+  constexpr std::size_t min_bytes = 4 << 20;
   constexpr std::uint32_t max_element_bytes = 16;
   return codec.kind == Codec::Kind::shuffle && chunk_bytes >= min_bytes &&
          !codec.parameters.empty() && codec.parameters[0] <= max_element_bytes;

@@ -9,7 +9,6 @@
 #include "census/analysis/okubo_weiss.hpp"
 #include "census/input/cell_velocities.hpp"
 #include "census/input/synthetic.hpp"
-#include "census/input/value_range.hpp"
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
 
@@ -101,8 +100,7 @@ void check_sweep(LineBuffer& lines, const Components<Rows2d>& ocean, int passes,
       for (const int c : {0, 1}) std::ranges::copy(ocean[c][first + row], lines.newest(row)[c]);
     }
     for (int row = 0; row < step_rows; row += band_rows) lines.mask_land(row, land);
-    PrefetchQueue::Cursor nothing;
-    lines.smooth(passes, nothing);
+    lines.smooth(passes);
     for (int row = std::max(2 * passes - first, 0); row < step_rows; ++row) {
       for (int cell = 0; cell < 2 * (columns - 2 * passes); ++cell) {
         const int i = passes + cell / 2;
@@ -142,6 +140,30 @@ TEST_P(CensusKernels, SmoothingFollowsTheDefinitionOnAnyCoastAndAnyValues) {
   }
 }
 
+// Passes leave their divisions to the last one until they meet a tiny or a huge value. Here the
+// values drift from row to row, past the limits of that.
+TEST_P(CensusKernels, SmoothingFollowsTheDefinitionAtEveryMagnitude) {
+  std::mt19937 random(6);
+  for (const int passes : {1, 2, 8, 20, 21}) {
+    LineBuffer lines(passes, 100, passes + 1);
+    for (const int limit : {3 * passes - 126, 3 * passes - 134, -126, 62, 127 - 3 * passes, 125}) {
+      SCOPED_TRACE(testing::Message() << passes << " passes, to 2^" << limit);
+      Components<Rows2d> ocean;
+      for (Rows2d& cells : ocean) {
+        cells.assign(96, std::vector<float>(100));
+        for (int j = 0; j < 96; ++j) {
+          const int exponent = limit - std::max(44 - j, 0) / 4 * (limit > 0 ? 1 : -1);
+          for (float& cell : cells[j]) {
+            const float size = std::uniform_real_distribution<float>(1, 2)(random);
+            cell = std::ldexp(limit < 0 && random() % 2 == 0 ? -size : size, exponent);
+          }
+        }
+      }
+      check_sweep(lines, ocean, passes, Land::not_finite);
+    }
+  }
+}
+
 // With this many passes, the early strips of a long row are empty in the late ones.
 TEST_P(CensusKernels, SmoothingFollowsTheDefinitionThroughTheMostPassesOfOneSweep) {
   std::mt19937 random(3);
@@ -165,7 +187,6 @@ class PaddedRows {
   }
   float* row(std::int64_t j) { return aligned(storage_.data()) + lanes + j * stride_; }
   Rows around(std::int64_t j) { return {row(j - 1), row(j), row(j + 1)}; }
-  std::int64_t stride() const { return stride_; }
 
  private:
   std::int64_t stride_;
@@ -182,11 +203,18 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
     for (int i = 0; i < columns; ++i) ax[i] = 0.3F + static_cast<float>(i % 7);
     const RowMetric metric{ax.data(), 0.7F, 1.3F};
     for (int j = 1; j < 19; ++j) {
-      std::vector<float> w(columns + 2 * lanes);
-      Components<std::vector<float>> kept{w, w};
-      std::vector<std::uint16_t> mask(divide_up(columns, lanes));
-      RowOutput out{aligned(w.data()), mask.data(), kept[0].data(), kept[1].data()};
-      okubo_weiss_row(cells[0].around(j), cells[1].around(j), metric, columns, -0.5F, out);
+      Components<std::vector<float>> room;
+      for (std::vector<float>& values : room) values.resize(columns + 2 * lanes);
+      PendingW pending{aligned(room[0].data()), aligned(room[1].data())};
+      BandWriter writer(1, columns);
+      okubo_weiss_row(cells[0].around(j), cells[1].around(j), metric, columns, -0.5F, pending,
+                      writer.start_row(0));
+      std::vector<Slice::Band> bands = writer.finish();
+      if (bands.empty()) bands.push_back({.w = bw::Bytes(lanes * sizeof(float))});
+      const std::array kept{span_of<float>(bands[0].w), span_of<float>(bands[0].vorticity)};
+      std::vector<std::uint32_t> mask(divide_up(columns, lanes));
+      for (const auto [place, bits] : span_of<CandidateGroup>(bands[0].groups))
+        mask.at(place / lanes) = bits;
       std::vector<float> defined;
       std::int64_t count = 0;
       for (int i = 0; i < columns; ++i) {
@@ -206,19 +234,23 @@ TEST_P(CensusKernels, CandidatesFollowTheDefinitionOnAnyCoastAndAnyValues) {
         ASSERT_TRUE(same_bits(kept[0][count], wanted) && same_bits(kept[1][count], vx - uy));
         ++count;
       }
-      EXPECT_EQ(out.candidate_w - kept[0].data(), count);
-      std::vector<float> got(aligned(w.data()), out.w);
-      std::erase_if(got, [](float value) { return std::isnan(value); });
+      EXPECT_EQ(kept[0].size(), count + lanes);
+      std::vector<float> got(pending.values, pending.values + pending.count);
+      std::erase_if(got, [](float value) { return same_bits(value, -0.0F); });
+      EXPECT_EQ(pending.defined, defined.size());
       ASSERT_TRUE(std::ranges::equal(got, defined, same_bits));
     }
   }
 }
 
 TEST_P(CensusKernels, MomentsLeaveOutWhatIsUndefinedAndDoNotCancel) {
-  std::vector<float> w(6 * lanes);
-  for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{undefined, 1e7F, 1e7F + 2}[i % 3];
+  alignas(64) std::array<float, 7 * lanes> w;
+  for (std::size_t i = 0; i < w.size(); ++i) w[i] = std::array{-0.0F, 1e7F, 1e7F + 2}[i % 3];
   Moments moments;
-  for (int batch = 0; batch < 2; ++batch) add_moments(w.data(), std::ssize(w), moments);
+  for (const int groups : {6, 3, 3}) {
+    PendingW pending{w.data(), nullptr, groups * lanes, groups * lanes / 3 * 2};
+    add_moments(pending, moments);
+  }
   EXPECT_EQ(moments.count, 8 * lanes);
   EXPECT_EQ(moments.mean, 1e7 + 1);
   EXPECT_EQ(moments.threshold(1), -1);
@@ -231,7 +263,7 @@ TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
     const std::vector<float> ax(columns + lanes, 0.3F);
     std::vector<float> u(columns + lanes, 7);
     std::vector<float> v = u;
-    geostrophic_velocities({h.row(1), h.stride(), columns}, {ax.data(), 0.7F, 1.3F}, -9.1F,
+    geostrophic_velocities({h.row(0), h.row(1), h.row(2), columns}, {ax.data(), 0.7F, 1.3F}, -9.1F,
                            u.data(), v.data());
     for (int i = 0; i < columns; ++i) {
       const float east = -(-9.1F * ((h.row(2)[i] - h.row(0)[i]) * 0.7F));
@@ -242,27 +274,6 @@ TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
   }
 }
 
-// The search for lost land reads a level again only if this sees a flat spot at an extreme.
-TEST_P(CensusKernels, ARangeSeesAnExtremeAndAFlatSpotWhereverTheyLie) {
-  for (int count = 1; count < 40; ++count) {
-    for (int at = 0; at < count; ++at) {
-      for (const int side : {0, 1}) {
-        std::vector<float> values(count);
-        for (int i = 0; i < count; ++i) values[i] = i % 3 == 0 ? undefined : static_cast<float>(i);
-        values[at] = side == 0 ? -99 : 99;
-        ValueRange peak;
-        peak.add(values.data(), count);
-        ASSERT_EQ(peak.height(side), 99);
-        ASSERT_EQ(peak.flat_height(side), count == 1 ? 99 : -INFINITY);
-        values[std::max(at - 1, 0)] = values[std::min(at + 1, count - 1)] = values[at];
-        ValueRange patch;
-        patch.add(values.data(), count);
-        ASSERT_EQ(patch.flat_height(side), 99) << count << " cells, at " << at;
-      }
-    }
-  }
-}
-
 // The slices of a synthetic ocean, and the runs of their cores.
 bw::Bytes sweep_an_ocean() {
   const std::unique_ptr<Source> ocean = make_synthetic({1, 2, 150, 333}, 5);
@@ -270,7 +281,7 @@ bw::Bytes sweep_an_ocean() {
   const std::unique_ptr<Reader> reader = ocean->open(box, 0);
   const Criteria criteria{.smooth = 3};
   const std::vector<Slice> slices =
-      okubo_weiss({box, *reader, {}, ocean->encodings(0), 4}, Geometry(ocean->axes()), criteria);
+      okubo_weiss({box, *reader, {}, 4}, Geometry(ocean->axes()), criteria);
   Cores cores;
   for (const Slice& slice : slices) {
     add_cores(cores, slice, slice.moments.threshold(criteria.sigma), box, Geometry(ocean->axes()));
