@@ -24,6 +24,7 @@ class Machine:
         self.home = cluster.jobs.folder / name  # its working directory
         (self.home / "logs").mkdir(parents=True)
         self.shim = Shim.create(self.home / "dials")
+        self.shim.paces_results = getattr(cluster.load, "paces_results", False)
         self.runs = []
         self.runs_before_wipe = None  # how many there had been when its disk was last emptied
 

@@ -24,12 +24,15 @@ class Drill:
 
 
 class Census:
-    stride = 2
+    """It has many windows, so that a fault finds some committed, some under way, and some still to be dealt."""
 
-    def __init__(self, folder, seed=1, size="4,3,96,192"):
+    stride = 2
+    paces_results = True
+
+    def __init__(self, folder, seed=1, size="96,2,48,96"):
         self.input = folder / "ocean.nc"
         assert blockwork("synth", size, "--seed", seed, "-o", self.input).returncode == 0
-        self.command = [BLOCKWORK, *words("census", self.input, "-o catalog.csv --blocks 4,1,4,4",
+        self.command = [BLOCKWORK, *words("census", self.input, "-o catalog.csv --blocks 4,1,4,4 --window 1",
                                           "--smooth 8 --schedule 2,2,2,2,2,2")]
         self.commits = "--commit every"
 

@@ -33,6 +33,7 @@ struct Dials {
   std::atomic<std::int64_t> fork_delay_ms;  // in a node and in its new worker
   std::array<char, 64> slow_files;          // a part of their path, in which * stands for anything
   std::atomic<std::int64_t> is_nfs;         // every file system says that it is NFS
+  std::atomic<std::int64_t> paces_results;  // those that a worker sends to its node count as sends
 };
 
 int forks_deep = 0;  // a launcher forks nodes, which fork workers
@@ -80,6 +81,16 @@ bool joins_two_workers(int socket) {
          size > sizeof(sa_family_t);
 }
 
+// In a job that slides, workers may send nothing to each other. The result of a task is longer than
+// a worker's other messages to its node.
+bool is_paced_result(const msghdr& message) {
+  constexpr std::size_t min_result_bytes = 400;
+  if (forks_deep < 2 || dials().paces_results == 0) return false;
+  std::size_t bytes = 0;
+  for (std::size_t i = 0; i < message.msg_iovlen; ++i) bytes += message.msg_iov[i].iov_len;
+  return bytes >= min_result_bytes;
+}
+
 void delay_sync(int file) {
   if (dials().sync_delay_ms == 0) return;
   std::error_code ignored;
@@ -98,7 +109,7 @@ extern "C" {
 // Beyond the allowance a socket seems full, so a worker still heeds its node.
 ssize_t sendmsg(int socket, const msghdr* message, int flags) {
   static const auto next = original(sendmsg, "sendmsg");
-  if (joins_two_workers(socket)) {
+  if (joins_two_workers(socket) || is_paced_result(*message)) {
     if (dials().sends_made >= dials().sends_allowed) {
       send_refused = true;
       errno = EAGAIN;

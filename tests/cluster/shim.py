@@ -12,7 +12,7 @@ class Shim(ctypes.Structure):
     _fields_ = [("sends_allowed", ctypes.c_int64), ("sends_made", ctypes.c_int64),
                 ("clock_offset_seconds", ctypes.c_int64), ("sync_delay_ms", ctypes.c_int64),
                 ("syncs_delayed", ctypes.c_int64), ("fork_delay_ms", ctypes.c_int64),
-                ("slow_files", ctypes.c_char * 64), ("is_nfs", ctypes.c_int64)]
+                ("slow_files", ctypes.c_char * 64), ("is_nfs", ctypes.c_int64), ("paces_results", ctypes.c_int64)]
 
     @classmethod
     def create(cls, path):

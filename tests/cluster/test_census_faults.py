@@ -7,8 +7,8 @@ from shim import FOR_EVER, Shim
 
 DECOMPOSITION = "--smooth 3 --blocks 4,1,4,4"
 LAYOUT = "--machines 4 --processes 2 --schedule 4,4,4"
-# The ghost swap, two rounds for sigma, three exchanges, one more for the tracks, the catalog's
-# rows, and the last merge with its three levels.
+# The ocean is one window, which all machines share. It takes the ghost swap, two rounds for sigma,
+# three exchanges, one more for the tracks, and five for the merge of the totals.
 ROUNDS = 12
 
 
@@ -42,7 +42,7 @@ def test_layouts_and_schedules(jobs, ocean, decomposition, layouts):
 def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, round, victim, how):
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", ocean, DECOMPOSITION, "-o", catalog, LAYOUT, how, f"--kill {victim}@{round}")
-    assert job.outcome()["recoveries"] >= 1
+    assert job.outcome()["recoveries"] >= 1 and job.outcome()["blocks_moved"] > 0
     assert not (job.dir / victim).exists()
     assert catalog.read_bytes() == expected
     # A callback that is not deterministic would still give the answer, but by the slow path.
@@ -63,24 +63,24 @@ def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
 
 
 @pytest.mark.parametrize("how", ["", "--commit 7", "--commit 7 --recovery rollback"])
-@pytest.mark.parametrize("round", [2, 13, 25])
+@pytest.mark.parametrize("round", [2, 13, 25, 46])
 def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
-    """Each batch takes 13 ghost swaps and two rounds for sigma, so the last death is in the second batch."""
+    """Each batch takes 13 ghost swaps and two rounds for sigma, so the last death is after the third batch."""
     decomposition = "--smooth 50 --blocks 1,1,4,4 --batch 1"  # so that ghosts cross machines
     expected = census(jobs, ocean, decomposition, name="expected.csv", layout="--processes 1")
     assert check(expected, ocean, "--smooth 50")
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", ocean, decomposition, "-o", catalog, "--machines 4 --processes 2", how,
                      f"--kill m2@{round}")
-    assert job.outcome()["recoveries"] >= 1 and job.status()["round"] > 3 * 15
+    assert job.outcome()["recoveries"] >= 1 and job.outcome()["blocks_moved"] > 0
     assert catalog.read_bytes() == expected.read_bytes()
     assert not [note for note in job.events() if note["event"].endswith("-differs")]
 
 
-@pytest.mark.parametrize("option, is_replayed", [("", True), ("--replay-log 0", False)])
-@pytest.mark.parametrize("round, division", [(3, ""), (23, "--window 3 --batch 2 --commit 100000")])
+@pytest.mark.parametrize("option, is_replayed", [("", True), ("--recovery rollback", False)])
+@pytest.mark.parametrize("round, division", [(3, ""), (23, "--window 1 --batch 2 --commit 100000")])
 def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, division, option, is_replayed):
-    """Round 23 is the first ghost swap of the third window, so two windows of snapshots must be read again."""
+    """Round 23 is the first ghost swap of a worker's third window, so finished windows must be read again."""
     ocean = "--synthetic 7,4,1024,1024 --smooth 3"
     expected, catalog = jobs.folder / "expected.csv", jobs.folder / "catalog.csv"
     jobs.start("census", ocean, "--blocks 7,1,3,1 --processes 2 -o", expected).outcome()
@@ -111,6 +111,6 @@ def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
 
 
 @pytest.mark.parametrize("storage", [dict(contiguous=True), dict(zlib=True, chunksizes=(1, 3, 175, 24))])
-def test_a_death_where_blocks_are_weighed_by_their_sea(jobs, storage):
-    path = swirls((4, 4, 525, 48), storage=storage).write(jobs.folder / "ocean.nc")  # enough rows to sample
+def test_a_death_where_blocks_differ_in_their_sea(jobs, storage):
+    path = swirls((4, 4, 525, 48), storage=storage).write(jobs.folder / "ocean.nc")
     assert check(census(jobs, path, "--blocks 4,1,3,2", layout="--machines 3 --processes 2 --kill m1@2"), path, "")

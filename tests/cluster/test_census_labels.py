@@ -42,7 +42,7 @@ def test_repeated_columns_are_left_out(jobs):
 @pytest.mark.parametrize("round, how", [(4, ""), (6, ""), (7, "--commit every"), (8, "--recovery rollback"),
                                         *((late, "--commit every") for late in range(14, 18))])
 def test_a_death_changes_no_label(jobs, victim, round, how):
-    """The job has two windows and 19 rounds, so the late deaths come after the first window."""
+    """The job has two windows of 10 rounds, which all machines share, so the late deaths come after the first."""
     files = write(jobs, SmallRing(1), "nemo", noise)
     labelled(jobs, files, how=f"--blocks 1,1,3,5 --window 1 --kill {victim}@{round} {how}",
              layout="--machines 3 --processes 2").close()

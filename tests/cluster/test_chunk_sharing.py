@@ -157,7 +157,9 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     shape = (9, 4, 48, 64)
     path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
     catalog = jobs.folder / "catalog.csv"
-    job = jobs.start("census", path, options, "--machines 3 --processes 2 --failure-timeout 60 -o", catalog)
+    # Each machine that is dealt a window inflates its chunks, so those that a --window divides need one machine.
+    layout = "--processes 6" if chunks[0] > 1 and "--window" in options else "--machines 3 --processes 2"
+    job = jobs.start("census", path, options, layout, "--failure-timeout 60 -o", catalog)
     assert job.outcome()["input"]["chunks_inflated"] == 2 * count_chunks(shape, chunks)
     assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
 
@@ -195,7 +197,9 @@ def test_a_machine_dies_while_its_chunks_are_on_the_disk_or_being_decoded(jobs, 
 
 
 class CompressedCensus(Census):
-    """Every machine has blocks in every chunk."""
+    """Every machine has blocks in every chunk, since they share the one window."""
+
+    paces_results = False
 
     def __init__(self, folder):
         shape = (4, 3, 48, 64)
