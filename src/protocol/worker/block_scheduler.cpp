@@ -39,9 +39,9 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   }
 }
 
-void BlockScheduler::on_sliding_window(bool has_all_blocks) {
+void BlockScheduler::on_sliding_window(bool has_all_blocks, bool loads_first) {
   std::ranges::sort(unloaded_, {}, &LocalBlock::rank);
-  if (has_all_blocks) in_step_until_ = {};
+  if (has_all_blocks) in_step_until_ = Round(loads_first ? 2 : 0);
 }
 
 void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {

@@ -27,8 +27,9 @@ class BlockScheduler {
   // Starts over with the table's new blocks, and wakes them all.
   void on_epoch(const Decomposition& decomposition);
   // Follows that in a job that slides. Its blocks are loaded in Morton order too, and they may run
-  // ahead if the worker has the whole window, since no other then waits for it.
-  void on_sliding_window(bool has_all_blocks);
+  // ahead if the worker has the whole window, since no other then waits for it. With `loads_first`,
+  // they do so only once all are loaded.
+  void on_sliding_window(bool has_all_blocks, bool loads_first);
 
   // These queue a block, unless it is queued already.
   void wake(LocalBlock& block) { enqueue(block, /*is_urgent=*/false); }

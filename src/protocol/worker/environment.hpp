@@ -36,6 +36,11 @@ struct WorkerEnvironment {
   const Decomposition& decomposition_in(std::optional<std::int64_t> of_loop) const {
     return window != nullptr ? window->decomposition : plan.decomposition_in(of_loop);
   }
+  // Blocks that read in later steps prefetch as they are loaded, so all do that before one waits.
+  bool loads_first() const {
+    return window != nullptr ? plan.reads_after_loading()
+                             : !commit && plan.decomposition.grid().windows;
+  }
   // Where the plan begins. The windows of a job that slides count as a loop around all its steps.
   Cursor first_cursor() const {
     return window != nullptr ? Cursor{.iterations = {window->decomposition.window()}} : Cursor();

@@ -65,7 +65,8 @@ void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   blocks_.on_epoch(placement, env_.self, known, env_.committed() + 1,
                    env_.commit ? LocalBlock::Phase::absent : LocalBlock::Phase::unloaded);
   scheduler_.on_epoch(env_.plan.decomposition);
-  if (env_.window != nullptr) scheduler_.on_sliding_window(blocks_.size() == env_.order.size());
+  if (env_.window != nullptr)
+    scheduler_.on_sliding_window(blocks_.size() == env_.order.size(), env_.loads_first());
   // A machine that was evicted may be back in a moment, and gets blocks only at a checkpoint.
   std::set<MachineId> with_blocks;
   for (const Placement::Range& range : placement.ranges) with_blocks.insert(range.worker.machine);
