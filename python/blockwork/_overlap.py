@@ -38,6 +38,15 @@ def _dimension_of_windows(fields: Fields, excluded: list[Hashable], boundaries: 
                default=None)
 
 
+def _hints_for_sliding(grid: Mapping[str, Any], chunk_boundaries: list[list[int]], axis: int) -> dict[str, Any] | None:
+    """The arguments of `Job.slide`, if each row of blocks is best dealt out by itself: journal/sliding-workers.md."""
+    if math.prod(grid["blocks"][:axis]) > 1 or grid["blocks"][axis] < max(16, 4 * grid["windows"]):
+        return None
+    starts = set(chunk_boundaries[axis] if chunk_boundaries else ())
+    cuts = [row for row, start in enumerate(grid["boundaries"][axis] if starts else (), 1) if start in starts]
+    return dict(cuts=cuts, windows_at_once=grid["windows"])
+
+
 def _check_blocks_fit(grid: Mapping[str, Any], depth: Mapping[Hashable, int], whole: list[Hashable],
                       run_options: Any) -> None:
     """Of blocks that are large because they span the dimensions in `whole`."""
@@ -123,6 +132,9 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
                             whole)
     if whole:
         _check_blocks_fit(grid, depth, whole, run_options)
+    hints = None if windows is None else _hints_for_sliding(grid, boundaries, inputs.axis(windows))
+    if hints:
+        grid["windows"] = 1
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
     call.job._identity.append(repr(holes))
@@ -169,7 +181,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     file = call.output(output, "result")
     if blocks:
         file.keep_axes_whole()
-    with contextlib.nullcontext() if windows is None else call.job.each_window():
+    if hints:
+        scope = call.job.slide(**hints)
+    else:
+        scope = contextlib.nullcontext() if windows is None else call.job.each_window()
+    with scope:
         call.job._plan.write_field(file, arrays_of)
     return inputs.restored(call.run_and_open(file, output, "result", inputs.coords))
 

@@ -136,3 +136,14 @@ def test_what_cannot_slide_is_refused(run, grid, after, message):
     with pytest.raises(bw.BadInput, match=message):
         after(job)
         run(job)
+
+
+def test_map_overlap_slides_along_a_long_record_through_a_death(tmp_path, monkeypatch):
+    hints, slide = [], bw.Job.slide
+    monkeypatch.setattr(bw.Job, "slide", lambda job, **given: hints.append(given) or slide(job, **given))
+    field = xr.DataArray(np.random.default_rng(3).random((200, 30)), dims=("time", "lon"))
+    result = bw.map_overlap(lambda cells: cells - np.roll(cells, 1, 0), field, depth={"time": 1},
+                            blocks={"time": 100, "lon": 4}, output=tmp_path / "change.zarr",
+                            machines=3, processes=1, kill=["m1@3"], dir=tmp_path / "job")
+    assert hints
+    np.testing.assert_array_equal(result, field - field.shift(time=1))
