@@ -108,7 +108,9 @@ struct AttemptReport {
   std::int64_t end = 0;
   Stage stage = Stage::queued;
   std::uint32_t computed = 0;  // windows
-  bool has_team = false;
+  // The other machines of its team. Each may have its own copy of the input, which it has to
+  // compare before a commit. So the attempt is lost with any of them.
+  std::map<MachineId, IncarnationId> helpers{};
   Edge took{};  // once it is finished
   Edge gives{};
   bool is_trimmed = false;  // it no longer has what it gives

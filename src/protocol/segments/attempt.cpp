@@ -1,15 +1,18 @@
 #include "protocol/segments/attempt.hpp"
 
 #include "base/require.hpp"
+#include "protocol/segments/lanes.hpp"
 
 namespace bw {
 
-Attempt::Attempt(const detail::Plan& plan, TaskRunner& runner, DealtAttempt dealt, MachineId self)
+Attempt::Attempt(const detail::Plan& plan, TaskRunner& runner, DealtAttempt dealt, const View& view,
+                 MachineId self)
     : runner_(runner),
       dealt_(std::move(dealt)),
       joins_(plan.slide->join != nullptr),
       ends_job_(dealt_.end == plan.decomposition.window_count()),
       only_helps_(!dealt_.team.empty() && dealt_.team.front().machine != self),
+      helpers_(helpers_in(dealt_.team, view)),
       windows_(dealt_.end - dealt_.first) {
   BW_REQUIRE(!windows_.empty() && (dealt_.team.empty() || windows_.size() == 1));
 }
@@ -186,7 +189,7 @@ AttemptReport Attempt::report() const {
                                 : begun_ > 0    ? begun
                                                 : queued,
                        .computed = static_cast<std::uint32_t>(computed_),
-                       .has_team = !dealt_.team.empty(),
+                       .helpers = helpers_,
                        .is_trimmed = is_trimmed_};
   if (is_finished() && joins_) {
     report.took = {seam_in_->digest, carry_in_->digest};

@@ -9,7 +9,8 @@ namespace bw {
 // until the dealer says what it must take.
 class Attempt {
  public:
-  Attempt(const detail::Plan& plan, TaskRunner& runner, DealtAttempt dealt, MachineId self);
+  Attempt(const detail::Plan& plan, TaskRunner& runner, DealtAttempt dealt, const View& view,
+          MachineId self);
   Attempt(const Attempt&) = delete;
 
   const DealtAttempt& dealt() const { return dealt_; }
@@ -68,6 +69,7 @@ class Attempt {
   const bool joins_;  // the plan has seams and a scan
   const bool ends_job_;
   const bool only_helps_;
+  std::map<MachineId, IncarnationId> helpers_;
 
   std::vector<Window> windows_;
   std::int64_t begun_ = 0;  // Windows are begun and finished in order.

@@ -30,7 +30,6 @@ void Dealer::on_record(const Record& before, const Record& after) {
   if (!before.view || before.generation == after.generation) return;
   table_.on_record(before, after);
   committer_.on_record(before, after);
-  std::erase_if(helped_with_, [&](auto& entry) { return entry.second < committed_windows(after); });
   deals_.clear();
   rests_until_ = {};
   has_lost_its_seam_ = false;
@@ -92,8 +91,7 @@ void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
   if (checkpoint) deals[checkpoint->saver.value].save_at = checkpoint->end;
   if (checkpoint || table_.frontier() == total) {
     const std::int64_t end = checkpoint ? checkpoint->end : total;
-    for (const MachineId machine : readers_before(end, cluster))
-      deals[machine.value].check_through = end;
+    for (const MachineId machine : readers_before(end)) deals[machine.value].check_through = end;
   }
 
   // A reply is sent at once if its deal is another object than before.
@@ -138,9 +136,8 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
   for (const auto& [first, segment] : table_.open()) {
     for (const SegmentTable::Attempt& attempt : segment.attempts) {
       DealtAttempt dealt{attempt.report.id, first, segment.end, attempt.team};
-      for (const MachineId helper : attempt.helpers()) {
-        deals[helper.value].attempts.push_back(dealt);
-        helped_with_[helper] = std::max(helped_with_[helper], first);
+      for (const auto& [helper, incarnation] : attempt.report.helpers) {
+        if (!attempt.is_computed()) deals[helper.value].attempts.push_back(dealt);
       }
       dealt.predecessor = predecessor;
       if (index == 0) dealt.must_take = table_.edge();
@@ -154,13 +151,13 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
 }
 
 // Each machine may have its own copy of the input.
-std::set<MachineId> Dealer::readers_before(std::int64_t end, const ClusterSnapshot& cluster) const {
+std::set<MachineId> Dealer::readers_before(std::int64_t end) const {
   std::set<MachineId> readers;
   for (const auto& [machine, accepted] : table_.accepted()) {
-    if (accepted.front().first < end) readers.insert(machine);
-  }
-  for (const auto& [machine, window] : helped_with_) {
-    if (cluster.view.member(machine).alive && cluster.may_work(machine)) readers.insert(machine);
+    for (auto one = accepted.begin(); one != accepted.end() && one->first < end; ++one) {
+      readers.insert(readers.end(), machine);
+      for (const auto& [helper, incarnation] : one->helpers) readers.insert(helper);
+    }
   }
   return readers;
 }
@@ -199,8 +196,7 @@ std::optional<Record> Dealer::commit(const ClusterSnapshot& cluster) {
     const Heartbeat* heartbeat = cluster.current_heartbeat(cluster.view.member(machine));
     return heartbeat != nullptr && heartbeat->slide.checked_through == end;
   };
-  return committer_.advance(cluster,
-                            std::ranges::all_of(readers_before(end, cluster), has_checked));
+  return committer_.advance(cluster, std::ranges::all_of(readers_before(end), has_checked));
 }
 
 }  // namespace bw

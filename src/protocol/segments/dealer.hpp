@@ -45,7 +45,7 @@ class Dealer {
   void add_accepted(const ClusterSnapshot& cluster, std::vector<Deal>& deals) const;
   void add_open(const ClusterSnapshot& cluster, const Hands& hands, std::vector<Deal>& deals);
   void write_deals(const ClusterSnapshot& cluster, Hands& hands);
-  std::set<MachineId> readers_before(std::int64_t end, const ClusterSnapshot& cluster) const;
+  std::set<MachineId> readers_before(std::int64_t end) const;
   void measure(const ClusterSnapshot& cluster);
 
   Host& host_;
@@ -55,8 +55,6 @@ class Dealer {
   // After a wrong prediction, the segments that were open then pass their carries along one by one.
   // Otherwise the error would spread to every later one.
   std::int64_t scan_from_ = 0;
-  // The last window with which each machine has helped in a team. It must compare its input too.
-  std::map<MachineId, std::int64_t> helped_with_;
   std::vector<std::shared_ptr<const Deal>> deals_;  // by machine
   bool has_lost_its_seam_ = false;
   Time rests_until_{};

@@ -1,5 +1,6 @@
 #include "protocol/segments/edge_saver.hpp"
 
+#include "base/require.hpp"
 #include "protocol/plan_state.hpp"
 #include "protocol/segments/lanes.hpp"
 
@@ -73,6 +74,7 @@ void EdgeSaver::set_wanted(bool is_wanted) {
 
 void EdgeSaver::set_restored(const Bytes& seam, const Bytes& carry) {
   const Edge edge = record_.commit ? record_.commit->edge : Edge();
+  BW_REQUIRE(edge == Edge() || (edge == Edge{digest_of(seam), digest_of(carry)}));
   restored_ = {{seam, edge.seam}, {.bytes = carry, .digest = edge.carry, .seam_after = edge.seam}};
 }
 

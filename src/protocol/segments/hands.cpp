@@ -120,7 +120,7 @@ void Hands::deal(std::int64_t first, std::int64_t end, std::span<Hand* const> ha
   }
   hands.front()->uncomputed += end - first;
   ++hands.front()->open;
-  table_.add_attempt(first, hands.front()->machine, std::move(team), cluster_.now);
+  table_.add_attempt(first, hands.front()->machine, std::move(team), cluster_);
 }
 
 }  // namespace bw

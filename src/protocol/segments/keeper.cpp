@@ -82,7 +82,8 @@ void Keeper::on_deal(std::shared_ptr<const Deal> deal) {
 }
 
 void Keeper::take(const DealtAttempt& dealt) {
-  const auto entry = open_.try_emplace(dealt.first, context_.plan, runner_, dealt, *self_).first;
+  const auto entry =
+      open_.try_emplace(dealt.first, context_.plan, runner_, dealt, *record_.view, *self_).first;
   Work& work = entry->second;
   if (work.attempt.on_dealt(dealt)) {
     context_.host.note(

@@ -31,8 +31,9 @@ class Keeper {
 
  private:
   struct Work {
-    Work(const detail::Plan& plan, TaskRunner& runner, const DealtAttempt& dealt, MachineId self)
-        : attempt(plan, runner, dealt, self), scanner(runner, attempt) {}
+    Work(const detail::Plan& plan, TaskRunner& runner, const DealtAttempt& dealt, const View& view,
+         MachineId self)
+        : attempt(plan, runner, dealt, view, self), scanner(runner, attempt) {}
 
     Attempt attempt;
     Scanner scanner;

@@ -21,6 +21,16 @@ inline std::int64_t count_lanes(const detail::Plan& plan, std::int64_t cores) {
   return hints.windows_at_once == 0 ? cores : std::min<std::int64_t>(cores, hints.windows_at_once);
 }
 
+inline std::map<MachineId, IncarnationId> helpers_in(std::span<const WorkerId> team,
+                                                     const View& view) {
+  std::map<MachineId, IncarnationId> helpers;
+  for (const WorkerId worker : team) {
+    if (worker.machine != team.front().machine)
+      helpers[worker.machine] = view.member(worker.machine).worker_group.incarnation;
+  }
+  return helpers;
+}
+
 inline std::int64_t committed_windows(const Record& record) {
   return record.commit ? static_cast<std::int64_t>(record.commit->round.value) : 0;
 }

@@ -6,21 +6,20 @@
 namespace bw {
 namespace {
 
+bool has_lost_a_helper(const AttemptReport& report, const View& view) {
+  return std::ranges::any_of(report.helpers, [&](const auto& helper) {
+    const Member& member = view.member(helper.first);
+    return !member.alive || member.worker_group.incarnation != helper.second;
+  });
+}
+
 bool is_lost(const SegmentTable::Attempt& attempt, const std::vector<bool>& is_gone) {
-  return is_gone[attempt.machine.value] || std::ranges::any_of(attempt.team, [&](WorkerId worker) {
-           return is_gone[worker.machine.value];
-         });
+  return is_gone[attempt.machine.value] ||
+         std::ranges::any_of(attempt.report.helpers,
+                             [&](const auto& helper) { return is_gone[helper.first.value]; });
 }
 
 }  // namespace
-
-std::vector<MachineId> SegmentTable::Attempt::helpers() const {
-  std::vector<MachineId> others;
-  for (const WorkerId worker : team) {
-    if (worker.machine != machine && worker.slot == 0) others.push_back(worker.machine);
-  }
-  return others;
-}
 
 void SegmentTable::accept_anew(const Record& record) {
   frontier_ = committed_windows(record);
@@ -56,14 +55,15 @@ void SegmentTable::on_record(const Record& before, const Record& after) {
 }
 
 // Attempts that overlap without being of the same segment come from different coordinators, and
-// only one of them is kept. A team's attempt is of no use until it is computed, since the
-// heartbeats do not say who helps.
+// only one of them is kept. A team's attempt is kept only if it is computed, since some of its
+// machines may never have heard of it.
 void SegmentTable::adopt(const ClusterSnapshot& cluster) {
   BW_REQUIRE(segments_.empty());
   std::vector<Attempt> found;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     for (const AttemptReport& report : heartbeat.slide.attempts) {
-      if (!report.has_team || report.stage >= AttemptReport::Stage::computed)
+      if (has_lost_a_helper(report, cluster.view)) continue;
+      if (report.helpers.empty() || report.stage >= AttemptReport::Stage::computed)
         found.push_back({machine, {}, report, false, cluster.now});
     }
   }
@@ -109,12 +109,14 @@ void SegmentTable::add_segment(std::int64_t end) {
 }
 
 void SegmentTable::add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team,
-                               Time now) {
+                               const ClusterSnapshot& cluster) {
   Segment& segment = segments_.at(first);
   BW_REQUIRE(first >= frontier_ &&
              std::ranges::count(segment.attempts, machine, &Attempt::machine) == 0);
   const AttemptId id(std::uint64_t{epoch_.value} << 32 | ++attempts_dealt_);
-  segment.attempts.push_back({machine, std::move(team), {id, first, segment.end}, false, now});
+  AttemptReport report{
+      .id = id, .first = first, .end = segment.end, .helpers = helpers_in(team, cluster.view)};
+  segment.attempts.push_back({machine, std::move(team), std::move(report), false, cluster.now});
 }
 
 bool SegmentTable::accept_next(const ClusterSnapshot& cluster) {

@@ -24,7 +24,6 @@ class SegmentTable {
     bool is_computed() const { return report.stage >= AttemptReport::Stage::computed; }
     bool is_finished() const { return report.stage == AttemptReport::Stage::finished; }
     std::int64_t count_uncomputed() const { return report.end - report.first - report.computed; }
-    std::vector<MachineId> helpers() const;  // the team's other machines
   };
   struct Segment {
     std::int64_t end = 0;
@@ -41,7 +40,8 @@ class SegmentTable {
   void absorb(const ClusterSnapshot& cluster);  // the reports in its heartbeats
 
   void add_segment(std::int64_t end);
-  void add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team, Time now);
+  void add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team,
+                   const ClusterSnapshot& cluster);
 
   // Accepts the lowest open segment if it can, and returns whether it did.
   bool accept_next(const ClusterSnapshot& cluster);

@@ -40,7 +40,6 @@ class Recoveries : public Checker {
   }
 
   void on_event(std::string_view event, Machine* machine) override {
-    if (!first_struck_) first_struck_ = truth_.faults.last_struck();
     if (event == "call:throw") throwers_.insert(machine->index);
     if (event != "envelope-differs" && event != "envelope-unexpected" && event != "value-differs")
       return;
@@ -113,18 +112,17 @@ class Recoveries : public Checker {
   // A death, the coordinator's included, costs no window that another machine has finished.
   void on_call_in_window(const WorkerProcess& worker, const Call& call) {
     const std::pair key(worker.view()->rolled_back, call.block.window());
-    if (call.kind == Call::Kind::conclude && call.state == nullptr)
-      finished_.try_emplace(key, worker.machine.index, worker.busy_until());
+    auto& [machines, is_finished] = windows_[key];
+    if (!is_finished) machines.insert(worker.machine.index);
+    is_finished = is_finished || (call.kind == Call::Kind::conclude && call.state == nullptr);
     const EventCounts& events = world_.events();
-    if (call.kind != Call::Kind::load || !finished_.contains(key) || !only_deaths() ||
+    if (call.kind != Call::Kind::load || !is_finished || !only_deaths() ||
         truth_.scenario.job.flaw != Flaw::none || events.contains("duplicate") ||
         events.contains("edge-differs"))
       return;
-    // A team's window is lost with any of its machines until the dealer has heard of it.
-    const auto [machine, time] = finished_.at(key);
-    expect(truth_.faults.victims().contains(machine) ||
-               (first_struck_ && time + 500ms > *first_struck_),
-           "{} computes window {} again", worker.name, call.block.window());
+    const auto was_struck = [&](std::size_t one) { return truth_.faults.victims().contains(one); };
+    expect(std::ranges::any_of(machines, was_struck), "{} computes window {} again", worker.name,
+           call.block.window());
   }
 
   // A machine on which a callback has thrown is evicted, to try the block on another.
@@ -148,9 +146,8 @@ class Recoveries : public Checker {
 
   std::optional<Time> started_at_;
   std::set<std::size_t> throwers_;
-  std::optional<Time> first_struck_;
-  // Where and when each window was first finished, since each rollback.
-  std::map<std::pair<Epoch, std::int64_t>, std::pair<std::size_t, Time>> finished_;
+  // For each rollback and window: whether it has been finished, and who worked on it before that.
+  std::map<std::pair<Epoch, std::int64_t>, std::pair<std::set<std::size_t>, bool>> windows_;
   std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;
