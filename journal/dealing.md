@@ -63,6 +63,9 @@ of the last join. A queue now grows only with the number of windows that have be
 **The last window on a machine waited for at most a quarter of its cores,** so that one stuck worker could not hold it up. Five windows of 8 s on eight cores then took 8.4 s. Waiting
 for its whole share takes 6.4 s, and behind a stuck worker that costs only one window's time over all cores.
 
+**The lowest segment could wait for ever for a team.** It ignored the bound on memory, but still needed idle machines. A full machine with a queue never becomes idle. The
+simulator met this in 2 of 20,000 seeds. Such a machine now counts as free for the lowest segment.
+
 **A planted bug that accepted any seam was never caught by the checker of seams.** An attempt is finished only with a carry that ends in the seam that it took. So a wrong seam came
 with a wrong carry, and the checker of segments spoke first. The planted bug now removes both checks.
 

@@ -147,6 +147,8 @@ struct Timeouts {
   constexpr Duration segment() const {
     return std::max<Duration>(250ms, 2 * heartbeat_per_machine * machines);
   }
+  // A machine's segments are dealt again once it has been suspected for this long.
+  constexpr Duration before_dealing_again() const { return scaled(300ms); }
   // `--commit auto` leaves accepted windows unsaved for this long: 50 times what a commit costs.
   static constexpr Duration prefix_unsaved(std::size_t machines) {
     return std::min<Duration>(50 * commit_cost(machines), 3s);

@@ -22,7 +22,7 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
     : cluster_(cluster),
       table_(table),
       patience_(cluster.detector.worst_congestion().scaled_for_congestion(
-          cluster.settings.timeouts.after_break())) {
+          cluster.settings.timeouts.before_dealing_again())) {
   std::vector<Seconds> times;
   for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, burdens)) {
     const Member& member = cluster.view.member(one.machine);
@@ -84,7 +84,10 @@ Hand* Hands::find(MachineId machine) {
 std::vector<Hand*> Hands::idle(bool needs_room) {
   std::vector<Hand*> found;
   for (Hand& hand : hands_) {
-    if (hand.is_idle() && (hand.has_room() || !needs_room)) found.push_back(&hand);
+    // A full machine begins nothing of its queue, so it would never come to be idle.
+    const bool is_stalled = hand.is_full && !hand.is_in_team;
+    if (needs_room ? hand.is_idle() && hand.has_room() : hand.is_idle() || is_stalled)
+      found.push_back(&hand);
   }
   std::ranges::stable_sort(found, std::greater(), &Hand::rate);
   return found;

@@ -27,7 +27,15 @@ class Liveness : public Checker {
                            4 * blocks * disk_latency;
     return time_for_timeouts() + 2 * (truth_.scenario.job_time * workers + round * rounds) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
-           time_to_notice_a_hang();
+           time_to_notice_a_hang() + 4 * pieces_of_windows() * disk_latency;
+  }
+
+  // Windows that slide do not wait for the output's replicas, so one commit may need all their
+  // pieces.
+  std::size_t pieces_of_windows() const {
+    std::size_t pieces = 0;
+    for (const Phase& phase : truth_.history) pieces += phase.emitted.size();
+    return truth_.job.plan.slide ? pieces : 0;
   }
 
   // No wait of the protocol grows faster than the failure timeout, so neither does this minute. A
