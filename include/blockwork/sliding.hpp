@@ -19,6 +19,9 @@ void begin_join(Plan& plan);
 // Whether the step that is declared next lies inside a loop or a condition.
 bool has_open_scope(const Plan& plan);
 
+// A chunk of the Result is emitted as if to the output with this index.
+inline constexpr std::uint32_t gathered_output = UINT32_MAX - 1;
+
 // A value that is bytes already is passed on without a copy.
 template <class T>
 Bytes encoded(const T& value) {
@@ -94,6 +97,22 @@ class JoinedWindows {
     });
   }
 
+  // As Job::gather: joins `std::vector<T> list_of(Joined&)` of every window, in their order.
+  template <class ListOf, class T = typename detail::ValueOf<ListOf, Joined>::value_type>
+  Gathered<T> gather(ListOf list_of) {
+    const std::uint32_t index = (*gathers_)++;
+    plan_->gathered_lists.emplace_back();
+    add("gather", [list_of, index, count = gathers_](Joined& joined, const Bytes& /*carry*/,
+                                                     const Block& block) {
+      const std::vector<T> list = detail::call(list_of, block, joined);
+      if (list.empty()) return;
+      std::vector<Bytes> lists(*count);
+      lists[index] = to_bytes(list);
+      block.emit(detail::gathered_output, to_bytes(lists));
+    });
+    return {index, plan_->serial};
+  }
+
  private:
   template <class State>
   friend class Sliding;
@@ -127,6 +146,7 @@ class JoinedWindows {
 
   detail::Plan* plan_;
   std::shared_ptr<Steps> steps_ = std::make_shared<Steps>();
+  std::shared_ptr<std::uint32_t> gathers_ = std::make_shared<std::uint32_t>();
 };
 
 // What slide() returns. It refers to its job, and must not outlive it.
@@ -199,8 +219,8 @@ class Sliding {
 // those steps by itself, and is forgotten. So unlike in Job::each_window no state lasts from one
 // window to the next, and a merge covers the blocks of one window and is not in the Result.
 //
-// The job has no other steps and no gather, its input is Rereadable, and its windows lie along the
-// slowest axis that is divided. Otherwise this, or run(), throws BadInput.
+// The job has no other steps and no Job::gather, its input is Rereadable, and its windows lie along
+// the slowest axis that is divided. Otherwise this, or run(), throws BadInput.
 template <class State>
 Sliding<State> slide(Job<State>& job, const auto& declare) {
   Sliding<State> sliding(job);

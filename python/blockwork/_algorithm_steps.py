@@ -59,6 +59,9 @@ class AlgorithmSteps:
         """
         if self.grid.windows and not self._open_scopes:
             raise BadInput("the grid has windows: declare label inside `with job.each_window():`")
+        if self._plan.slides():
+            raise BadInput("a job that slides cannot label: declare label inside `with job.each_window():`, "
+                           "or call bw.label, which slides by itself")
         file = None
         if output is not None:
             self._check_may_write_field(output)

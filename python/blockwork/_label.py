@@ -1,10 +1,12 @@
+import math
 import os
 from collections.abc import Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
+from . import _engine, _options
 from ._arguments import library_call
 from ._errors import BadInput, warn
-from ._input import periodic_names
+from ._input import grid_like, periodic_names
 from ._label_step import LabelStep, checked_measure
 from ._library import LibraryCall
 from ._matching import Fields
@@ -16,6 +18,24 @@ if TYPE_CHECKING:
 # These say what the field's values mean, and would be false of the ids.
 _ATTRIBUTES_OF_VALUES = {"calendar", "cell_methods", "flag_masks", "flag_meanings", "flag_values", "standard_name",
                          "Unit", "units"}
+# For the runs and regions of a window, and their copies on the way to the join, if the field is noise.
+_WINDOW_BYTES_FOR_EACH_CELL = 32
+
+
+def _sliding_windows(grid: Mapping[str, Any], chunk_boundaries: list[list[int]],
+                     run_options: Any) -> tuple[int, int] | None:
+    """The blocks along the first axis of a window that slides, and how many such windows fit on one machine.
+
+    None if all machines had better share each window, since it fits on none, or there are too few for them.
+    """
+    starts = set(chunk_boundaries[0] if chunk_boundaries else ())
+    rows = 1 if not chunk_boundaries else next(
+        (row for row, start in enumerate(grid["boundaries"][0][:grid["windows"]], 1) if start in starts),
+        grid["windows"])
+    windows = math.ceil(grid["blocks"][0] / rows)
+    machines, memory_bytes = _engine.machines_and_memory(run_options)
+    at_once = min(memory_bytes * windows // (math.prod(grid["cells"]) * _WINDOW_BYTES_FOR_EACH_CELL), windows)
+    return (rows, at_once) if at_once > 0 and windows >= machines else None
 
 
 @library_call
@@ -74,11 +94,16 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         raise BadInput(f"tracks have a first snapshot, so {track!r} cannot be periodic: leave it out of `periodic`")
     fields.adjacency.refuse_overlap(periodic_names(periodic))
     periodic = fields.adjacency.periodic(periodic_names(periodic), [dim for dim in fields.dims if dim != track])
-    call = LibraryCall("label", fields, periodic=periodic, blocks=blocks, windows=track, options=options)
+    fields.check_names(periodic=periodic, blocks=blocks)
+    chunks, run_options = [] if blocks else fields.chunk_boundaries(), _options.run_options(options)
+    grid = grid_like(fields.sizes, chunks, blocks, 0, periodic, track, run_options)
+    sliding = _sliding_windows(grid, chunks, run_options) if track_axis == 0 else None
+    call = LibraryCall("label", fields, windows=track, options=options,
+                       grid=grid | {"windows": sliding[0]} if sliding else grid)
     call.job.record_settings(above=above, below=below, connectivity=connectivity, min_cells=min_cells, track=track)
     labels = None if output is None else call.output(output, "label", {
         name: value for name, value in fields.attrs.items() if name not in _ATTRIBUTES_OF_VALUES})
-    with call.job.each_window():
+    with call.job.slide(windows_at_once=sliding[1]) if sliding else call.job.each_window():
         step = LabelStep(call.job, fields["field"], call.sources["field"],
                          {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,
                          connectivity=connectivity, min_cells=min_cells, track_axis=track_axis,

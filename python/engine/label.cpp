@@ -7,6 +7,7 @@
 #include <nanobind/stl/vector.h>
 
 #include <blockwork/algorithms/label.hpp>
+#include <blockwork/algorithms/sliding_tracks.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/series.hpp>
@@ -112,8 +113,13 @@ class LabelStep {
     });
   }
 
-  // Blocks keep the regions of all windows until the end. Returns the number of the gather.
+  // Unless the job slides, blocks keep the regions of all windows until the end. Returns the number
+  // of the gather.
   std::uint32_t gather_regions(Job& job) const {
+    if (job.sliding) {
+      const auto take = [](bw::Labelling& window) { return window.take_regions(); };
+      return bw::join_tracks(*job.sliding, labelling_).gather(take).index;
+    }
     const Slot<Tables> kept(job);
     job.each([labelling = labelling_, kept](State& state, const bw::Block& block) {
       if (block.window() == 0) kept(state).clear();  // of an earlier iteration of a loop
@@ -139,6 +145,10 @@ void bind_label(nb::module_& module) {
     return bw::gaps_in_time(times, units);
   });
   module.def("gaps_along", &bw::gaps_along);
+  module.def("machines_and_memory", [](const bw::RunOptions& options) {
+    const bw::Resources resources = options.resources();
+    return nb::make_tuple(resources.machines, resources.memory_bytes);
+  });
   nb::class_<LabelStep>(module, "LabelStep")
       .def(nb::init<Job&, const Source&, Callback, std::vector<Source>, int, std::int64_t,
                     std::optional<int>, bool, const Breaks&>(),

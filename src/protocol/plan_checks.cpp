@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <blockwork/sliding.hpp>
 #include <numeric>
+
+#include "protocol/output_log.hpp"
 
 namespace bw {
 namespace {
@@ -62,6 +65,7 @@ void check_slide(const detail::Plan& plan) {
   if (plan.has_windows()) {
     throw BadInput("the steps inside slide() are those of one window: leave out each_window()");
   }
+  static_assert(detail::gathered_output == OutputPiece::gathered_list);
   if (plan.gather) throw BadInput("a job that slides cannot gather: use write_table()");
   if (!std::ranges::is_sorted(slide.hints.cuts) || slide.hints.machines_per_window == 0) {
     throw BadInput("in the hints of slide(), cuts must rise, and machines_per_window is from 1 up");

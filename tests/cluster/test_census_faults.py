@@ -42,7 +42,8 @@ def test_layouts_and_schedules(jobs, ocean, decomposition, layouts):
 def test_a_machine_and_its_store_destroyed_in_each_round(jobs, ocean, expected, round, victim, how):
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", ocean, DECOMPOSITION, "-o", catalog, LAYOUT, how, f"--kill {victim}@{round}")
-    assert job.outcome()["recoveries"] >= 1 and job.outcome()["blocks_moved"] > 0
+    assert job.outcome()["recoveries"] >= 1
+    assert job.outcome()["blocks_moved"] > 0 or victim == "m0"  # which alone knew that the window had been dealt
     assert not (job.dir / victim).exists()
     assert catalog.read_bytes() == expected
     # A callback that is not deterministic would still give the answer, but by the slow path.

@@ -6,6 +6,8 @@
 //   struct Tile { bw::Labelling warm; };
 //   const auto statistics = bw::label(job, &Tile::warm, sst, {.above = 28}, {}, {.track_axis = 0});
 //   job.write_table(table, [=](Tile& tile) { return statistics.take(tile.warm); });
+//
+// With tracks along the windows of the grid, it can slide: see sliding_tracks.hpp.
 
 #include <blockwork/algorithms/connected_components.hpp>
 #include <blockwork/algorithms/field.hpp>

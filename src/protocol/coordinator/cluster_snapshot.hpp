@@ -47,7 +47,10 @@ struct ClusterSnapshot {
   bool may_work(MachineId machine) const {
     return may_work_for(record.launch, view.member(machine).worker_group.ticket);
   }
-  bool has_outputs() const { return !plan.outputs.empty(); }
+  // What the windows of a job that slides gather is made as it goes, so commits must cover it too.
+  bool has_outputs() const {
+    return !plan.outputs.empty() || (plan.slide && !plan.gathered_lists.empty());
+  }
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }
   BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }
 

@@ -15,6 +15,14 @@ auto first_unlisted(const ClusterSnapshot& cluster, MachineId machine,
   return std::ranges::upper_bound(accepted, listed, {}, &AttemptReport::end);
 }
 
+std::int64_t end_of_reported_attempts(const ClusterSnapshot& cluster) {
+  std::int64_t end = 0;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    for (const AttemptReport& report : heartbeat.slide.attempts) end = std::max(end, report.end);
+  }
+  return end;
+}
+
 }  // namespace
 
 Dealer::Dealer(Host& host, const Record& record, ReplicaPlanner& replicas,
@@ -46,6 +54,7 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
   if (!cluster.view.started() || record.start_over || record.outcome || cluster.now < rests_until_)
     return;
   if (!knows_all_attempts_) {
+    ever_dealt_ = std::max(ever_dealt_, end_of_reported_attempts(cluster));
     if (!cluster.total) return measure(cluster);
     table_.adopt(cluster);
     knows_all_attempts_ = true;
@@ -56,7 +65,12 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
 
   Hands hands(cluster, table_, burdens);
   blocks_moved_ += deal_lost_segments(cluster, table_, hands) * cluster.block_count();
+  const std::int64_t first_new = table_.end();
   deal_new_segments(cluster, table_, hands);
+  // After a rollback, or under a new coordinator, those may have been dealt before.
+  blocks_moved_ +=
+      (std::clamp(ever_dealt_, first_new, table_.end()) - first_new) * cluster.block_count();
+  ever_dealt_ = std::max(ever_dealt_, table_.end());
   deal_duplicates(cluster, table_, hands, host_);
   write_deals(cluster, hands);
   measure(cluster);

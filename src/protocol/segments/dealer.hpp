@@ -61,6 +61,7 @@ class Dealer {
   bool has_lost_its_seam_ = false;
   Time rests_until_{};
   std::uint64_t blocks_moved_;
+  std::int64_t ever_dealt_ = 0;  // the windows, as far as this coordinator has heard of them
   Position position_;
 };
 
