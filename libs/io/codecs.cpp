@@ -14,6 +14,7 @@ extern "C" {
 }
 
 #include <array>
+#include <blockwork/detail/simd.hpp>
 #include <blockwork/errors.hpp>
 #include <climits>
 #include <cstring>
@@ -24,6 +25,7 @@ extern "C" {
 #include "io/lz4_block.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
+#include "io/zstd/frame.hpp"
 
 namespace bw::io {
 namespace {
@@ -85,6 +87,9 @@ std::size_t inflate(In in, Out out, bool is_gzip) {
 }
 
 std::size_t decompress_zstd(In in, Out out) {
+  if (detail::instruction_set >= detail::InstructionSet::avx2) {  // It has been timed only there.
+    if (const std::optional size = zstd::try_decompress(in, out)) return *size;
+  }
   thread_local const std::unique_ptr<ZSTD_DCtx, std::size_t (*)(ZSTD_DCtx*)> context(
       ZSTD_createDCtx(), ZSTD_freeDCtx);
   if (!context) throw std::bad_alloc();

@@ -65,7 +65,7 @@ TEST(Inflate, TakesBlocksOfEvenNoiseInRunsOfBytes) {
     expect_round_trip(even_noise(3000 + 3001 * seed, seed), {.level = 1 + int(seed % 9)});
   }
   const Buffer stored = deflate_with_zlib(even_noise(40'000, 1));
-  io::deflate::BitReader in(stored);
+  io::BitReader in(stored);
   in.skip(16 + 3);
   const auto codes = io::deflate::BlockCodes::read(in);
   io::deflate::TokenTable table;

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "io/inflate/bit_reader.hpp"
+#include "io/bit_reader.hpp"
 
 namespace bw::io::deflate {
 

@@ -6,9 +6,9 @@
 #include <cstring>
 #include <span>
 
-namespace bw::io::deflate {
+namespace bw::io {
 
-// Thrown at a stream that is damaged, or is of a kind that we leave to libdeflate.
+// Thrown at a stream that is damaged, or is of a kind that we leave to the format's library.
 struct Declined {};
 
 inline void decline_unless(bool condition) {
@@ -60,4 +60,4 @@ class BitReader {
   std::size_t position_ = 0;
 };
 
-}  // namespace bw::io::deflate
+}  // namespace bw::io
