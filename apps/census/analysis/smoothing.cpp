@@ -11,13 +11,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "census/simd_inl.hpp"
+#include "census/analysis/phases_inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
-
-constexpr int group_lanes = 2 * vector_lanes;
 
 // What a pass does with its sums.
 enum class Ending : std::uint8_t { none, scale, scale_and_interleave };
@@ -37,37 +35,34 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
 using StepRows = std::array<float*, step_rows + 2>;
 using Column = Registers<Floats, step_rows>;
 
-HWY_INLINE Pair<Floats> load_group(const float* at) {
-  return {hn::Load(floats, at), hn::Load(floats, at + vector_lanes)};
-}
-
 // The results of a group overwrite the western neighbors of the next, so `before` keeps those.
 template <bool NearLand, Ending End>
 HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Column& before) {
-  Pair<Floats> south = load_group(rows[0] + i);
-  Pair<Floats> center = load_group(rows[1] + i);
+  Phases south;
+  Phases center;
+#pragma GCC unroll 4
+  for (int k = 0; k < phases; ++k) {
+    south[k] = hn::Load(floats, rows[0] + i + k * vector_lanes);
+    center[k] = hn::Load(floats, rows[1] + i + k * vector_lanes);
+  }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
-    const Pair<Floats> north = load_group(rows[row + 2] + i);
-    const Floats west = west_of(center.second, before[row]);
-    const Floats east = east_of(center.first, hn::Load(floats, rows[row + 1] + i + group_lanes));
-    Floats even =
-        sum_around<NearLand, End>(center.first, west, center.second, south.first, north.first);
-    Floats odd =
-        sum_around<NearLand, End>(center.second, center.first, east, south.second, north.second);
-    if constexpr (End != Ending::none) {
-      even *= scale;
-      odd *= scale;
+    Floats west = west_of(center[phases - 1], before[row]);
+    const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
+    before[row] = center[phases - 1];
+    Phases sums;
+#pragma GCC unroll 4
+    for (int k = 0; k < phases; ++k) {
+      const Floats north = hn::Load(floats, rows[row + 2] + i + k * vector_lanes);
+      const Floats east = k + 1 < phases ? center[(k + 1) % phases] : last_east;
+      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north);
+      if (End != Ending::none) sums[k] *= scale;
+      if (End != Ending::scale_and_interleave)
+        hn::Store(sums[k], floats, rows[row] + i + k * vector_lanes);
+      west = south[k] = center[k];
+      center[k] = north;
     }
-    if constexpr (End == Ending::scale_and_interleave) {
-      store_interleaved(even, odd, rows[row] + i);
-    } else {
-      hn::Store(even, floats, rows[row] + i);
-      hn::Store(odd, floats, rows[row] + i + vector_lanes);
-    }
-    before[row] = center.second;
-    south = center;
-    center = north;
+    if (End == Ending::scale_and_interleave) store_interleaved(sums, rows[row] + i);
   }
 }
 
@@ -83,8 +78,7 @@ struct Strip {
 };
 
 template <Ending End>
-HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
-                               PrefetchQueue::Cursor& queue) {
+HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   StepRows rows;
   Column before;
 #pragma GCC unroll 16
@@ -92,13 +86,11 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row)
     before[row] = hn::Load(floats, strip.seam + row * vector_lanes);
-  PrefetchQueue::Cursor ahead{queue.next, queue.end, queue.rate};
   const std::uint32_t bands = strip.bands;
   const Floats scale = hn::Set(floats, strip.scale);
   const LandMask* const end = masks + strip.end_group;
   std::int64_t i = strip.offset + strip.first_group * group_lanes;
   for (const LandMask* mask = masks + strip.first_group; mask < end; ++mask, i += group_lanes) {
-    ahead.take();
     if ((mask->sea & bands) == 0) {
 #pragma GCC unroll step_rows
       for (int row = 0; row < step_rows; ++row) before[row] = hn::Set(floats, undefined);
@@ -108,7 +100,6 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
       smooth_group<true, End>(rows, i, scale, before);
     }
   }
-  queue.next = ahead.next;
   float* const seam = strip.seam;
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row)
@@ -120,7 +111,7 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks,
 // column is not valid after a pass, so it does not matter what the seam holds before the first
 // strip.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead) {
+                  bool defers_divisions, float* seams) {
   constexpr std::int64_t strip_groups = 512 / group_lanes;
   const std::int64_t strips = divide_up(lines.groups, strip_groups);
   const std::int64_t width = divide_up(lines.groups, strips);
@@ -140,11 +131,11 @@ void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes
                           scale,
                           seams + pass * step_rows * lanes};
         if (pass + 1 == lines.passes) {
-          smooth_strip<Ending::scale_and_interleave>(strip, masks, ahead);
+          smooth_strip<Ending::scale_and_interleave>(strip, masks);
         } else if (defers_divisions) {
-          smooth_strip<Ending::none>(strip, masks, ahead);
+          smooth_strip<Ending::none>(strip, masks);
         } else {
-          smooth_strip<Ending::scale>(strip, masks, ahead);
+          smooth_strip<Ending::scale>(strip, masks);
         }
       }
     }
@@ -159,8 +150,8 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead) {
-  CENSUS_DISPATCH(smooth_lines)(lines, masks, passes, defers_divisions, seams, ahead);
+                  bool defers_divisions, float* seams) {
+  CENSUS_DISPATCH(smooth_lines)(lines, masks, passes, defers_divisions, seams);
 }
 
 }  // namespace census

@@ -1,12 +1,10 @@
 #pragma once
 
-// The two kernels of a LineBuffer. Both work on a few rows, in groups of two vectors of columns.
-// From before the first pass until the last, a group is deinterleaved: one vector holds its even
-// columns, and the other its odd ones. One neighbor in the row then needs no shift of lanes.
+// The two kernels of a LineBuffer. Both work on a few rows, in groups of two or four vectors of
+// columns. From before the first pass until the last, a group is deinterleaved: its columns are
+// dealt to its vectors in turn. Most neighbors in the row then need no shift of lanes.
 
 #include <cstdint>
-
-#include "census/prefetch_queue.hpp"
 
 namespace census {
 
@@ -68,6 +66,6 @@ BandSummary mask_land(const Lines& lines, Land land, LandMask* masks);
 // each of its inner rows over the row to its south. Groups that are not near land must hold no huge
 // value. `seams` is aligned room for `passes` * `step_rows` * `lanes` values.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
-                  bool defers_divisions, float* seams, PrefetchQueue::Cursor& ahead);
+                  bool defers_divisions, float* seams);
 
 }  // namespace census
