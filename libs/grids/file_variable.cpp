@@ -9,6 +9,8 @@
 #include <numeric>
 #include <sstream>
 
+#include "io/variable_layout.hpp"
+
 namespace bw::grids {
 namespace {
 
@@ -39,6 +41,16 @@ Variable as_map(const FileVariable& variable) {
   return variable.values().with_axes({variable.rank() - 2, variable.rank() - 1});
 }
 
+// Whether the box is a few long columns, in a file that the system has in memory.
+bool is_best_read_row_by_row(const Variable& map, const Box& box) {
+  if (box.shape()[0] < 256 || 256 * box.shape()[1] > map.shape()[1]) return false;
+  const io::ChunkPart last = map.layout().chunks_in(box).back();
+  if (last.chunk.array->is_on_shared_file_system() || last.strides[0] < last.strides[1])
+    return false;
+  const io::ChunkLocation place = last.chunk.array->locate_cells(last.chunk.index);
+  return place.file && last.chunk.array->is_in_one_file() && place.file->is_cached(place.offset);
+}
+
 // A few rows are read by themselves, and a tile through the machine's cache. Other tiles overlap
 // it, so it is not released.
 void read_part(const Variable& map, const Box& box, double* out) {
@@ -48,6 +60,11 @@ void read_part(const Variable& map, const Box& box, double* out) {
     return;
   }
   const std::int64_t columns = box.shape()[1];
+  if (is_best_read_row_by_row(map, box)) {
+    for (std::int64_t j = box.lower[0]; j < box.upper[0]; ++j, out += columns)
+      read_part(map, {{j, box.lower[1]}, {j + 1, box.upper[1]}}, out);
+    return;
+  }
   for (const ChunkView& view : map.view(box)) {
     for (Coords cell = view.box.lower; cell[0] < view.box.upper[0]; ++cell[0]) {
       view.encoding->unpack(view.at(cell), view.box.shape()[1],

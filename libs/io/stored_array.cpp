@@ -252,6 +252,7 @@ void StoredArray::load_range(std::int64_t chunk, std::int64_t offset,
     return location.file->read(location.offset + offset, out);
   }
   const Bytes whole(decoded_bytes());
+  advise_huge_pages({whole.data(), whole.size()});
   load(chunk, {whole.data(), whole.size()});
   std::memcpy(out.data(), whole.data() + offset, out.size());
 }

@@ -18,7 +18,7 @@ namespace {
 // has been taken.
 class OverwrittenBuffer {
  public:
-  static constexpr std::size_t page_bytes = 16 << 10;
+  static constexpr std::size_t page_bytes = 64 << 10;
 
   explicit OverwrittenBuffer(std::span<std::byte> bytes) : bytes_(bytes) {
     for (std::size_t first = 0; first < bytes.size(); first += page_bytes) {

@@ -22,8 +22,8 @@ std::vector<std::byte> by_definition(const std::vector<std::byte>& in, std::size
 
 TEST(Unshuffle, FollowsTheDefinitionInPlaceAndWithASecondBuffer) {
   std::mt19937 random(1);
-  std::vector<std::size_t> sizes{0, 1, 7, 16'383, 16'384, 16'385, 65'536, 131'072, 1 << 20};
-  while (sizes.size() < 30) sizes.push_back(random() % 400'000);
+  std::vector<std::size_t> sizes{0, 1, 7, 65'535, 65'536, 65'537, 262'144, 524'288, 1 << 20};
+  while (sizes.size() < 30) sizes.push_back(random() % 1'600'000);
   for (const std::size_t size : sizes) {
     std::vector<std::byte> shuffled(size);
     for (std::byte& one : shuffled) one = static_cast<std::byte>(random());

@@ -30,7 +30,7 @@ class FileSource : public Source {
   bool is_remote() const override { return u().is_remote(); }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
-  void offer_margin(std::int64_t width) override { margin_ = is_remote() ? 0 : width; }
+  void offer_margin(std::int64_t width) override { margin_ = width; }
   bool has_margin() const override { return margin_ > 0; }
 
   std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) override {

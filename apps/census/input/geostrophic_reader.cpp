@@ -58,8 +58,9 @@ class GeostrophicReader : public ConvertingReader {
     to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
     for (const auto& [rect, metrics] : stretches_) {
       if (!rect.has_row(wide.first_row)) continue;
-      mark_unusable(metrics.at(wide.first_row - rect.first_row, 0).usable, rect.columns,
-                    cells + (rect.first_column - wide.first_column));
+      const std::uint8_t* const usable = metrics.at(wide.first_row - rect.first_row, 0).usable;
+      prefetch(reinterpret_cast<const std::byte*>(usable) + metrics.row_bytes, rect.columns);
+      mark_unusable(usable, rect.columns, cells + (rect.first_column - wide.first_column));
     }
   }
 

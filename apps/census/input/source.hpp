@@ -107,7 +107,7 @@ class Reader {
   // The cells that it can give, if those of its box are `own`. See Source::offer_margin.
   virtual Rect reach(const Rect& own) const { return own; }
 
-  // A reader that makes plain floats may put a whole row of its reach straight where it is wanted.
+  // A reader may put a whole row of its reach straight where it is wanted.
   // A vector's worth of cells past its end may be read and written back. If it returns false, use
   // read().
   virtual bool make_row(std::int64_t /*level*/, std::int64_t /*row*/, float* /*u*/, float* /*v*/) {

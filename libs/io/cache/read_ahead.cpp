@@ -63,7 +63,11 @@ bool ReadAhead::is_at_hand(const Chunk& chunk) {
   const bool is_open = chunk.array->is_in_one_file() && last_located_array_ == chunk.array->id();
   if (!(was_last_cached_ || is_open) || cache_.state(chunk) != State::absent) return false;
   last_located_array_ = chunk.array->id();
-  return was_last_cached_ = is_cached(chunk);
+  const std::uint64_t name = chunk.array->id() + chunk.index + chunk.range_offset;
+  std::atomic<std::uint64_t>& lately = lately_cached_[name % lately_cached_.size()];
+  if (lately != name && !(was_last_cached_ = is_cached(chunk))) return false;
+  lately = name;
+  return true;
 }
 
 bool ReadAhead::start_thread() {

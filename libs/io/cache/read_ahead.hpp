@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <optional>
@@ -63,6 +64,8 @@ class ReadAhead {
   // or in a file that is already open.
   std::atomic<bool> was_last_cached_ = true;
   std::atomic<std::uint64_t> last_located_array_ = 0;  // whose file is therefore open
+  // The blocks of a row all ask about the same chunks.
+  std::array<std::atomic<std::uint64_t>, 64> lately_cached_{};
 };
 
 }  // namespace bw::io

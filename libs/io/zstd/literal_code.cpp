@@ -1,5 +1,6 @@
 #include "io/zstd/literal_code.hpp"
 
+#include <utility>
 #include <vector>
 
 #include "io/bit_reader.hpp"
@@ -78,10 +79,10 @@ std::vector<int> decode_weights(BitReader in) {
   int other = take(state_bits);
   decline_unless(left >= 0);
   std::vector<int> weights;
-  for (; left >= 0; std::swap(present, other)) {
+  while (left >= 0) {
     decline_unless(weights.size() < 254);
     weights.push_back(states[present].weight);
-    present = states[present].base + take(states[present].bits);
+    present = std::exchange(other, states[present].base + take(states[present].bits));
   }
   weights.push_back(states[present].weight);
   return weights;
