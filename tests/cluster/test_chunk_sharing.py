@@ -66,7 +66,8 @@ def test_also_when_blocks_read_their_ghosts(jobs, chunks):
     expected = sum_with_ghosts(file, (3, 2, 3, 3))
     outcome = start(jobs, file, "3,2,3,3 ghosts --processes 4").outcome()
     assert (outcome["sum"], outcome["input"]["chunks_inflated"]) == (expected, file.chunks)
-    assert start(jobs, file, "3,2,3,3 ghosts --machines 3 --processes 2").outcome()["sum"] == expected
+    outcome = start(jobs, file, "3,2,3,3 ghosts --machines 3 --processes 2 --failure-timeout 60").outcome()
+    assert (outcome["sum"], outcome["input"]["chunks_inflated"]) == (expected, file.chunks)
 
 
 @pytest.mark.parametrize("is_cached", [False, True])

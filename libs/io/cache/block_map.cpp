@@ -35,7 +35,8 @@ std::int64_t cells_spanned(const Box& box, const Box& chunk) {
 struct Share {
   std::int64_t own_cells = 0;
   std::int64_t cells_read = 0;
-  std::int64_t cells_read_by_owners = 0;  // leaves out blocks that have only a margin in it
+  // If another machine reads it. This leaves out blocks that reach it only across a seam.
+  std::int64_t cells_fetched = 0;
   std::optional<Box> hull;
 };
 
@@ -138,7 +139,7 @@ ChunkPlan BlockMap::plan(const Box& chunk, std::optional<std::uint64_t> turn, st
       }
       share.own_cells += own;
       share.cells_read += read;
-      share.cells_read_by_owners += own > 0 ? read : 0;
+      share.cells_fetched += own > 0 ? read : widened(bounds).intersect(chunk).cells();
     }
   }
   ChunkPlan plan{.reader = turn ? pick_reader(shares, *turn) : std::nullopt};
@@ -149,7 +150,7 @@ ChunkPlan BlockMap::plan(const Box& chunk, std::optional<std::uint64_t> turn, st
       plan.box_here = share.hull;
     }
     if (share.hull) spanned += cells_spanned(*share.hull, chunk);
-    plan.cells_at_reader += machine == plan.reader ? share.cells_read : share.cells_read_by_owners;
+    plan.cells_at_reader += machine == plan.reader ? share.cells_read : share.cells_fetched;
   }
   plan.reads_per_cell = static_cast<double>(spanned) / static_cast<double>(chunk.cells());
   return plan;

@@ -96,8 +96,11 @@ void ChunkPlanner::narrow(ChunkPart& part) {
 std::optional<ChunkPlanner::Reader> ChunkPlanner::reader_elsewhere(const ChunkPart& part) {
   const ChunkPlan& planned = plan(part);
   if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
-  if (!bounds_ || bounds_->intersect(whole_chunk(part)).cells() == 0) return std::nullopt;
-  return Reader{*planned.reader, planned.cells_at_reader};
+  if (!bounds_) return std::nullopt;
+  const bool is_margin = bounds_->intersect(whole_chunk(part)).cells() == 0;
+  if (is_margin && known_->map.widened(*bounds_).intersect(part.box) != part.box)
+    return std::nullopt;
+  return Reader{*planned.reader, planned.cells_at_reader, is_margin};
 }
 
 std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part) {
@@ -113,7 +116,8 @@ std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part
   if (bounds_ && all.intersect(part.box) == part.box) {
     order.part = variable_.chunks_in(all).front();
     const bool has_own_cells = bounds_->intersect(chunk).cells() > 0;
-    order.wanted.released_cells = has_own_cells ? known_->map.cells_read(*bounds_, chunk) : 0;
+    order.wanted.released_cells =
+        has_own_cells ? known_->map.cells_read(*bounds_, chunk) : all.cells();
   }
   const std::int64_t cells = order.part.box.cells();
   order.share =

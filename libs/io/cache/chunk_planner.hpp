@@ -49,10 +49,11 @@ class ChunkPlanner {
   std::vector<ChunkPart> parts_in(const Box& box);
 
   // The other machine that reads the chunk. There is none if this machine reads it, or if the block
-  // has no cell of its own in it.
+  // reaches it only across a seam.
   struct Reader {
     std::uint16_t machine = 0;
     std::int64_t demand_cells = 0;
+    bool is_for_margin = false;  // The block has none of its own cells in the chunk.
   };
   std::optional<Reader> reader_elsewhere(const ChunkPart& part);
   // Nothing if this machine reads the chunk. The order has all that the block will want of it.

@@ -142,8 +142,10 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   if (!planner.block()) return;
   mapped_.release(part.chunk, *planner.block());
   const bool was_fetched = network_->fetcher.release(*planner.block(), part.in_whole_chunk());
-  if (!was_fetched && may_use_network() && cache_.state(part.chunk) != State::absent) {
-    if (const auto reader = planner.reader_elsewhere(part)) {
+  if (!was_fetched && may_use_network()) {
+    // The reader keeps the chunk for every margin, and a block need not read all of its own.
+    const auto reader = planner.reader_elsewhere(part);
+    if (reader && (reader->is_for_margin || cache_.state(part.chunk) != State::absent)) {
       network_->fetcher.decline(reader->machine,
                                 {key_of(part.chunk), part.box.cells(), reader->demand_cells});
     }
