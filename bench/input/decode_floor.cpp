@@ -1,10 +1,11 @@
 // The processor time that decoding alone needs for a cell of u and v: from stored bytes that are in
 // memory, into one buffer that is used again for every chunk. It is the least of three passes.
 //
-//   decode_floor FILE...
+//   decode_floor [--avx2] FILE...
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/simd.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <ctime>
 
@@ -33,6 +34,12 @@ double ns_for_a_cell(const bw::Variable& variable) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (argc > 1 && argv[1] == std::string_view("--avx2")) {
+    using bw::detail::instruction_set;
+    instruction_set = std::min(instruction_set, bw::detail::InstructionSet::avx2);
+    --argc;
+    ++argv;
+  }
   for (const char* path : std::span(argv + 1, argc - 1)) {
     fmt::print("{}: {:.2f} ns a cell\n", path,
                ns_for_a_cell(bw::open({path}, "u")) + ns_for_a_cell(bw::open({path}, "v")));

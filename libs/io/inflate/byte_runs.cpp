@@ -26,19 +26,36 @@ constexpr hn::CappedTag<std::uint8_t, 64> bytes;
 constexpr std::size_t run_bytes = hn::MaxLanes(bytes);
 using Run = hn::Vec<decltype(bytes)>;
 
-// The literal for which each byte of the stream stands, or else `other`, which has no such word.
+// The literal for which each byte of the stream stands, if it is one of these words.
 struct LiteralTable {
-  explicit LiteralTable(Literals words) {
-    const auto follows_no_gap = [&](const auto& word) {
-      return word.symbol == &word - words.data();
-    };
-    other = std::ranges::partition_point(words, follows_no_gap) - words.begin();
-    std::ranges::fill(literals, other);
+  explicit LiteralTable(Literals words) : count(words.size()) {
     for (const HuffmanCode::Word& word : words) literals[word.bits] = word.symbol;
+    constexpr std::array reversed{0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
+    const int first = reversed[words[0].bits % 16] * 16 + reversed[words[0].bits / 16];
+    for (int i = 0; i < 16; ++i) {
+      ranks[0][i] = reversed[i] * 16;
+      ranks[1][i] = reversed[i] - first + INT8_MIN;
+    }
   }
 
-  alignas(64) std::uint8_t literals[256];
-  std::uint8_t other;
+  // A bit for each byte that is not. The next run waits for this, so it does not look them up.
+  HWY_INLINE std::uint64_t others_in(Run run) const {
+    constexpr hn::RebindToSigned<decltype(bytes)> signed_bytes;
+    const Run rank =
+        hn::TableLookupBytes(hn::LoadDup128(bytes, ranks[0]), hn::And(run, hn::Set(bytes, 15))) +
+        hn::TableLookupBytes(hn::LoadDup128(bytes, ranks[1]), hn::ShiftRight<4>(run));
+    const auto last = hn::Set(signed_bytes, static_cast<std::int8_t>(INT8_MIN + count - 1));
+    std::uint64_t others = 0;
+    hn::StoreMaskBits(signed_bytes, hn::Gt(hn::BitCast(signed_bytes, rank), last),
+                      reinterpret_cast<std::uint8_t*>(&others));
+    return others;
+  }
+
+  alignas(64) std::uint8_t literals[256]{};
+  // With their bits reversed, the words are consecutive numbers. So the rank of a byte among them,
+  // counted from INT8_MIN, is the sum of an entry for each of its halves.
+  alignas(16) std::uint8_t ranks[2][16];
+  std::uint8_t count;
 };
 
 // A shuffle looks up four bits, and each higher one chooses between two results.
@@ -76,11 +93,9 @@ bool inflate_runs(Literals words, const TokenTable& table, BitReader& in, Output
   while (position / 8 + max_read_bytes <= stream.size() && end - next >= max_written_bytes) {
     __builtin_prefetch(stream.data() + position / 8 + 1024);
     __builtin_prefetch(next + 1024);
-    const Run run = look_up<256>(known.literals, peek_run(stream.data(), position));
-    hn::StoreU(run, bytes, next);
-    std::uint64_t others = 0;
-    hn::StoreMaskBits(bytes, hn::Eq(run, hn::Set(bytes, known.other)),
-                      reinterpret_cast<std::uint8_t*>(&others));
+    const Run run = peek_run(stream.data(), position);
+    const std::uint64_t others = known.others_in(run);
+    hn::StoreU(look_up<256>(known.literals, run), bytes, next);
     const std::size_t count = std::countr_zero(others | ~(UINT64_MAX >> (64 - run_bytes)));
     next += count;
     const std::uint64_t bits = peek_bits(stream.data() + count, position);

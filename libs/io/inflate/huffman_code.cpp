@@ -1,7 +1,5 @@
 #include "io/inflate/huffman_code.hpp"
 
-#include <utility>
-
 namespace bw::io::deflate {
 namespace {
 
@@ -26,12 +24,9 @@ HuffmanCode read_code_of_lengths(BitReader& header) {
   return HuffmanCode(lengths);
 }
 
-// A copy of the reader can stay in registers, whereas any store of a byte might change the
-// caller's.
-void read_lengths(BitReader& stream, std::span<std::uint8_t> lengths) {
+void read_lengths(BitReader& header, std::span<std::uint8_t> lengths) {
   constexpr int longest = 7;
-  const HuffmanCode code = read_code_of_lengths(stream);
-  BitReader header = stream;
+  const HuffmanCode code = read_code_of_lengths(header);
   std::array<HuffmanCode::Word, 1 << longest> table{};
   for (int length = 1; length <= longest; ++length) {
     for (const HuffmanCode::Word& word : code.words_of_length(length)) {
@@ -53,44 +48,28 @@ void read_lengths(BitReader& stream, std::span<std::uint8_t> lengths) {
     std::ranges::fill(lengths.subspan(done, count), repeats_last ? +lengths[done - 1] : 0);
     done += count;
   }
-  stream = header;
 }
 
 }  // namespace
 
-// Neighboring symbols mostly have the same length, so each would wait for the count of the one
-// before it. The symbols are therefore taken from four stretches in turn.
 HuffmanCode::HuffmanCode(std::span<const std::uint8_t> lengths) : starts_{}, limits_{} {
-  constexpr int stretches = 4;
-  std::array<std::uint8_t, max_symbols> padded{};
-  std::ranges::copy(lengths, padded.begin());
-  const auto for_each_symbol = [each = (lengths.size() + stretches - 1) / stretches](auto visit) {
-    for (std::size_t i = 0; i < each; ++i) {
-#pragma GCC unroll 4
-      for (int k = 0; k < stretches; ++k) visit(k, k * each + i);
-    }
-  };
-  std::array<std::array<int, stretches>, max_length + 1> places{};  // at first, the counts
-  for_each_symbol([&](int k, std::size_t symbol) { ++places[padded[symbol]][k]; });
-  int next = 0;
+  std::array<int, max_length + 1> counts{};
+  for (const int length : lengths) ++counts[length];
   for (int length = 1; length <= max_length; ++length) {
-    for (int& place : places[length]) next += std::exchange(place, next);
-    starts_[length + 1] = next;
-    const int limit = limits_[length - 1] + ((next - starts_[length]) << (max_length - length));
+    starts_[length + 1] = starts_[length] + counts[length];
+    const int limit = limits_[length - 1] + (counts[length] << (max_length - length));
     decline_unless(limit <= 1 << max_length);
     limits_[length] = limit;
   }
   decline_unless(limits_[max_length] == 1 << max_length);
-  for (int& place : places[0]) next += std::exchange(place, next);  // These have no words.
-  for_each_symbol(
-      [&](int k, std::size_t symbol) { words_[places[padded[symbol]][k]++].symbol = symbol; });
-  for (int length = 1; length <= max_length; ++length) {
-    std::uint32_t value = limits_[length - 1];
-    for (int i = starts_[length], end = starts_[length + 1]; i < end; ++i) {
-      words_[i].length = length;
-      words_[i].bits = reversed(value);
-      value += 1 << (max_length - length);
-    }
+  counts = {};
+  for (std::size_t symbol = 0; symbol < lengths.size(); ++symbol) {
+    const std::uint16_t length = lengths[symbol];
+    if (length == 0) continue;
+    const int rank = counts[length]++;
+    const std::uint32_t bits = reversed(limits_[length - 1] + (rank << (max_length - length)));
+    words_[starts_[length] + rank] = {static_cast<std::uint16_t>(symbol), length,
+                                      static_cast<std::uint16_t>(bits)};
   }
 }
 
