@@ -10,7 +10,7 @@ namespace {
 // Bands of one size can take each other's memory, and stay in the cache while their runs are
 // summed.
 constexpr std::int64_t band_candidates = 8192;
-constexpr std::int64_t least_rows_in_band = 4;
+constexpr std::int64_t least_rows_in_band = 8;
 
 }  // namespace
 

@@ -17,7 +17,7 @@ namespace {
 constexpr double machine_bytes = 20 << 20;
 constexpr double worker_bytes = 3 << 20;
 constexpr double coordinate_bytes_per_column = 16;  // of a curvilinear grid
-constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
+constexpr double candidate_bytes_per_cell = 1.4;    // of a batch
 constexpr double run_bytes_per_cell = 0.8;          // of a window
 // Uncompressed input is read in bands of rows, of which each worker has a few in hand.
 constexpr double band_bytes_per_worker = 4 << 20;
