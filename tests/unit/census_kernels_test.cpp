@@ -9,6 +9,7 @@
 #include "census/analysis/okubo_weiss.hpp"
 #include "census/input/cell_velocities.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/input/vortex_canvas.hpp"
 #include "census/kernel.hpp"
 #include "census/simd.hpp"
 
@@ -271,6 +272,59 @@ TEST_P(CensusKernels, GeostrophicFlowFollowsTheDefinitionAndWritesOnlyItsRow) {
       ASSERT_TRUE(same_bits(v[i], -9.1F * (((h.row(1)[i + 1] - h.row(1)[i - 1]) * 0.3F) * 1.3F)));
     }
     EXPECT_TRUE(u[columns] == 7 && v[columns] == 7);
+  }
+}
+
+Components<float> summed_by_definition(std::span<const Vortex> vortices, std::int64_t row,
+                                       std::int64_t column) {
+  Components<float> sums{};
+  for (const Vortex& one : vortices) {
+    const auto x = static_cast<float>(column - one.column);
+    const auto y = static_cast<double>(row);
+    if (x <= one.x - one.radius || x > one.x + one.radius) continue;
+    if (y <= one.y - one.radius || y > one.y + one.radius) continue;
+    const float dx = x - one.x;
+    const auto dy = static_cast<float>(y - one.y);
+    const float share = times(times(dx, dx) + times(dy, dy), 1 / (one.radius * one.radius));
+    const float turn = one.spin * std::max(1 - share, 0.0F) * std::max(1 - share, 0.0F);
+    sums = {sums[0] - times(turn, dy), sums[1] + times(turn, dx)};
+  }
+  return sums;
+}
+
+TEST_P(CensusKernels, VorticesFollowTheDefinitionHoweverManyThereAre) {
+  std::mt19937 random(7);
+  for (const auto& [columns, count] : {std::pair(3, 0), {37, 400}, {1100, 200}, {1100, 500}}) {
+    const Rect block{50, 70, 29, columns};
+    std::vector<std::uint8_t> heights(block.cells());
+    for (int cell = 0; cell < block.cells(); ++cell)
+      heights[cell] = (cell % columns + 2 * (cell / columns) + random() % 9) % 200 / 20;
+    // Each rim passes through a cell, to which rounding could give a speed.
+    std::vector<Vortex> vortices;
+    for (int i = 0; i < count; ++i) {
+      const float radius = std::uniform_real_distribution<float>(12, 18)(random);
+      const auto column = static_cast<std::int64_t>(50 + random() % (columns + 40));
+      vortices.push_back(
+          {column, radius - 15, std::floor(130.0 * i / count) + i % 9, radius, 0.06F});
+    }
+    const Ground ground(block, heights);
+    VortexCanvas canvas(ground, vortices);
+    canvas.start_level(0);
+    const std::vector<float> unpainted(block.cells() + lanes);
+    Components<std::vector<float>> cells{unpainted, unpainted};
+    for (const auto& [first, end] : {std::pair(0, 3), {3, 11}, {11, 19}, {19, 27}, {27, 29}}) {
+      PaintedRows rows{
+          .rect = {50 + first, 70, end - first, columns}, .v_scale = 1, .sea_level = 5};
+      rows.u_scale.fill(1);
+      for (int j = first; j < end; ++j)
+        rows.out[j - first] = {&cells[0][j * columns], &cells[1][j * columns]};
+      canvas.paint(rows);
+    }
+    for (int cell = 0; cell < block.cells(); ++cell) {
+      const auto sums = summed_by_definition(vortices, 50 + cell / columns, 70 + cell % columns);
+      for (const int c : {0, 1})
+        ASSERT_TRUE(same_bits(cells[c][cell], heights[cell] > 5 ? undefined : sums[c])) << cell;
+    }
   }
 }
 

@@ -62,11 +62,16 @@ std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_l
 
 void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero_is_land,
                  const Components<float*>& out) {
-  for (std::int64_t j = 0; j < rect.rows; ++j) {
+  constexpr std::int64_t rows_at_once = 8;  // as many as the generator makes in any case
+  for (std::int64_t j = 0; j < rect.rows; j += rows_at_once) {
+    const std::int64_t rows = std::min(rows_at_once, rect.rows - j);
+    const std::int64_t row_bytes = rect.columns * std::int64_t{sizeof(float)};
     const Components<Plane> planes =
-        reader.read(level, {rect.first_row + j, rect.first_column, 1, rect.columns});
-    for (const int c : {0, 1})
-      std::memcpy(out[c] + j * rect.columns, planes[c].first, rect.columns * sizeof(float));
+        reader.read(level, {rect.first_row + j, rect.first_column, rows, rect.columns});
+    for (const int c : {0, 1}) {
+      copy_rows(planes[c], rows, row_bytes, reinterpret_cast<std::byte*>(out[c] + j * rect.columns),
+                row_bytes);
+    }
   }
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
