@@ -63,6 +63,7 @@ Geometry::Geometry(Axes coordinates)
     sums.width += width_x[i];
     sums.x += width_x[i] * (axes.spherical ? std::sin(radians(x)) : x);
     sums.cos += axes.spherical ? width_x[i] * std::cos(radians(x)) : 0;
+    sums.width_again = sums.width;
     before_column.push_back(sums);
   }
   width_x.resize(width_x.size() + lanes);

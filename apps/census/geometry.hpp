@@ -42,10 +42,11 @@ struct Geometry {
   explicit Geometry(Axes coordinates);
 
   // Sums over the columns before one, so that a run of any length costs one subtraction.
-  struct Columns {
+  struct alignas(32) Columns {
     double width = 0;
-    double x = 0;    // width times x, or on a sphere times the sine of the longitude
-    double cos = 0;  // width times the cosine of the longitude
+    double x = 0;            // width times x, or on a sphere times the sine of the longitude
+    double cos = 0;          // width times the cosine of the longitude
+    double width_again = 0;  // so that these are one vector, of which this lane gives y
   };
 
   Axes axes;

@@ -42,13 +42,15 @@ HWY_INLINE void store_picked(const Compressor& pick, Words values, std::uint32_t
   hn::StoreU(hn::BitCast(words, pick(hn::BitCast(floats, values))), words, out);
 }
 
-// Lists twice the place of each candidate.
-HWY_INLINE void list_places(std::span<const CandidateGroup> groups, std::uint32_t* places,
-                            Trickle ahead) {
+// Lists twice the place of each candidate. Those of a first band come from memory meanwhile.
+HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRuns& runs,
+                            std::uint32_t* places, Trickle ahead) {
   const Words steps = hn::Iota(words, 0) + hn::Iota(words, 0);
   std::size_t count = 0;
   for (const CandidateGroup group : groups) {
     ahead.take(sizeof group);
+    __builtin_prefetch(runs.w + count);
+    __builtin_prefetch(runs.vorticity + count);
 #pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
@@ -97,7 +99,7 @@ HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candid
 
 std::size_t find_runs(const Slice::Band& band, const Slice::Band& next, int column_bits,
                       float threshold, std::uint32_t* places, const CoreRuns runs) {
-  list_places(span_of<const CandidateGroup>(band.groups), places,
+  list_places(span_of<const CandidateGroup>(band.groups), runs, places,
               Trickle(span_of<const std::byte>(next.groups)));
   const std::size_t count = list_runs(places, span_of<float>(band.w).size() - lanes, threshold,
                                       runs, Trickle(span_of<const std::byte>(next.w)));

@@ -2,6 +2,7 @@
 
 #include <blockwork/detail/divisor.hpp>
 #include <cmath>
+#include <cstring>
 #include <numbers>
 
 #include "census/kernel.hpp"
@@ -10,28 +11,38 @@ namespace census {
 
 namespace {
 
-struct RunSums {
-  double area;
-  EddySums::Weighted weighted;
-};
+// The first four sums of EddySums::Weighted, which are added as one vector.
+using Four [[gnu::vector_size(4 * sizeof(double))]] = double;
 
-// Each of these two gives the sums of the run with an index, which has `cells` cells from a row and
-// a column of the block on. They copy what they need, so that it can stay in registers.
+[[gnu::always_inline]] inline void add_four(const Four& more, EddySums::Weighted& weighted) {
+  Four sums;
+  std::memcpy(&sums, &weighted, sizeof sums);
+  sums += more;
+  std::memcpy(static_cast<void*>(&weighted), &sums, sizeof sums);
+}
+
+// Each of these two adds the run with an index to `sums`, and returns its area. It has `cells`
+// cells from a row and a column of the block on. They copy what they need, so that it can stay in
+// registers.
 struct RectilinearRuns {
   const double* vorticity;
   const double* width_y;
   const double* y;
   const Geometry::Columns* before_column;
 
-  RunSums operator()(std::size_t run, std::size_t row, std::size_t column, std::size_t cells,
-                     double thickness) const {
-    const Geometry::Columns& west = before_column[column];
-    const Geometry::Columns& east = before_column[column + cells];
-    const double width = east.width - west.width;
+  [[gnu::always_inline]] double operator()(std::size_t run, std::size_t row, std::size_t column,
+                                           std::size_t cells, double thickness,
+                                           EddySums::Weighted& sums) const {
+    Four west;
+    Four east;
+    std::memcpy(&west, before_column + column, sizeof west);
+    std::memcpy(&east, before_column + column + cells, sizeof east);
+    const Four widths = east - west;
     const double section = width_y[row] * thickness;
-    return {width * width_y[row],
-            {section * width, section * (east.x - west.x), section * (east.cos - west.cos),
-             section * width * y[row], section * vorticity[run]}};
+    __builtin_prefetch(vorticity + run + 128);
+    add_four(section * widths * Four{1, 1, 1, y[row]}, sums);
+    sums.vorticity += section * vorticity[run];
+    return widths[0] * width_y[row];
   }
 };
 
@@ -40,13 +51,14 @@ struct CurvilinearRuns {
   const bw::CurvilinearGrid::AreaMoments* moments;
   bool spherical;
 
-  RunSums operator()(std::size_t run, std::size_t /*row*/, std::size_t /*column*/,
-                     std::size_t /*cells*/, double thickness) const {
+  [[gnu::always_inline]] double operator()(std::size_t run, std::size_t /*row*/,
+                                           std::size_t /*column*/, std::size_t /*cells*/,
+                                           double thickness, EddySums::Weighted& sums) const {
     const auto [area, p0, p1, p2] = moments[run];
     const auto [x, cos, y] = spherical ? std::array{p1, p0, p2} : std::array{p0, 0.0F, p1};
-    return {area,
-            {thickness * area, thickness * x, thickness * cos, thickness * y,
-             thickness * vorticity[run]}};
+    add_four(thickness * Four{area, x, cos, y}, sums);
+    sums.vorticity += thickness * vorticity[run];
+    return area;
   }
 };
 
@@ -81,9 +93,8 @@ BW_KERNEL EddyTable sum_components(std::span<const bw::LabelRun> runs, std::uint
       count += std::exchange(sums.end_level, level + 1) <= level ? 1 : 0;
       const std::uint32_t row = rows.quotient(run.begin - level_begin);
       const std::uint32_t column = run.begin - level_begin - row * row_stride;
-      const auto [area, weighted] = sums_of(index, row, column, run.cells(), thickness);
-      level_areas[run.component] += area;
-      sums.weighted.add(weighted);
+      level_areas[run.component] +=
+          sums_of(index, row, column, run.cells(), thickness, sums.weighted);
       sums.min_w = std::min(sums.min_w, min_w[index]);
     }
     for (const std::uint32_t first : std::span(in_level).first(count)) {

@@ -156,7 +156,8 @@ class Currents {
   }
 
   // Always in the same order, as their velocities are summed in it.
-  std::vector<Vortex> vortices_near(const Rect& rect, std::int64_t snapshot) const {
+  [[gnu::flatten]] BW_KERNEL std::vector<Vortex> vortices_near(const Rect& rect,
+                                                               std::int64_t snapshot) const {
     const std::int64_t count = std::max<std::int64_t>(whole(columns_ / spacing / 2 + 0.5), 1) * 2;
     const double step = columns_ / static_cast<double>(count);
     const auto steps = [](std::int64_t cell, double beyond, double size) {
@@ -164,16 +165,18 @@ class Currents {
     };
     const auto time = static_cast<double>(snapshot);
     std::vector<Vortex> vortices;
+    vortices.reserve((rect.rows / whole(spacing) + 4) * (rect.columns / whole(spacing) + 4));
     const std::int64_t last_file = steps(rect.first_row + rect.rows, reach, spacing);
     for (std::int64_t file = steps(rect.first_row, -reach, spacing); file <= last_file; ++file) {
       const double y = static_cast<double>(file) * spacing;
-      const double drift = (3 * jet(y) - 1) * time;
+      const double in_jet = jet(y);
+      const double drift = (3 * in_jet - 1) * time;
       const std::int64_t last = steps(rect.first_column + rect.columns, reach - drift, step);
       for (std::int64_t i = steps(rect.first_column, -reach - drift, step); i <= last; ++i) {
         Dice dice(seed_, file, wrapped(i, count));
-        if (dice.between(0, 1) > 0.55 + 0.9 * jet(y)) continue;
+        if (dice.between(0, 1) > 0.55 + 0.9 * in_jet) continue;
         const double x = static_cast<double>(i) * step + drift;
-        vortices.push_back(make_vortex(dice, x, y, time, (file + i) % 2 == 0 ? 1 : -1));
+        vortices.push_back(make_vortex(dice, x, y, in_jet, time, (file + i) % 2 == 0 ? 1 : -1));
       }
     }
     return vortices;
@@ -183,7 +186,8 @@ class Currents {
   static constexpr double spacing = 21;
   static constexpr double reach = 30;  // from a vortex's place in its file to its furthest effect
 
-  Vortex make_vortex(Dice& dice, double x, double y, double time, double sign) const {
+  static Vortex make_vortex(Dice& dice, double x, double y, double in_jet, double time,
+                            double sign) {
     const auto swing = [&](double shortest, double longest) {
       const double period = dice.between(shortest, longest);
       return wave(time / period + dice.between(0, 1));
@@ -193,7 +197,7 @@ class Currents {
             .x = static_cast<float>(x - std::floor(x) + 4.5 * swing(25, 60)),
             .y = y + 4.5 * swing(25, 60),
             .radius = static_cast<float>(dice.between(12, Vortex::max_radius)),
-            .spin = static_cast<float>(sign * life * dice.between(0.05, 0.07) * (1 + 0.3 * jet(y))),
+            .spin = static_cast<float>(sign * life * dice.between(0.05, 0.07) * (1 + 0.3 * in_jet)),
             .tilt_x = static_cast<float>(dice.between(-Vortex::max_tilt, Vortex::max_tilt)),
             .tilt_y = static_cast<float>(dice.between(-Vortex::max_tilt, Vortex::max_tilt))};
   }
