@@ -171,9 +171,12 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
                                              planner.lifetime(part));
     }
     // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
-    const bool is_cached = !pending.at_hand &&
-                           (MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
-                           read_ahead_.is_at_hand(part.chunk);
+    // A hint from outside any block is for all of a window, whichever blocks it names.
+    const bool is_for_window = need == Need::later && !planner.block();
+    const bool is_cached =
+        !pending.at_hand &&
+        (is_for_window || MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
+        read_ahead_.is_at_hand(part.chunk);
     if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
       pending.at_hand = mapped_.add(part, *planner.block());
     }
