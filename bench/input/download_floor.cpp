@@ -1,7 +1,8 @@
 // The least that reading from a server can cost: plain libcurl downloads each chunk of u and v
-// once, and libdeflate may inflate it, with no unshuffling. Adjacent chunks share a request.
+// once. Adjacent chunks share a request. With `inflate`, libdeflate inflates them, with no
+// unshuffling; with `decode`, the library decodes them, whatever their codecs.
 //
-//   download_floor download|inflate CONNECTIONS URL...
+//   download_floor download|inflate|decode CONNECTIONS URL...
 //
 // The URLs are http:// ones of NetCDF files or Zarr stores. Finding the chunks is not timed. It
 // then prints a line and waits for one, so that machines can begin together, and prints its
@@ -27,7 +28,7 @@ struct Request {
   std::int64_t offset = 0;
   std::int64_t bytes = 0;
   std::vector<std::int64_t> chunk_bytes;
-  std::int64_t decoded_bytes = 0;  // of each chunk
+  std::shared_ptr<const bw::io::StoredArray> array;
 };
 
 void add_requests(const bw::Variable& variable, std::vector<Request>& requests) {
@@ -40,7 +41,7 @@ void add_requests(const bw::Variable& variable, std::vector<Request>& requests) 
     const Request* last = requests.empty() ? nullptr : &requests.back();
     if (last == nullptr || last->url != at.file->path() ||
         last->offset + last->bytes != at.offset || last->bytes + at.bytes > max_joined_bytes) {
-      requests.push_back({at.file->path(), at.offset, 0, {}, array.decoded_bytes()});
+      requests.push_back({at.file->path(), at.offset, 0, {}, variable.layout().segments[0].array});
     }
     requests.back().bytes += at.bytes;
     requests.back().chunk_bytes.push_back(at.bytes);
@@ -70,7 +71,7 @@ void download(const Request& request, std::string& body) {
 void inflate(const Request& request, const char* stored) {
   thread_local libdeflate_decompressor* inflater = libdeflate_alloc_decompressor();
   thread_local std::string cells;
-  cells.resize(request.decoded_bytes);
+  cells.resize(request.array->decoded_bytes());
   for (const std::int64_t bytes : request.chunk_bytes) {
     BW_REQUIRE(libdeflate_zlib_decompress(inflater, stored, bytes, cells.data(), cells.size(),
                                           nullptr) == LIBDEFLATE_SUCCESS);
@@ -78,10 +79,20 @@ void inflate(const Request& request, const char* stored) {
   }
 }
 
+void decode(const Request& request, std::span<const std::byte> stored) {
+  thread_local std::vector<std::byte> cells;
+  if (!request.array->is_compressed()) return;
+  cells.resize(request.array->decoded_bytes());
+  for (const std::int64_t bytes : request.chunk_bytes) {
+    request.array->decode(0, stored.first(bytes), 0, cells);
+    stored = stored.subspan(bytes);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  const bool inflates = argv[1] == std::string("inflate");
+  const std::string mode = argv[1];
   curl_global_init(CURL_GLOBAL_DEFAULT);
   const bw::Dataset dataset({argv + 3, argv + argc});
   std::vector<Request> requests;
@@ -96,7 +107,8 @@ int main(int argc, char** argv) {
   bw::in_parallel(requests.size(), std::stoi(argv[2]), [&](std::size_t i) {
     thread_local std::string body;
     download(requests[i], body);
-    if (inflates) inflate(requests[i], body.data());
+    if (mode == "inflate") inflate(requests[i], body.data());
+    if (mode == "decode") decode(requests[i], std::as_bytes(std::span(body)));
     bytes += requests[i].bytes;
   });
   const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
