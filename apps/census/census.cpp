@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/long_record.hpp>
+#include <blockwork/detail/second_plan.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/io/whole_file.hpp>
 #include <charconv>
@@ -115,7 +117,8 @@ struct Request {
   void describe(CLI::App& app) {
     app.footer(bw::RunOptions::help());
     app.add_option("FILE", files,
-                   "NetCDF files or Zarr stores, in order of time; and any grid file");
+                   "NetCDF files or Zarr stores, in order of time; and any grid file. "
+                   "A quoted pattern, or @LIST with a name on each line, stands for many");
     app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
     // Labels are off because most runs need only the catalog, and a Zarr store of them added 17% to
@@ -172,25 +175,16 @@ struct Request {
     return all;
   }
 
-  Input open() const {
-    if (!synthetic) return open_input(files, input);
+  Input open(Headers headers) const {
+    if (!synthetic) return open_input(files, input, headers);
     return {make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
   }
 };
 
-}  // namespace
-
-int main(bw::RunOptions options) {
-  Request request;
-  CLI::App app("Lists every eddy core in every snapshot, and links them into tracks.",
-               "blockwork census");
-  request.describe(app);
-  arguments::parse(app, options.arguments);
-  request.check();
-  if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
+void run(Request& request, bw::RunOptions options, Headers headers) {
   const std::optional<Python> python =
       request.map ? std::optional(Python::with_matplotlib()) : std::nullopt;
-  const Input input = request.open();
+  const Input input = request.open(headers);
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
@@ -218,6 +212,21 @@ int main(bw::RunOptions options) {
     }
     if (request.labels) result.notes["labels"] = *request.labels;
   });
+}
+
+}  // namespace
+
+int main(bw::RunOptions options) {
+  Request request;
+  CLI::App app("Lists every eddy core in every snapshot, and links them into tracks.",
+               "blockwork census");
+  request.describe(app);
+  arguments::parse(app, options.arguments);
+  request.check();
+  if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
+  request.files = bw::detail::expand_arguments(request.files);
+  const bw::detail::SecondPlan second([&] { run(request, options, Headers::all); });
+  run(request, options, options.check ? Headers::all : Headers::few);
   return 0;
 }
 

@@ -14,6 +14,7 @@
 #include <cerrno>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <fstream>
 #include <vector>
 
@@ -31,6 +32,21 @@ void limit_memory() {
   limit.rlim_cur = limit.rlim_max =
       std::min(limit.rlim_cur, pages * getpagesize() + max_more_bytes);
   setrlimit(RLIMIT_DATA, &limit);
+}
+
+// A worker's chunk cache is full of pointers that other processes follow.
+void unmap_shared_memory(const void* kept) {
+  std::vector<std::pair<std::uintptr_t, std::uintptr_t>> ranges;
+  std::ifstream maps("/proc/self/maps");
+  std::uintptr_t first = 0;
+  std::uintptr_t end = 0;
+  char dash = 0;
+  for (std::string rest; maps >> std::hex >> first >> dash >> end && std::getline(maps, rest);) {
+    if (rest.starts_with(" rw-s") && first != reinterpret_cast<std::uintptr_t>(kept))
+      ranges.emplace_back(first, end - first);
+  }
+  for (const auto& [address, bytes] : ranges)
+    munmap(reinterpret_cast<void*>(address), bytes);  // NOLINT(performance-no-int-to-ptr)
 }
 
 #if defined(__x86_64__) || defined(__aarch64__)
@@ -119,8 +135,7 @@ void filter_calls(int output) {
   filter.allow_if(SYS_open, 1, changes_file, O_RDONLY);
 #endif
   filter.allow_if(SYS_openat, 2, changes_file, O_RDONLY);
-  // It has inherited the program's other descriptors. With no way to copy one, it cannot give it
-  // this number.
+  // With no way to copy a descriptor, it cannot give this number to another.
   filter.allow_if(SYS_write, 0, all, output);
   filter.allow_if(SYS_mmap, 3, MAP_SHARED, 0);
   filter.allow_if(SYS_madvise, 2, all, MADV_DONTNEED);
@@ -134,8 +149,20 @@ void filter_calls(int /*output*/) {}
 
 }  // namespace
 
-void confine_to_reading(int output) {
+void close_all_but(int input, int output) {
+  std::vector<int> open;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored))
+    open.push_back(std::stoi(entry.path().filename()));
+  for (const int descriptor : open) {
+    if (descriptor > STDERR_FILENO && descriptor != input && descriptor != output)
+      close(descriptor);
+  }
+}
+
+void confine_to_reading(int output, const void* kept) {
   if (!can_confine) return;
+  unmap_shared_memory(kept);
   limit_memory();
   filter_calls(output);
 }

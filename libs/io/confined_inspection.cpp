@@ -1,16 +1,22 @@
 #include "io/confined_inspection.hpp"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
-#include <blockwork/io/description.hpp>
 #include <blockwork/serialize.hpp>
+#include <condition_variable>
+#include <future>
 
+#include "base/deadlock.hpp"
 #include "base/fd.hpp"
 #include "io/forked.hpp"
+#include "io/told_index.hpp"
+#include "objects/shared.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -25,12 +31,22 @@ struct Refusal {
   std::string message;
 };
 using Message = std::variant<ReadRequest, Refusal, FileIndex>;
+using Inspect = FileIndex (*)(const InputFile&);
+
+// For the confined process, which ends when its parent has no more to say.
+void receive(int descriptor, std::span<std::byte> out) {
+  while (!out.empty()) {
+    const ssize_t count = ::read(descriptor, out.data(), out.size());
+    if (count == 0 || (count < 0 && errno != EINTR)) _exit(1);
+    out = out.subspan(std::max<ssize_t>(count, 0));
+  }
+}
 
 // The file as the confined process sees it. If a read fails, that process is ended.
 class RelayedFile final : public InputFile {
  public:
-  RelayedFile(const InputFile& file, const Forked::Send& send, int replies)
-      : InputFile(file.path(), file.version()), send_(send), replies_(replies) {}
+  RelayedFile(std::string path, FileVersion version, const Forked::Send& send, int replies)
+      : InputFile(std::move(path), std::move(version)), send_(send), replies_(replies) {}
 
   bool is_on_shared_file_system() const override { return false; }
 
@@ -39,11 +55,7 @@ class RelayedFile final : public InputFile {
     for (std::span<std::byte> out : outs) {
       send_(to_bytes(Message(ReadRequest{offset, std::ssize(out)})));
       offset += std::ssize(out);
-      while (!out.empty()) {
-        const ssize_t count = ::read(replies_, out.data(), out.size());
-        if (count == 0 || (count < 0 && errno != EINTR)) _exit(1);
-        out = out.subspan(std::max<ssize_t>(count, 0));
-      }
+      receive(replies_, out);
     }
   }
 
@@ -51,110 +63,154 @@ class RelayedFile final : public InputFile {
   const int replies_;
 };
 
-void require(bool is_sound) {
-  if (!is_sound) throw Malformed("its index contradicts itself");
-}
-
-void answer(const ReadRequest& request, const InputFile& file, const Fd& replies) {
-  require(request.bytes <= max_read_bytes);
-  const std::string bytes = file.read(request.offset, request.bytes);
-  for (std::string_view rest = bytes; !rest.empty();) {
-    const ssize_t count = ::send(replies.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    require(count > 0 || errno == EINTR);
-    rest.remove_prefix(std::max<ssize_t>(count, 0));
-  }
-}
-
-void check_types(const Attributes& attributes) {
-  for (const auto& [name, attribute] : attributes) require(attribute.type <= DataType::other);
-}
-
-void check_chunks(const Storage& storage) {
-  require(!std::holds_alternative<ZarrChunks>(storage.chunks));
-  if (const auto* memory = std::get_if<InMemory>(&storage.chunks)) {
-    const std::int64_t bytes = storage.shape.product() * storage.encoding.cell_bytes();
-    require(std::ssize(memory->cells) == bytes && storage.codecs.empty());
-    for (int axis = 0; axis < storage.shape.size(); ++axis) {
-      require(storage.chunk_shape[axis] == std::max<std::int64_t>(storage.shape[axis], 1));
+[[noreturn]] void serve(Inspect inspect, int requests, const Forked::Send& send) {
+  while (true) {
+    std::size_t size = 0;
+    receive(requests, std::as_writable_bytes(std::span(&size, 1)));
+    const Bytes request(size);
+    receive(requests, {request.data(), size});
+    const auto [path, version] = from_bytes<std::pair<std::string, FileVersion>>(request);
+    try {
+      send(to_bytes(Message(inspect(RelayedFile(path, version, send, requests)))));
+    } catch (const BadInput& error) {
+      send(to_bytes(Message(Refusal{error.what()})));
     }
   }
-  if (const auto* index = std::get_if<Hdf5NewIndex>(&storage.chunks)) {
-    require(index->strides.size() == storage.shape.size());
-  }
-  for (const Codec& codec : storage.codecs) {
-    require(codec.kind != Codec::Kind::transpose && codec.kind <= Codec::Kind::szip);
-  }
 }
 
-// Takes only what HDF5 has to tell, and works the rest out anew. So the index names no other file,
-// and says nothing that the readers of chunks could not also be told by a file's own bytes.
-Storage checked(Storage told, const VariableInfo& variable) {
-  require(variable.type <= DataType::other && variable.dimensions.size() == variable.shape.size());
-  check_types(variable.attributes);
-  Storage storage = storage_for(variable, told.encoding.swapped, told.default_fill);
-  storage.digest = told.digest;
-  if (!told.unreadable.empty()) storage.unreadable = told.unreadable;
-  if (!storage.unreadable.empty()) return storage;
-  const int rank = storage.shape.size();
-  require(told.extent.size() == rank && told.chunk_shape.size() == rank &&
-          told.fill.size() == storage.fill.size());
-  for (int axis = 0; axis < rank; ++axis) {
-    require(told.extent[axis] >= 0 && told.extent[axis] <= storage.shape[axis]);
+// One confined process.
+class Inspector {
+ public:
+  // A child is killed when the thread that forked it ends. So unless that would be the main thread,
+  // it is one that lasts as long as this object.
+  explicit Inspector(Inspect inspect) {
+    std::array<int, 2> ends{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+      throw JobFailed("cannot make a socket to read the input; raise ulimit -n");
+    }
+    to_child_ = Fd(ends[0]);
+    const Fd theirs(ends[1]);
+    std::packaged_task<void()> fork([&] {
+      child_.emplace(std::bind_front(serve, inspect, ends[1]), Forked::Rights::reading, ends[1]);
+    });
+    std::future<void> forked = fork.get_future();
+    if (syscall(SYS_gettid) == getpid()) {
+      fork();
+    } else {
+      std::thread([fork = std::move(fork), end = end_.get_future()]() mutable {
+        fork();
+        end.wait();
+      }).detach();
+    }
+    forked.get();
   }
-  storage.fill = std::move(told.fill);
-  storage.extent = told.extent;
-  storage.chunk_shape = told.chunk_shape;
-  storage.codecs = std::move(told.codecs);
-  storage.chunks = std::move(told.chunks);
-  if (auto* tree = std::get_if<Hdf5BTree>(&storage.chunks))
-    tree->surplus_axes = surplus_axes(variable);
-  check_chunk_shape(storage);
-  if (storage.unreadable.empty()) check_chunks(storage);
-  return storage;
-}
 
-FileIndex checked(FileIndex told, const InputFile& file) {
-  require(told.storage.size() == told.variables.size());
-  check_types(told.attributes);
-  FileIndex index{file.path(), file.version()};
-  for (std::size_t i = 0; i < told.variables.size(); ++i) {
-    index.storage.push_back(checked(std::move(told.storage[i]), told.variables[i]));
+  std::size_t files() const { return files_; }
+
+  // Gives an index or a refusal.
+  Message ask(const InputFile& file) {
+    ++files_;
+    const Bytes request = to_bytes(std::pair(file.path(), file.version()));
+    const std::size_t size = request.size();
+    send({reinterpret_cast<const char*>(&size), sizeof size});
+    send(request.text());
+    while (true) {
+      auto message = from_bytes<Message>(child_.value().receive_header_of(file.path()));
+      const auto* read = std::get_if<ReadRequest>(&message);
+      if (auto* index = std::get_if<FileIndex>(&message))
+        return checked_index(std::move(*index), file);
+      if (read == nullptr) return message;
+      if (read->bytes > max_read_bytes) throw Malformed("its index contradicts itself");
+      send(file.read(read->offset, read->bytes));
+    }
   }
-  index.attributes = std::move(told.attributes);
-  index.unlimited_dimensions = std::move(told.unlimited_dimensions);
-  index.variables = std::move(told.variables);
-  return index;
+
+ private:
+  // If the child is gone, the wait for its answer says so.
+  void send(std::string_view bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t count = ::send(to_child_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      if (count <= 0 && errno != EINTR) return;
+      bytes.remove_prefix(std::max<ssize_t>(count, 0));
+    }
+  }
+
+  std::promise<void> end_;
+  Fd to_child_;
+  std::optional<Forked> child_;
+  std::size_t files_ = 0;
+};
+
+// The confined processes that one process has for one function.
+class Inspectors {
+ public:
+  // A forked child leaves those of its parent alone.
+  static Inspectors& of(Inspect inspect) {
+    using All = objects::Shared<std::map<std::pair<pid_t, Inspect>, Inspectors>>;
+    return *All::with([&](auto& all) { return &all[{getpid(), inspect}]; });
+  }
+
+  // One thread's right to a process. `inspector` is null if it has to start one.
+  struct Turn {
+    Turn(Inspectors& of, std::size_t max_busy) : all(of) {
+      std::unique_lock lock(all.mutex_);
+      all.has_room_.wait(lock, [&] { return all.busy_ < max_busy; });
+      ++all.busy_;
+      if (all.idle_.empty()) return;
+      inspector = std::move(all.idle_.back());
+      all.idle_.pop_back();
+    }
+    Turn(const Turn&) = delete;
+    ~Turn() {
+      const std::lock_guard lock(all.mutex_);
+      --all.busy_;
+      if (inspector) all.idle_.push_back(std::move(inspector));
+      all.has_room_.notify_all();
+    }
+
+    Inspectors& all;
+    std::unique_ptr<Inspector> inspector;
+  };
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::size_t busy_ = 0;
+  std::vector<std::unique_ptr<Inspector>> idle_;
+};
+
+// Only a fresh process can show that a file is at fault, since an earlier file may have harmed it.
+Message ask_an_inspector(const InputFile& file, Inspect inspect) {
+  constexpr std::size_t max_files_of_a_process = 1024;  // The libraries leak a little with each.
+  // With a store, a process mostly waits.
+  Inspectors::Turn turn(Inspectors::of(inspect), file.is_on_shared_file_system() ? 8 : 1);
+  for (int deadlocks = 0;;) {
+    std::unique_ptr<Inspector> inspector = std::move(turn.inspector);
+    const bool is_fresh = !inspector;
+    if (is_fresh) inspector = std::make_unique<Inspector>(inspect);
+    try {
+      Message message = inspector->ask(file);
+      const bool is_sound = std::holds_alternative<FileIndex>(message);
+      if (is_sound && inspector->files() < max_files_of_a_process)
+        turn.inspector = std::move(inspector);
+      if (is_sound || is_fresh) return message;
+    } catch (const Forked::Crashed&) {
+      if (is_fresh) throw;
+    } catch (const Forked::Deadlocked&) {
+      if (++deadlocks > max_deadlocked_forks) throw;
+    }
+  }
 }
 
 }  // namespace
 
-FileIndex inspect_confined(const InputFile& file, FileIndex (*inspect)(const InputFile&)) try {
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    throw JobFailed("cannot make a socket to read the input; raise ulimit -n");
-  }
-  const Fd ours(ends[0]);
-  Fd theirs(ends[1]);
-  const auto work = [&](const Forked::Send& send) {
-    try {
-      send(to_bytes(Message(inspect(RelayedFile(file, send, theirs.get())))));
-    } catch (const BadInput& error) {
-      send(to_bytes(Message(Refusal{error.what()})));
-    }
-  };
-  Forked child(work, Forked::Rights::reading);
-  theirs = Fd();
-  for (;;) {
-    auto message = from_bytes<Message>(child.receive_header_of(file.path()));
-    if (auto* index = std::get_if<FileIndex>(&message)) return checked(std::move(*index), file);
-    if (const auto* refusal = std::get_if<Refusal>(&message)) {
-      file.check_unchanged();
-      const std::size_t named =
-          refusal->message.starts_with(file.path() + ": ") ? file.path().size() + 2 : 0;
-      refuse(file.path(), refusal->message.substr(named));
-    }
-    answer(std::get<ReadRequest>(message), file, ours);
-  }
+FileIndex inspect_confined(const InputFile& file, Inspect inspect) try {
+  Message message = ask_an_inspector(file, inspect);
+  if (auto* index = std::get_if<FileIndex>(&message)) return std::move(*index);
+  file.check_unchanged();
+  const std::string& refusal = std::get<Refusal>(message).message;
+  refuse(file.path(),
+         refusal.substr(refusal.starts_with(file.path() + ": ") ? file.path().size() + 2 : 0));
 } catch (const Malformed& error) {
   file.damaged(error.what());
 }

@@ -6,9 +6,7 @@
 
 #include "io/cache/chunk_reader.hpp"
 #include "io/coordinates.hpp"
-#include "io/input_packings.hpp"
 #include "io/inspection.hpp"
-#include "io/missing_values.hpp"
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
@@ -99,24 +97,14 @@ std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
   return std::nullopt;
 }
 
-Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside) {
-  const std::vector<std::string> paths = expand_urls(paths_or_patterns);
-  if (paths.empty()) throw BadInput("a dataset needs at least one file");
-  std::map<std::string, std::shared_ptr<const io::FileIndex>> indexes;
-  std::vector<std::string> distinct;
-  for (const std::string& path : paths) {
-    if (indexes.emplace(path, nullptr).second) distinct.push_back(path);
-  }
-  static std::atomic<std::uint64_t> openings = 0;
-  const std::uint64_t opening = ++openings;  // the same on all machines, as they run one program
-  for (io::FileIndex& index : io::inspect_files(distinct, opening)) {
-    index.opening = opening;
-    io::note_packings_of(index);
-    if (outside == OutsideValidRange::kept) io::forget_valid_ranges(index);
-    std::shared_ptr<const io::FileIndex>& shared = indexes.at(index.path);
-    shared = std::make_shared<const io::FileIndex>(std::move(index));
-  }
-  for (const std::string& path : paths) files_.emplace_back(indexes.at(path));
+Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside)
+    : files_(io::open_files(io::expand_patterns(paths_or_patterns), outside)) {}
+
+Dataset Dataset::of(std::vector<DataFile> files) {
+  if (files.empty()) throw BadInput("a dataset needs at least one file");
+  Dataset dataset;
+  dataset.files_ = std::move(files);
+  return dataset;
 }
 
 std::vector<DataFile> Dataset::files_with(const std::string& name) const {

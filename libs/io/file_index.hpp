@@ -110,6 +110,7 @@ struct FileIndex {
   std::vector<std::string> unlimited_dimensions;
   std::vector<VariableInfo> variables;
   std::vector<Storage> storage;  // for each variable
+  bool is_stretch = false;       // It stands for several files: see stretch.hpp.
 };
 
 // The steps that all formats share in describing a variable.

@@ -36,14 +36,16 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 }
 
 [[noreturn]] void serve(const std::function<void(const Forked::Send&)>& work, int to_parent,
-                        Forked::Rights rights, std::size_t results_to_skip) {
+                        Forked::Rights rights, int input, const void* signs_of_progress,
+                        std::size_t results_to_skip) {
   // The parent reports a crash in one line, so the child adds nothing, as Python's handlers would.
   for (const int fatal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) signal(fatal, SIG_DFL);
   if (const int null = open("/dev/null", O_WRONLY); null >= 0 && to_parent != STDERR_FILENO) {
     dup2(null, STDERR_FILENO);
   }
   try {
-    if (rights == Forked::Rights::reading) confine_to_reading(to_parent);
+    if (input >= 0) close_all_but(input, to_parent);
+    if (rights == Forked::Rights::reading) confine_to_reading(to_parent, signs_of_progress);
     work([&](const Bytes& result) {
       if (results_to_skip > 0) {
         --results_to_skip;
@@ -69,9 +71,10 @@ bool transfer(auto call, int descriptor, void* data, std::size_t bytes) {
 
 }  // namespace
 
-Forked::Forked(std::function<void(const Send&)> work, Rights rights)
+Forked::Forked(std::function<void(const Send&)> work, Rights rights, int input)
     : work_(std::move(work)),
       rights_(rights),
+      input_(input),
       signs_of_progress_(std::static_pointer_cast<Count>(try_map_shared(sizeof(Count)))) {
   start();
 }
@@ -87,7 +90,7 @@ void Forked::start() {
   if (child_ == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
     leave_deadline_to_parent(*signs_of_progress_);
-    serve(work_, ends[1], rights_, results_received_);
+    serve(work_, ends[1], rights_, input_, signs_of_progress_.get(), results_received_);
   }
   const int error = errno;
   close(ends[1]);
@@ -115,6 +118,7 @@ bool Forked::wait_for_result(std::chrono::milliseconds time) {
     if (poll(&pipe, 1, static_cast<int>(std::clamp(left, {}, deadlock_check_interval).count())) > 0)
       return true;
     // A confined child is in a dialogue with its parent, which cannot be repeated.
+    if (input_ >= 0 && is_deadlocked(child_)) throw Deadlocked();
     if (rights_ == Rights::all && deadlocks_ < max_deadlocked_forks && is_deadlocked(child_)) {
       ++deadlocks_;
       end();
@@ -148,7 +152,7 @@ Bytes Forked::receive_header_of(const std::string& path) {
     ++results_received_;
     if (transfer(read, from_child_.get(), bytes.data(), size)) return bytes;
   }
-  refuse(path, "is so damaged that reading its header crashed; copy it again");
+  throw Crashed(path + ": is so damaged that reading its header crashed; copy it again");
 }
 
 }  // namespace bw::io

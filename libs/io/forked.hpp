@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <blockwork/bytes.hpp>
+#include <blockwork/errors.hpp>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -20,15 +21,25 @@ class Forked {
 
   enum class Rights : std::uint8_t { all, reading };  // see confine.hpp
 
+  struct Crashed : BadInput {
+    using BadInput::BadInput;
+  };
+  // A confined child has inherited a lock that another thread held, and is of no use.
+  struct Deadlocked : JobFailed {
+    Deadlocked() : JobFailed("the process that reads headers has deadlocked; try again") {}
+  };
+
   // `work` may send any number of results. Throws JobFailed if no process can be started.
-  // With all rights it is run again if it deadlocks, and must then send the same results.
-  explicit Forked(std::function<void(const Send&)> work, Rights rights = Rights::all);
+  // With all rights it is run again if it deadlocks, and must then send the same results. A
+  // confined child that is given an `input` keeps no other descriptor.
+  explicit Forked(std::function<void(const Send&)> work, Rights rights = Rights::all,
+                  int input = -1);
   Forked(const Forked&) = delete;
   Forked& operator=(const Forked&) = delete;
   ~Forked();  // ends the child
 
   // Waits for the next result, but only for input_timeout() without a sign of the child.
-  // Throws BadInput, naming the file that the child is at, if it has crashed or is silent.
+  // Throws BadInput, naming the file that the child is at, if it is silent or has Crashed.
   Bytes receive_header_of(const std::string& path);
 
  private:
@@ -40,6 +51,7 @@ class Forked {
 
   std::function<void(const Send&)> work_;
   Rights rights_;
+  int input_;
   std::size_t results_received_ = 0;
   int deadlocks_ = 0;
   std::shared_ptr<Count> signs_of_progress_;  // in memory that is shared with the child

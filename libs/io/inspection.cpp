@@ -18,7 +18,10 @@
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
 #include "io/formats/zarr_chunks.hpp"
+#include "io/input_packings.hpp"
+#include "io/missing_values.hpp"
 #include "io/stored_array.hpp"
+#include "objects/client.hpp"
 #include "objects/request.hpp"
 #include "objects/url.hpp"
 
@@ -109,6 +112,47 @@ void read_coordinate(const std::shared_ptr<FileIndex>& index, std::size_t variab
 } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch)
 }
 
+// The formats have chosen the axes by their names, before they knew the coordinates. Where those
+// choose others, the names are swapped, which moves no cell, since all those axes have length 1.
+void leave_out_surplus_axes(VariableInfo& variable, std::span<const VariableInfo> others) {
+  const std::vector<int> surplus = surplus_axes(variable);
+  if (surplus.empty()) return;
+  const std::vector<int> better = surplus_axes(variable, others);
+  std::vector<int> to_keep;
+  std::vector<int> to_drop;
+  std::ranges::set_difference(surplus, better, std::back_inserter(to_keep));
+  std::ranges::set_difference(better, surplus, std::back_inserter(to_drop));
+  for (std::size_t i = 0; i < to_drop.size(); ++i) {
+    std::swap(variable.dimensions[to_keep[i]], variable.dimensions[to_drop[i]]);
+  }
+  std::string named = variable.text("coordinates");
+  for (const int axis : surplus) named += (named.empty() ? "" : " ") + variable.dimensions[axis];
+  variable.attributes["coordinates"] = {.type = DataType::text, .text = named};
+  variable.dimensions = without_axes(variable.dimensions, surplus);
+  variable.shape = without_axes(variable.shape, surplus);
+}
+
+// Adds the 1-D coordinates and the digests to the header of one of so many `files`.
+FileIndex completed(FileIndex header, std::size_t files) {
+  const auto index = std::make_shared<FileIndex>(std::move(header));
+  for (VariableInfo& variable : index->variables)
+    leave_out_surplus_axes(variable, index->variables);
+  const std::size_t threads = objects::is_url(index->path) ? max_threads_for_a_store : 1;
+  in_parallel(index->variables.size(), threads, [&](std::size_t i) {
+    const VariableInfo& variable = index->variables[i];
+    Storage& storage = index->storage[i];
+    const bool is_axis = variable.dimensions == std::vector{variable.name};
+    if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
+    storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
+    if (holds_labels(*index, variable)) {
+      storage.digest = digest_of_stored_labels(*index, i);
+    } else if (is_axis || storage.is_auxiliary_coordinate) {
+      storage.digest = digest_of(index, i, files);
+    }
+  });
+  return std::move(*index);
+}
+
 // Thousands of files mostly have the same coordinates, of which this keeps one copy.
 class CoordinatePool {
  public:
@@ -158,14 +202,14 @@ FileIndex receive_index(Forked& child, const std::string& path) {
   return std::get<FileIndex>(std::move(outcome));
 }
 
-std::vector<FileIndex> inspect_here(std::span<const std::string> paths) {
+std::vector<FileIndex> inspect_here(std::span<const std::string> paths, std::size_t files) {
   const std::size_t processes = count_processes(paths);
   std::deque<Forked> children;
   for (std::size_t first = 0; first < processes; ++first) {
     children.emplace_back([&, first](const Forked::Send& send) {
       try {
         for (std::size_t i = first; i < paths.size(); i += processes) {
-          send(to_bytes(Outcome(inspect_file(paths[i], paths.size()))));
+          send(to_bytes(Outcome(completed(inspect_header(paths[i]), files))));
         }
       } catch (...) {
         send_failure(send);
@@ -222,6 +266,44 @@ class Parts {
   std::size_t count_;
 };
 
+std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::uint64_t opening,
+                                     std::size_t files) {
+  if (!has_several_hosts()) return inspect_here(paths, files);
+  constexpr std::size_t min_files_in_a_part = 64;
+  const auto inspect = [&](auto some) { return compress(to_bytes(inspect_here(some, files))); };
+  CoordinatePool pool;
+  std::vector<FileIndex> indexes;
+  const std::string kind = "index " + std::to_string(opening);
+  for (const Bytes& part : Parts(paths, min_files_in_a_part).share(kind, inspect)) {
+    for (FileIndex& index : from_bytes<std::vector<FileIndex>>(decompress(part))) {
+      // If this machine sees the very inode that was inspected, it need not read all of it again.
+      const FileVersion& version = index.version;
+      if (version.inode != FileStamp() && version.inode != version.stamp)
+        detail::remember_contents(version.inode, version.stamp);
+      pool.share(indexes.emplace_back(std::move(index)));
+    }
+  }
+  return indexes;
+}
+
+// Without their paths. They are all local, or all URLs.
+std::vector<ListedFile> versions_of(std::span<const std::string> paths) {
+  std::vector<ListedFile> files(paths.size());
+  if (!objects::is_url(paths[0])) {
+    for (std::size_t i = 0; const std::optional<FileStamp>& stamp : detail::find_stamps(paths)) {
+      files[i].stamp = stamp.value_or(files[i].stamp);
+      ++i;
+    }
+    return files;
+  }
+  std::vector<std::optional<objects::Object>> found = objects::Client().find_listed(paths);
+  in_parallel(paths.size(), 2 * max_threads_for_a_store, [&](std::size_t i) {
+    const auto object = found[i] ? found[i] : objects::Client().head(paths[i]);
+    if (object) files[i] = {"", FileStamp::of_object(object->bytes, object->etag), object->etag};
+  });
+  return files;
+}
+
 }  // namespace
 
 Bytes compress(const Bytes& bytes) {
@@ -241,63 +323,56 @@ Bytes decompress(const Bytes& packed) {
   return bytes;
 }
 
-// The formats have chosen the axes by their names, before they knew the coordinates. Where those
-// choose others, the names are swapped, which moves no cell, since all those axes have length 1.
-void leave_out_surplus_axes(VariableInfo& variable, std::span<const VariableInfo> others) {
-  const std::vector<int> surplus = surplus_axes(variable);
-  if (surplus.empty()) return;
-  const std::vector<int> better = surplus_axes(variable, others);
-  std::vector<int> to_keep;
-  std::vector<int> to_drop;
-  std::ranges::set_difference(surplus, better, std::back_inserter(to_keep));
-  std::ranges::set_difference(better, surplus, std::back_inserter(to_drop));
-  for (std::size_t i = 0; i < to_drop.size(); ++i) {
-    std::swap(variable.dimensions[to_keep[i]], variable.dimensions[to_drop[i]]);
-  }
-  std::string named = variable.text("coordinates");
-  for (const int axis : surplus) named += (named.empty() ? "" : " ") + variable.dimensions[axis];
-  variable.attributes["coordinates"] = {.type = DataType::text, .text = named};
-  variable.dimensions = without_axes(variable.dimensions, surplus);
-  variable.shape = without_axes(variable.shape, surplus);
+FileIndex inspect_listed(const InputFile& file) {
+  return completed(inspect_netcdf(file), SIZE_MAX);
 }
 
-FileIndex inspect_file(const std::string& path, std::size_t files) {
-  const auto index = std::make_shared<FileIndex>(inspect_header(path));
-  for (VariableInfo& variable : index->variables)
-    leave_out_surplus_axes(variable, index->variables);
-  const std::size_t threads = objects::is_url(path) ? max_threads_for_a_store : 1;
-  in_parallel(index->variables.size(), threads, [&](std::size_t i) {
-    const VariableInfo& variable = index->variables[i];
-    Storage& storage = index->storage[i];
-    const bool is_axis = variable.dimensions == std::vector{variable.name};
-    if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
-    storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
-    if (holds_labels(*index, variable)) {
-      storage.digest = digest_of_stored_labels(*index, i);
-    } else if (is_axis || storage.is_auxiliary_coordinate) {
-      storage.digest = digest_of(index, i, files);
-    }
-  });
-  return std::move(*index);
+Opening::Opening(std::size_t files, OutsideValidRange outside) : files_(files), outside_(outside) {
+  static std::atomic<std::uint64_t> openings = 0;
+  number_ = ++openings;  // the same on all machines, as they run one program
 }
 
-std::vector<FileIndex> inspect_files(std::span<const std::string> paths, std::uint64_t opening) {
-  if (!has_several_hosts()) return inspect_here(paths);
-  constexpr std::size_t min_files_in_a_part = 64;
-  const auto inspect = [](auto some) { return compress(to_bytes(inspect_here(some))); };
-  CoordinatePool pool;
-  std::vector<FileIndex> indexes;
-  const std::string kind = "index " + std::to_string(opening);
-  for (const Bytes& part : Parts(paths, min_files_in_a_part).share(kind, inspect)) {
-    for (FileIndex& index : from_bytes<std::vector<FileIndex>>(decompress(part))) {
-      // If this machine sees the very inode that was inspected, it need not read all of it again.
-      const FileVersion& version = index.version;
-      if (version.inode != FileStamp() && version.inode != version.stamp)
-        detail::remember_contents(version.inode, version.stamp);
-      pool.share(indexes.emplace_back(std::move(index)));
-    }
+std::vector<std::shared_ptr<const FileIndex>> Opening::inspect(
+    std::span<const std::string> paths) const {
+  std::vector<std::shared_ptr<const FileIndex>> indexes;
+  for (FileIndex& index : inspect_files(paths, number_, files_)) {
+    index.opening = number_;
+    note_packings_of(index);
+    if (outside_ == OutsideValidRange::kept) forget_valid_ranges(index);
+    indexes.push_back(std::make_shared<const FileIndex>(std::move(index)));
   }
   return indexes;
+}
+
+std::vector<DataFile> open_files(std::span<const ListedFile> files, OutsideValidRange outside) {
+  if (files.empty()) throw BadInput("a dataset needs at least one file");
+  std::map<std::string_view, std::size_t> places;
+  std::vector<std::string> distinct;
+  for (const ListedFile& file : files) {
+    if (places.emplace(file.path, distinct.size()).second) distinct.push_back(file.path);
+  }
+  const auto indexes = Opening(distinct.size(), outside).inspect(distinct);
+  std::vector<DataFile> opened;
+  for (const ListedFile& file : files) opened.emplace_back(indexes[places.at(file.path)]);
+  return opened;
+}
+
+void find_versions(std::span<ListedFile> files) {
+  std::vector<std::string> paths;
+  for (const ListedFile& file : files) {
+    if (!file.is_known()) paths.push_back(file.path);
+  }
+  if (paths.empty()) return;
+  constexpr std::size_t min_files_in_a_part = 4096;
+  const auto look = [](auto some) { return compress(to_bytes(versions_of(some))); };
+  auto next = files.begin();
+  for (const Bytes& part : Parts(paths, min_files_in_a_part).share("versions", look)) {
+    for (ListedFile& found : from_bytes<std::vector<ListedFile>>(decompress(part))) {
+      next = std::ranges::find(next, files.end(), false, &ListedFile::is_known);
+      next->stamp = found.stamp;
+      next++->etag = std::move(found.etag);
+    }
+  }
 }
 
 std::vector<Bytes> look_once(std::string_view kind, std::span<const std::string> paths,

@@ -51,7 +51,11 @@ void check_metadata_unchanged(const decltype(Storage::metadata)& files) {
 
 void InputList::add(const FileIndex& file, std::size_t variable) {
   const std::string& directory = file.storage[variable].directory;
-  if (directory.empty()) {
+  if (const Stretch* stretch = Stretch::of(file)) {
+    if (!stretches_.insert(stretch).second) return;
+    for (const ListedFile& one : stretch->files())
+      files_.emplace_hint(files_.end(), one.path, one.stamp);
+  } else if (directory.empty()) {
     files_[file.path] = file.version.stamp;
   } else {
     arrays_[{directory, file.opening}] = {&file, variable};

@@ -3,6 +3,7 @@
 #include <blockwork/input.hpp>
 
 #include "io/formats/chunk_listing.hpp"
+#include "io/stretch.hpp"
 
 namespace bw::io {
 
@@ -17,6 +18,7 @@ class InputList {
 
  private:
   std::map<std::string, FileStamp> files_;
+  std::set<const Stretch*> stretches_;  // whose files are among those
   // By directory and opening. No inspection has looked at their chunks.
   std::map<std::pair<std::string, std::uint64_t>, ChunkListing::Array> arrays_;
 };

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "io/coordinates.hpp"
+#include "io/stretch.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw {
@@ -221,7 +222,11 @@ const std::string& Series::path(std::size_t snapshot) const {
   const auto holder = std::ranges::partition_point(segments, [&](const io::Segment& segment) {
     return segment.box.upper[axis_] <= static_cast<std::int64_t>(snapshot);
   });
-  return (holder == segments.end() ? segments.back() : *holder).array->file().path;
+  if (holder == segments.end()) return segments.back().array->file().path;
+  const io::Stretch* stretch = io::Stretch::of(holder->array->file());
+  if (stretch == nullptr) return holder->array->file().path;
+  return stretch->files()[(snapshot - holder->box.lower[axis_]) / stretch->records_in_a_file()]
+      .path;
 }
 
 std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, int axis) {

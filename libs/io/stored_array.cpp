@@ -13,6 +13,7 @@
 #include "io/formats/zarr_chunks.hpp"
 #include "io/reorder.hpp"
 #include "io/rereadable.hpp"
+#include "io/stretch.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -77,12 +78,29 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
   }
   encoding_.scale *= conversion.scale;
   encoding_.offset = conversion(encoding_.offset);
-  const Bytes identity = to_bytes(file_->path, file_->version.stamp, file_->opening, name_);
+  const Stretch* stretch = Stretch::of(*file_);
+  if (stretch != nullptr && stretch->varies_in_time(variable) && !is_in_memory())
+    stretch_ = stretch;
+  if (stretch != nullptr) stretch->rely_on(variable);
+  const Bytes identity =
+      to_bytes(file_->path, file_->version.stamp, file_->opening, name_, file_->is_stretch);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
   chunk_shape_ = unit_of_reading(storage_);
   chunk_counts_ = count_chunks(shape_, chunk_shape_);
   strides_ = c_strides(chunk_shape_, encoding().cell_bytes());
+}
+
+std::size_t StoredArray::file_in_stretch(std::int64_t chunk) const {
+  return chunk / (chunk_counts_.product() / std::ssize(stretch_->files()));
+}
+
+const Encoding& StoredArray::encoding_of(std::int64_t chunk) const {
+  return stretch_ == nullptr ? encoding_ : stretch_->encoding(file_in_stretch(chunk), variable_);
+}
+
+const std::string& StoredArray::path_of(std::int64_t chunk) const {
+  return stretch_ == nullptr ? file_->path : stretch_->files()[file_in_stretch(chunk)].path;
 }
 
 bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
@@ -148,12 +166,19 @@ bool StoredArray::is_on_shared_file_system() const noexcept {
 
 bool StoredArray::asks_store_to_locate() const {
   const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
+  if (stretch_ != nullptr) return is_remote();
   return zarr != nullptr && is_remote() &&
          (zarr->shards || !ChunkListing::of(storage_.directory, opening_));
 }
 
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
   if (!is_in_one_file()) return locate_zarr_chunk(storage_, position, id_, opening_);
+  if (stretch_ != nullptr) {
+    const std::int64_t in_a_file = stretch_->records_in_a_file() / storage_.chunk_shape[0];
+    Coords within = position;
+    within[0] %= in_a_file;
+    return stretch_->array(position[0] / in_a_file, variable_)->locate_stored(within);
+  }
   const auto open = [&] {
     return InputFile::open_cached(file_->path, file_->version, file_->opening);
   };

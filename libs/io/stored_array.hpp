@@ -13,6 +13,7 @@ namespace bw::io {
 
 struct FileIndex;
 struct Storage;
+class Stretch;
 
 // Where the stored bytes of a chunk are.
 struct ChunkLocation {
@@ -37,7 +38,11 @@ class StoredArray {
   const FileIndex& file() const { return *file_; }
   std::size_t variable() const { return variable_; }  // its place in the file
   const std::shared_ptr<const FileIndex>& shared_file() const { return file_; }
+  // In a Stretch, each file may have another scale, offset and valid range than this. The next two
+  // are of the file that holds a chunk, and the first of them may have to inspect that.
   const Encoding& encoding() const { return encoding_; }
+  const Encoding& encoding_of(std::int64_t chunk) const;
+  const std::string& path_of(std::int64_t chunk) const;
   const Coords& shape() const { return shape_; }
 
   const Coords& chunk_shape() const { return chunk_shape_; }
@@ -87,6 +92,7 @@ class StoredArray {
               std::span<std::byte> out) const;
 
  private:
+  std::size_t file_in_stretch(std::int64_t chunk) const;
   ChunkLocation locate_stored(const Coords& position) const;
   void fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const;
   [[noreturn]] void damaged(const InputFile& file, std::int64_t chunk,
@@ -96,6 +102,7 @@ class StoredArray {
   std::size_t variable_;
   const std::string& name_;
   const Storage& storage_;
+  const Stretch* stretch_ = nullptr;  // if its chunks lie in the files of one
   Encoding encoding_;
   std::uint64_t id_ = 0;
   std::uint64_t opening_;  // since which a listing must have been made, if it is to count

@@ -133,11 +133,13 @@ void Variable::check_stored_alike() const {
 }
 
 const std::string& Variable::path_at(const Coords& cell) const {
-  return layout_->segments_in(box_of(cell))[0].array->file().path;
+  const io::Chunk chunk = layout_->chunks_in(box_of(cell))[0].chunk;
+  return chunk.array->path_of(chunk.index);
 }
 
 const Encoding& Variable::encoding_at(const Coords& cell) const {
-  return layout_->segments_in(box_of(cell))[0].array->encoding();
+  const io::Chunk chunk = layout_->chunks_in(box_of(cell))[0].chunk;
+  return chunk.array->encoding_of(chunk.index);
 }
 
 double Variable::stored_bytes_per_cell(const Coords& cell) const {

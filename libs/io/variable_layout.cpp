@@ -43,7 +43,7 @@ ChunkPart ChunkPart::in_whole_chunk() const {
 
 ChunkView ChunkPart::view(std::shared_ptr<const std::byte> cells) const {
   const std::byte* first = cells.get();
-  return {box, first, strides, &chunk.array->encoding(),
+  return {box, first, strides, &chunk.array->encoding_of(chunk.index),
           std::make_shared<std::pair<Chunk, std::shared_ptr<const std::byte>>>(chunk,
                                                                                std::move(cells))};
 }

@@ -101,8 +101,8 @@ Array<T> Variable::sample(const Box& box) const {
     const io::StoredArray& array = *part.chunk.array;
     const Bytes stored(part.span_bytes());
     array.load_range(part.chunk.index, part.offset, {stored.data(), stored.size()});
-    convert_rows({part.box, stored.data(), part.strides, &array.encoding()}, values.cells(),
-                 unpack<T>);
+    convert_rows({part.box, stored.data(), part.strides, &array.encoding_of(part.chunk.index)},
+                 values.cells(), unpack<T>);
   }
   return values;
 }

@@ -84,6 +84,9 @@ class Client {
 
   // Asks about many at once, and gives those that exist, in the same order.
   std::vector<Object> head_all(std::span<const std::string> urls) const;
+  // For each path, what a listing shows of it. It lists only where many are objects in one folder
+  // of S3, and the keys allow that. So one for which it gives nothing may yet exist.
+  std::vector<std::optional<Object>> find_listed(std::span<const std::string> urls) const;
 
   // Throws Changed if the object has another ETag, or is gone.
   void read(const Read& read) const;

@@ -13,6 +13,7 @@
 #include "launcher/launch.hpp"
 #include "launcher/printed_text.hpp"
 #include "launcher/printing.hpp"
+#include "launcher/second_plan.hpp"
 #include "launcher/stop_signals.hpp"
 #include "runtime/system.hpp"
 
@@ -155,7 +156,10 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
   std::optional<Result> result;
   try {
-    if (options.check) {
+    if (const Launch& second = launch_of_second_plan()) {
+      check_outputs(plan, options);
+      result = second(plan, options, finish);
+    } else if (options.check) {
       check_outputs(plan, options);
       result = check_job(plan, options);
       write_output(*result, finish, options);

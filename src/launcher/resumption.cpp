@@ -193,6 +193,18 @@ void refuse_work_of_another_launch(const PreparedJob& job, LedgerClient& ledger)
   job.refuse_saved_work();
 }
 
+void ready_for_another_launch(PreparedJob& job) {
+  job.runs_again = job.was_here_before = true;
+  job.from_start = false;
+  job.setup.instance = NodeInstanceId(random_number());
+  if (job.file.node) {
+    job.file.node_instances.push_back(job.setup.instance.value);
+    job.dir.mark_instance(job.setup.instance);
+  }
+  job.setup.joining.peer.reset();
+  job.setup.joining.record.reset();
+}
+
 }  // namespace
 
 void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit) {
@@ -203,15 +215,25 @@ void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_c
     clear_outcome(record, /*drops_commit=*/!keeps_commit);
     return true;
   });
-  job.runs_again = job.was_here_before = true;
-  job.from_start = false;
-  job.setup.instance = NodeInstanceId(random_number());
-  if (job.file.node) {
-    job.file.node_instances.push_back(job.setup.instance.value);
-    job.dir.mark_instance(job.setup.instance);
-  }
-  job.setup.joining.peer.reset();
-  job.setup.joining.record.reset();
+  ready_for_another_launch(job);
+}
+
+void turn_to_second_plan(PreparedJob& job) {
+  LedgerClient ledger(job.setup.ledger);
+  if (job.file.node) wait_for_an_answer(job, ledger);
+  ledger.amend([&](Record& record) {
+    if (record.fingerprint != job.file.fingerprint || record.has_second_plan) return false;
+    clear_outcome(record, /*drops_commit=*/true);
+    record.has_second_plan = true;
+    // The second plan may have other blocks.
+    record.schedules.clear();
+    record.commit = nullptr;
+    View view = *record.view;
+    view.placement = {};
+    record.view = std::make_shared<const View>(std::move(view));
+    return true;
+  });
+  ready_for_another_launch(job);
 }
 
 // A name in the record is not enough, since a new machine may have the name of an old one.

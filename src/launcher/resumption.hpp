@@ -14,6 +14,8 @@ LedgerReading read_earlier_launches(const PreparedJob& job);
 // Takes the void result of that run and epoch out of the record, unless another machine has, and
 // readies the job for one more launch by this process.
 void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit);
+// Likewise for a job that now has its second plan. All that the first has computed is dropped.
+void turn_to_second_plan(PreparedJob& job);
 
 // Whether this machine saw the run before it ended with this record, now or in an earlier launch.
 bool took_part_in(const PreparedJob& job, const Record& record);

@@ -1,5 +1,7 @@
 #include "protocol/launches.hpp"
 
+#include <blockwork/detail/second_plan.hpp>
+
 namespace bw {
 
 // All who start before the work has a launch get the same ticket. Later ones share a ticket only if
@@ -47,6 +49,10 @@ void begin_new_launch(Record& record, std::uint32_t fresh_starts) {
   record.start_over = StartOver::as_new_job;
   record.launch.reset();
   record.fresh_starts = fresh_starts;
+}
+
+std::string refusal_of_first_plan() {
+  return "a file has proved to be other" + std::string(detail::words_of_a_wrong_presumption);
 }
 
 }  // namespace bw

@@ -32,4 +32,7 @@ std::size_t count_able_to_work(const Record& record, const View& view);
 // Makes the record that of a new launch, which is what --from-start does.
 void begin_new_launch(Record& record, std::uint32_t fresh_starts);
 
+// Why a process with the first plan may not work on a record that has the second.
+std::string refusal_of_first_plan();
+
 }  // namespace bw

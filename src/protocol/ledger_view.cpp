@@ -4,6 +4,7 @@
 
 #include "base/require.hpp"
 #include "protocol/invariants.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw {
 
@@ -20,6 +21,10 @@ void LedgerView::learn(Record record, Notes notes) {
         {OutcomeKind::bad_input,
          "the ledger belongs to a job with another program, plan, input or secret"});
   }
+  if (record.has_second_plan && !context_.settings.has_second_plan)
+    return context_.host.refuse({OutcomeKind::bad_input, refusal_of_first_plan()});
+  // This node was started after the ledger had turned to the second plan, so that is an old record.
+  if (record.has_second_plan != context_.settings.has_second_plan) return;
   const std::optional<RunId> own = record_.view ? record_.run : context_.host.stored_run();
   if (own && record.run != own) return refuse_other_run();
   if (marker_.is_ahead_of(record) || (record_.view && !can_follow(record, record_)))

@@ -205,6 +205,14 @@ void detail::check_unchanged(const Rereadable& input) {
   for (const auto& [path, stamp] : input.inspected) {
     if (present.emplace(path, stamp).second && !input.checks.contains(path)) paths.push_back(path);
   }
+  // An object that a listing shows as it was needs no request of its own.
+  const auto listed = objects::Client().find_listed(paths);
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const std::optional<objects::Object>& object = listed[i];
+    if (object && FileStamp::of_object(object->bytes, object->etag) == present[paths[i]])
+      paths[i].clear();
+  }
+  std::erase(paths, "");
   const std::vector<FileStamp> stamps = FileStamp::of(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
   for (const auto& [path, stamp] : input.inspected) {

@@ -96,13 +96,6 @@ class FileSource : public Source {
  public:
   explicit FileSource(ModelGrid model) : model_(std::move(model)) {
     if (model_.has_heights()) geometry_.emplace(model_.axes);
-    if (!model_.is_plain) return;
-    const bw::Encoding* latest = nullptr;  // each file has its own
-    for (std::int64_t t = 0; t < model_.axes.snapshots; ++t) {
-      const bw::Encoding& of_u = u().encoding_at({t, 0, 0, 0});
-      if (std::exchange(latest, &of_u) != &of_u)
-        encodings_[t] = {of_u, v().encoding_at({t, 0, 0, 0})};
-    }
   }
 
   const Axes& axes() const override { return model_.axes; }
@@ -113,7 +106,12 @@ class FileSource : public Source {
     return u().chunk_boundaries(time_axis);
   }
   const Components<Encoding>& encodings(std::int64_t snapshot) const override {
-    return std::prev(encodings_.upper_bound(snapshot))->second;
+    if (!model_.is_plain) return encodings_[{}];
+    const Encoding& of_u = u().encoding_at({snapshot, 0, 0, 0});
+    const Encoding& of_v = v().encoding_at({snapshot, 0, 0, 0});
+    const auto [entry, is_new] = encodings_.try_emplace({&of_u, &of_v});
+    if (is_new) entry->second = {of_u, of_v};
+    return entry->second;
   }
   bool is_remote() const override { return u().is_remote(); }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
@@ -191,8 +189,8 @@ class FileSource : public Source {
 
   ModelGrid model_;
   std::optional<HeightGeometry> geometry_;  // for the slope of a height
-  // By the first snapshot that has them. All but a plain grid's readers give plain floats.
-  std::map<std::int64_t, Components<Encoding>> encodings_{{0, {}}};
+  // The pairs that have been asked for. All but a plain grid's readers give plain floats.
+  mutable std::map<Components<const Encoding*>, Components<Encoding>> encodings_;
 };
 
 }  // namespace

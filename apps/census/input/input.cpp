@@ -1,14 +1,14 @@
 #include "census/input/input.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/long_record.hpp>
 
 #include "census/input/file_source.hpp"
 
 namespace census {
+namespace {
 
-Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options) {
-  const bw::Dataset dataset(paths, options.outside_valid_range());
-  ModelGrid model = bw::find_model_grid(dataset, options);
+Input input_of(const bw::Dataset& dataset, ModelGrid model, const bw::ModelOptions& options) {
   Input input{.zero_is_land = model.is_plain && options.zero_is_land,
               .announcements = {model.summary}};
   std::ranges::copy(model.warnings, std::back_inserter(input.announcements));
@@ -21,6 +21,46 @@ Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& 
   }
   input.source = make_file_source(std::move(model));
   return input;
+}
+
+// Whether the files that were inspected are refused in the same words without the others, as for
+// want of an option.
+bool is_refused_anyway(const bw::Dataset& dataset, const bw::ModelOptions& options,
+                       const std::string& refusal) try {
+  std::vector<bw::DataFile> files = dataset.files();
+  if (std::erase_if(files, bw::detail::is_presumed) == 0) return true;
+  bw::find_model_grid(bw::Dataset::of(std::move(files)), options);
+  return false;
+} catch (const bw::BadInput& error) {
+  return error.what() == refusal;
+}
+
+// Nothing if only the headers of all files can tell.
+std::optional<ModelGrid> presume_model(const bw::Dataset& dataset,
+                                       const bw::ModelOptions& options) try {
+  ModelGrid model = bw::find_model_grid(dataset, options);
+  const auto will_be_verified = [&](const bw::DataFile& file) {
+    return !bw::detail::is_presumed(file) || file.find(model.fields.front().name) != nullptr ||
+           file.find(model.fields.back().name) != nullptr;
+  };
+  if (!std::ranges::all_of(dataset.files(), will_be_verified)) return std::nullopt;
+  return model;
+} catch (const bw::BadInput& error) {
+  if (is_refused_anyway(dataset, options, error.what())) throw;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
+                 Headers headers) {
+  if (headers == Headers::few) {
+    const bw::Dataset record = bw::detail::open_long_record(paths, options.outside_valid_range());
+    if (std::optional<ModelGrid> model = presume_model(record, options))
+      return input_of(record, std::move(*model), options);
+  }
+  const bw::Dataset dataset(paths, options.outside_valid_range());
+  return input_of(dataset, bw::find_model_grid(dataset, options), options);
 }
 
 }  // namespace census

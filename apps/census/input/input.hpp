@@ -13,8 +13,12 @@ struct Input {
   std::vector<std::string> announcements{};
 };
 
+// Which are read before the job runs. With only a few, it needs a bw::detail::SecondPlan.
+enum class Headers : std::uint8_t { all, few };
+
 // NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.
 // Throws bw::BadInput, with the reason and the remedy.
-Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options);
+Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
+                 Headers headers = Headers::all);
 
 }  // namespace census

@@ -53,7 +53,7 @@ class WorkerContext {
   static WorkerContext* current();
 
   // Beyond the budget that the job gives to input, for keeping track of it.
-  static constexpr std::size_t index_bytes = 97 << 20;
+  static constexpr std::size_t index_bytes = 101 << 20;
 
   // Starts as zeros, on a huge page, and lies at the same address in all workers of this machine.
   // They live and die together, and their successors get new memory, so a lock in it is never left

@@ -60,6 +60,7 @@ class Dataset {
   // may be an s3://, http:// or https:// URL, or a pattern of those.
   explicit Dataset(const std::vector<std::string>& paths_or_patterns,
                    OutsideValidRange outside = OutsideValidRange::missing);
+  static Dataset of(std::vector<DataFile> files);  // that are open already
 
   const std::vector<DataFile>& files() const { return files_; }  // in the order given
   std::vector<DataFile> files_with(const std::string& name) const;
@@ -77,6 +78,8 @@ class Dataset {
   Rereadable rereadable() const;
 
  private:
+  Dataset() = default;
+
   std::vector<DataFile> files_;
 };
 

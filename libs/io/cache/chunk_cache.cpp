@@ -13,6 +13,7 @@
 #include "base/require.hpp"
 #include "base/threads.hpp"
 #include "io/file_index.hpp"
+#include "io/machine_memo.hpp"
 
 namespace bw::io {
 namespace {
@@ -59,19 +60,14 @@ Cells load_privately(const Chunk& chunk, ByteRange range) {
 }  // namespace
 
 struct ChunkCache::Shared {
-  // The first process to come makes it. The memory's first word says how far that has got.
   static Shared& in(Buffer memory, std::size_t disk_bytes) {
-    enum Stage : int { zeros, being_made, made };
-    constexpr std::size_t offset = 64;
-    static_assert(offset + sizeof(Shared) <= overhead_bytes - ChunkTable::index_bytes);
-    const std::atomic_ref stage(*reinterpret_cast<int*>(memory.data()));
-    if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
+    static_assert(offset_of_shared + sizeof(Shared) <= machine_memo_offset);
+    static_assert(machine_memo_offset + machine_memo_bytes <=
+                  overhead_bytes - ChunkTable::index_bytes);
+    return shared_in<Shared>(memory.data(), [&](void* at) {
       const Buffer index = memory.first(overhead_bytes).last(ChunkTable::index_bytes);
-      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
-      stage = made;
-    }
-    while (stage != made) std::this_thread::yield();
-    return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
+      new (at) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
+    });
   }
 
   SharedMonitor monitor{};

@@ -11,9 +11,27 @@
 #include <cstdint>
 #include <ctime>
 #include <mutex>
+#include <new>
+#include <thread>
 #include <utility>
 
 namespace bw::io {
+
+inline constexpr std::size_t offset_of_shared = 64;
+
+// The T in memory that processes share, and that starts as zeros. The first process to come makes
+// it, by `construct(address)`. The memory's first word says how far that has got.
+template <class T>
+T& shared_in(std::byte* memory, const auto& construct) {
+  enum Stage : int { zeros, being_made, made };
+  const std::atomic_ref stage(*reinterpret_cast<int*>(memory));
+  if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
+    construct(memory + offset_of_shared);
+    stage = made;
+  }
+  while (stage != made) std::this_thread::yield();
+  return *std::launder(reinterpret_cast<T*>(memory + offset_of_shared));
+}
 
 // A count of events, on which threads of several processes can wait without a lock. It is not a
 // condition variable, because a process that exits while it waits on one can block the others.

@@ -1,9 +1,11 @@
 #include "io/formats/hdf5_index.hpp"
 
 #include <algorithm>
+#include <blockwork/serialize.hpp>
 #include <deque>
 
 #include "io/index_cache.hpp"
+#include "io/machine_memo.hpp"
 
 namespace bw::io {
 namespace {
@@ -158,8 +160,11 @@ ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf
   }
   std::optional<std::uint64_t> expected_level;
   for (std::uint64_t address = tree.root;;) {
-    const std::shared_ptr<const Node> node =
-        nodes.get(array, address, [&] { return read_node(*file, tree, chunk_shape, address); });
+    const auto read = [&] { return to_bytes(read_node(*file, tree, chunk_shape, address)); };
+    const std::shared_ptr<const Node> node = nodes.get(array, address, [&] {
+      return from_bytes<Node>(
+          file->is_on_shared_file_system() ? once_on_machine(array, address, read) : read());
+    });
     if (expected_level && node->level != *expected_level) damaged_index(*file);
     const auto after = std::ranges::upper_bound(node->children, first, {}, &Node::Child::first);
     if (after == node->children.begin()) return {};

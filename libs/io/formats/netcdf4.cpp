@@ -172,7 +172,12 @@ void check_extent(Storage& storage, const VariableInfo& variable, const FileInde
 }
 
 FileIndex inspect_with_libraries(const InputFile& file) {
-  const auto remote = objects::is_url(file.path()) ? std::make_unique<RemoteImage>(file) : nullptr;
+  // The library would read settings from the working directory.
+  setenv("NCRCENV_IGNORE", "1", /*replace=*/1);
+  // This process does not have the descriptor that a path such as /dev/stdin names.
+  const bool is_relayed = objects::is_url(file.path()) || file.path().starts_with("/dev/std") ||
+                          file.path().find("/fd/") != std::string::npos;
+  const auto remote = is_relayed ? std::make_unique<RemoteImage>(file) : nullptr;
   void* const image = remote ? remote->data() : nullptr;
   const NetcdfHeader header(file, image);
   FileIndex index{file.path(), file.version()};
@@ -193,10 +198,6 @@ FileIndex inspect_with_libraries(const InputFile& file) {
 }  // namespace
 
 FileIndex inspect_netcdf4(const InputFile& file) {
-  // The library would read settings from the working directory. It is started here, once for all
-  // files.
-  setenv("NCRCENV_IGNORE", "1", /*replace=*/1);
-  nc_initialize();
   return inspect_confined(file, inspect_with_libraries);
 }
 

@@ -9,7 +9,9 @@
 #include "io/data_type.hpp"
 #include "io/formats/chunk_listing.hpp"
 #include "io/index_cache.hpp"
+#include "io/machine_memo.hpp"
 #include "io/reorder.hpp"
+#include "objects/url.hpp"
 
 namespace bw::io {
 namespace {
@@ -75,9 +77,15 @@ ChunkLocation locate_in_shard(const Storage& storage, const Coords& position, st
   const std::string path = storage.directory + "/" + key;
   // What a script saw of a shard before the job must not count in the job, or in its workers.
   const Bytes place = to_bytes(path, getpid(), listing != nullptr ? listing->stamp() : FileStamp());
+  const auto read = [&] {
+    return to_bytes(read_shard_index(find_file(storage, key, listing), shards));
+  };
   const std::shared_ptr<const ShardIndex> index =
-      indexes.get(array, XXH3_64bits(place.data(), place.size()),
-                  [&] { return read_shard_index(find_file(storage, key, listing), shards); });
+      indexes.get(array, XXH3_64bits(place.data(), place.size()), [&] {
+        const bool is_pinned = listing != nullptr && objects::is_url(path);
+        return from_bytes<ShardIndex>(
+            is_pinned ? once_on_machine(array, XXH3_64bits(key.data(), key.size()), read) : read());
+      });
   if (!index->version) return {};
   const std::string_view entry =
       std::string_view(index->entries).substr(index_of(within, shards.chunks) * entry_bytes);

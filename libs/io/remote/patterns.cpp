@@ -29,6 +29,13 @@ std::size_t first_wildcard(const std::string& url, std::size_t from) {
 struct Names {
   std::set<std::string> all;
   std::set<std::string> linked_as_folders;
+  std::vector<objects::Object> objects;  // of S3, by rising URL
+
+  ListedFile file_at(const std::string& url) const {
+    const auto found = std::ranges::lower_bound(objects, url, {}, &objects::Object::url);
+    if (found == objects.end() || found->url != url || found->etag.empty()) return {url};
+    return {url, FileStamp::of_object(found->bytes, found->etag), found->etag};
+  }
 };
 
 bool matches(const std::string& pattern, const std::string& name) {
@@ -64,19 +71,20 @@ Names links_of(const std::string& folder, bool is_linked) {
 Names names_in(const std::string& folder, const std::string& start, bool is_linked) {
   if (!objects::is_s3(folder)) return links_of(folder, is_linked);
   Names names;
-  const objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
+  objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
   for (const objects::Object& object : listing.objects)
     names.all.insert(object.url.substr(folder.size()));
   for (const std::string& url : listing.folders) {
     names.all.insert(url.substr(folder.size(), url.size() - folder.size() - 1));
   }
   names.all.erase("");  // Some tools mark a folder with an empty object.
+  names.objects = std::move(listing.objects);
   return names;
 }
 
 // `from` is where the part of the URL that is still a pattern begins. `is_linked` says that a page
 // has named the part before it as a folder.
-std::vector<std::string> matches_of(const std::string& url, std::size_t from, bool is_linked) {
+std::vector<ListedFile> matches_of(const std::string& url, std::size_t from, bool is_linked) {
   constexpr std::size_t max_threads = 16;
   const std::size_t wildcard = first_wildcard(url, from);
   const std::size_t begin = url.rfind('/', wildcard) + 1;
@@ -89,16 +97,15 @@ std::vector<std::string> matches_of(const std::string& url, std::size_t from, bo
   std::erase_if(names, [&](const std::string& name) {
     return !matches(pattern, name) && (objects::is_s3(url) || !matches(pattern, unescaped(name)));
   });
-  std::vector<std::vector<std::string>> found(names.size());
+  std::vector<std::vector<ListedFile>> found(names.size());
   in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {
     const std::string known = folder + names[i];
-    found[i] = end == url.size() ? std::vector{known}
+    found[i] = end == url.size() ? std::vector{listed.file_at(known)}
                                  : matches_of(known + url.substr(end), known.size(),
                                               listed.linked_as_folders.contains(names[i]));
   });
-  std::vector<std::string> all;
-  for (const std::vector<std::string>& some : found)
-    all.insert(all.end(), some.begin(), some.end());
+  std::vector<ListedFile> all;
+  for (std::vector<ListedFile>& some : found) std::ranges::move(some, std::back_inserter(all));
   return all;
 }
 
@@ -123,27 +130,33 @@ std::vector<std::string> names_beneath(const std::string& folder, const std::str
   return {names.begin(), names.end()};
 }
 
-}  // namespace bw::io
-
-std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
-  std::vector<std::string> all;
+std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths) {
+  std::vector<ListedFile> all;
   std::map<std::string, std::string> signed_by_name;
   for (const std::string& given : paths) {
     const std::string path = objects::keep_signature(given);
     if (path != given && signed_by_name.emplace(path, given).first->second != given) {
-      io::refuse(path, "is given with two signatures; if they are two files, download them");
+      refuse(path, "is given with two signatures; if they are two files, download them");
     }
-    if (!objects::is_url(path) || io::first_wildcard(path, 0) == io::none) {
-      all.push_back(path);
+    if (!objects::is_url(path) || first_wildcard(path, 0) == none) {
+      all.push_back({path});
       continue;
     }
-    const std::vector<std::string> found =
-        io::matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0, false);
+    const std::vector<ListedFile> found =
+        matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0, false);
     all.insert(all.end(), found.begin(), found.end());
     if (!found.empty()) continue;
     // A key may itself have such a letter.
-    if (!objects::Client().head(path)) io::refuse(path, "nothing matches this pattern");
-    all.push_back(path);
+    if (!objects::Client().head(path)) refuse(path, "nothing matches this pattern");
+    all.push_back({path});
   }
+  return all;
+}
+
+}  // namespace bw::io
+
+std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
+  std::vector<std::string> all;
+  for (io::ListedFile& file : io::expand_patterns(paths)) all.push_back(std::move(file.path));
   return all;
 }

@@ -1,9 +1,22 @@
 #pragma once
 
+#include <blockwork/input.hpp>
 #include <string>
 #include <vector>
 
 namespace bw::io {
+
+// A path, with its version if a listing has shown that.
+struct ListedFile {
+  std::string path;
+  FileStamp stamp{.bytes = -1};
+  std::string etag{};
+
+  bool is_known() const { return stamp.bytes >= 0; }
+};
+
+// As expand_urls.
+std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths);
 
 // The names directly beneath a URL that ends in a slash, without a slash at their own ends. A web
 // server tells them only if it has a page of links there.

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
 #include <cstring>
@@ -12,8 +13,13 @@
 namespace bw::io {
 namespace {
 
+constexpr std::int64_t max_first_page_bytes = 256 << 10;
+constexpr std::int64_t max_page_bytes = 64 << 10;
+constexpr std::int64_t min_page_bytes = 16 << 10;
+constexpr std::int64_t max_whole_object_bytes = 64 << 10;
+
 IndexCache<std::string>& pages() {
-  static auto& cache = *new IndexCache<std::string>(64);
+  static auto& cache = *new IndexCache<std::string>(128);
   return cache;
 }
 
@@ -35,7 +41,7 @@ FileVersion version_of(const objects::Object& object) {
 
 std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string& url) {
   ++detail::input_counters().opens;
-  std::optional<objects::Contents> start = objects::Client().get_start(url, page_bytes);
+  std::optional<objects::Contents> start = objects::Client().get_start(url, max_first_page_bytes);
   if (!start) return nullptr;
   detail::input_counters().bytes_read += std::ssize(start->bytes);
   FileVersion version = version_of(start->object);
@@ -59,30 +65,42 @@ std::exception_ptr RemoteFile::error_of_signature() const {
                         "are two files, download them"));
 }
 
+// The cells in a page are mostly fetched again, so a small object has small pages.
+RemoteFile::Page RemoteFile::page_at(std::int64_t offset) const {
+  const std::int64_t share =
+      size() <= max_whole_object_bytes ? max_whole_object_bytes : size() / 128;
+  const auto first = pages().find(id(), 0);
+  const std::int64_t first_bytes =
+      first ? std::ssize(*first) : std::clamp(share, min_page_bytes, max_first_page_bytes);
+  const std::int64_t step = std::clamp(share, min_page_bytes, max_page_bytes);
+  const Page page = offset < first_bytes ? Page{0, first_bytes} : Page{offset / step * step, step};
+  return {page.offset, std::min(page.bytes, size() - page.offset)};
+}
+
 // A small chunk or a coordinate often lies in the page that came when the object was opened.
 bool RemoteFile::copy_from_known_page(const Range& range) const {
-  const std::int64_t page = range.offset / page_bytes;
-  const auto bytes = range.offset % page_bytes + bytes_in(range.outs) <= page_bytes
-                         ? pages().find(id(), page)
-                         : nullptr;
-  if (!bytes) return false;
-  std::size_t at = range.offset % page_bytes;
+  const std::int64_t first = page_at(range.offset).offset;
+  const auto bytes = pages().find(id(), first);
+  if (!bytes || range.offset + bytes_in(range.outs) > first + std::ssize(*bytes)) return false;
+  std::size_t at = range.offset - first;
   for (const std::span<std::byte> out : range.outs)
     at += bytes->copy(reinterpret_cast<char*>(out.data()), out.size(), at);
   return true;
 }
 
 void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) const {
-  if (std::ssize(out) > 2 * page_bytes) return read_cells(offset, {&out, 1});
+  if (std::ssize(out) > max_page_bytes) return read_cells(offset, {&out, 1});
   while (!out.empty()) {
-    const std::int64_t first = offset / page_bytes * page_bytes;
-    const auto page = pages().get(id(), first / page_bytes, [&] {
-      std::string bytes(std::min(page_bytes, size() - first), '\0');
-      read_cells(first, std::array{std::as_writable_bytes(std::span(bytes))});
+    const Page place = page_at(offset);
+    const auto page = pages().get(id(), place.offset, [&] {
+      std::string bytes(place.bytes, '\0');
+      read_cells(place.offset, std::array{std::as_writable_bytes(std::span(bytes))});
       return bytes;
     });
+    // Another thread may have put a shorter first page in the place of the one that was seen.
+    if (offset - place.offset >= std::ssize(*page)) continue;
     const std::size_t count =
-        page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - first);
+        page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - place.offset);
     offset += static_cast<std::int64_t>(count);
     out = out.subspan(count);
   }

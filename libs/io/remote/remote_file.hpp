@@ -20,10 +20,15 @@ class RemoteFile final : public InputFile {
   // For InputFile::read_all. Makes one request for each step, many at once.
   static void read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read);
 
-  // Metadata is fetched in pages, of which the process keeps the latest.
-  static constexpr std::int64_t page_bytes = 256 << 10;
-
  private:
+  // Metadata is fetched in pages, of which the process keeps the latest. The page at the start,
+  // which most headers fit in, is longer than the others.
+  struct Page {
+    std::int64_t offset = 0;
+    std::int64_t bytes = 0;
+  };
+  Page page_at(std::int64_t offset) const;
+
   void read_cells(std::int64_t offset, Buffers outs) const override;
   void read_metadata(std::int64_t offset, std::span<std::byte> out) const override;
   bool copy_from_known_page(const Range& range) const;

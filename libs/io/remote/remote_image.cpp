@@ -1,17 +1,17 @@
 #include "io/remote/remote_image.hpp"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstring>
 
 #include "base/arithmetic.hpp"
 #include "base/require.hpp"
-#include "io/remote/remote_file.hpp"
 
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t page_bytes = RemoteFile::page_bytes;
+const std::int64_t page_bytes = std::max(getpagesize(), 16 << 10);
 
 const RemoteImage* current = nullptr;
 

@@ -330,6 +330,7 @@ void LeaderElection::bootstrap() {
   Record first;
   first.run = RunId(context_.self.instance.value);  // a process proposes no other first record
   first.fingerprint = context_.settings.fingerprint;
+  first.has_second_plan = context_.settings.has_second_plan;
   first.generation = Generation(1);
   first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});
   ledger_.propose(std::move(first));
