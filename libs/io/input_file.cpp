@@ -12,13 +12,16 @@
 namespace bw::io {
 namespace {
 
-// Other machines wait only so long for a sign of progress, and a store limits the speed of each
-// request.
-constexpr std::int64_t max_step_bytes = 4 << 20;
+// Other machines wait only so long for a sign of progress.
+constexpr std::int64_t max_local_step_bytes = 4 << 20;
+// A store limits both the speed of each request, and their number in a second.
+constexpr std::int64_t max_remote_step_bytes = 12 << 20;
 
 void add_steps(const InputFile::Range& range, std::vector<InputFile::Range>& steps) {
   std::int64_t total = 0;
   for (const std::span<std::byte> out : range.outs) total += std::ssize(out);
+  const std::int64_t max_step_bytes =
+      objects::is_url(range.file->path()) ? max_remote_step_bytes : max_local_step_bytes;
   const std::size_t step_bytes =
       divide_up(total, divide_up(std::max<std::int64_t>(total, 1), max_step_bytes));
   steps.push_back({range.file, range.offset});
@@ -93,7 +96,15 @@ std::string InputFile::read(std::int64_t offset, std::int64_t bytes) const {
   return text;
 }
 
-void InputFile::read_all(std::span<const Range> ranges, const OnStep& on_step) {
+void InputFile::read_all(std::span<const Range> ranges) {
+  const auto rethrow = [](std::size_t, const std::exception_ptr& error) {
+    if (error) std::rethrow_exception(error);
+  };
+  read_all(ranges, rethrow, [] {});
+}
+
+void InputFile::read_all(std::span<const Range> ranges, const OnEnd& on_end,
+                         const std::function<void()>& on_progress) {
   std::vector<Range> steps;
   std::vector<std::size_t> range_of_step;
   std::vector<std::size_t> steps_left;
@@ -106,11 +117,11 @@ void InputFile::read_all(std::span<const Range> ranges, const OnStep& on_step) {
   const auto end_step = [&](std::size_t step, const std::exception_ptr& error) {
     const std::size_t range = range_of_step[step];
     if (!errors[range]) errors[range] = error;
-    const bool is_last = --steps_left[range] == 0;
-    on_step(range, is_last, is_last ? errors[range] : nullptr);
+    on_progress();
+    if (--steps_left[range] == 0) on_end(range, errors[range]);
   };
   if (!steps.empty() && objects::is_url(steps[0].file->path()))
-    return RemoteFile::read_steps(steps, end_step);
+    return RemoteFile::read_steps(steps, end_step, on_progress);
   for (std::size_t i = 0; i < steps.size(); ++i) {
     std::exception_ptr error;
     try {

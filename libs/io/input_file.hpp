@@ -72,9 +72,12 @@ class InputFile {
     std::vector<std::span<std::byte>> outs;
   };
   // Reads ranges of local files in turn, or of objects side by side, in steps of a few megabytes.
-  // `on_step` hears of each step. With a range's last, it is given the error if there was one.
-  using OnStep = std::function<void(std::size_t range, bool is_last, const std::exception_ptr&)>;
-  static void read_all(std::span<const Range> ranges, const OnStep& on_step);
+  // `on_end` hears of each range as it ends, with its error if it had one. `on_progress` is called
+  // whenever bytes have come, and must not throw.
+  using OnEnd = std::function<void(std::size_t range, const std::exception_ptr&)>;
+  static void read_all(std::span<const Range> ranges, const OnEnd& on_end,
+                       const std::function<void()>& on_progress);
+  static void read_all(std::span<const Range> ranges);  // throws the first error
 
   void check_range(std::int64_t offset, std::int64_t bytes) const;
   virtual void check_unchanged() const {}

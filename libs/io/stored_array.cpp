@@ -91,16 +91,33 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
   strides_ = c_strides(chunk_shape_, encoding().cell_bytes());
 }
 
-std::size_t StoredArray::file_in_stretch(std::int64_t chunk) const {
-  return chunk / (chunk_counts_.product() / std::ssize(stretch_->files()));
+Coords StoredArray::object_shape() const {
+  const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
+  Coords shape = zarr != nullptr ? storage_.chunk_shape : shape_;
+  if (stretch_ != nullptr) shape[0] = stretch_->records_in_a_file();
+  if (zarr != nullptr && zarr->shards) {
+    for (int axis = 0; axis < shape.size(); ++axis) shape[axis] *= zarr->shards->chunks[axis];
+  }
+  return shape;
+}
+
+std::int64_t StoredArray::object_of(std::int64_t chunk) const {
+  const Coords shape = object_shape();
+  Coords position = chunk_box(chunk).lower;
+  for (int axis = 0; axis < shape.size(); ++axis) position[axis] /= shape[axis];
+  return index_of(position, count_chunks(shape_, shape));
+}
+
+std::int64_t StoredArray::chunks_in_an_object() const {
+  return count_chunks(object_shape(), chunk_shape_).product();
 }
 
 const Encoding& StoredArray::encoding_of(std::int64_t chunk) const {
-  return stretch_ == nullptr ? encoding_ : stretch_->encoding(file_in_stretch(chunk), variable_);
+  return stretch_ == nullptr ? encoding_ : stretch_->encoding(object_of(chunk), variable_);
 }
 
 const std::string& StoredArray::path_of(std::int64_t chunk) const {
-  return stretch_ == nullptr ? file_->path : stretch_->files()[file_in_stretch(chunk)].path;
+  return stretch_ == nullptr ? file_->path : stretch_->files()[object_of(chunk)].path;
 }
 
 bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
@@ -166,9 +183,9 @@ bool StoredArray::is_on_shared_file_system() const noexcept {
 
 bool StoredArray::asks_store_to_locate() const {
   const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
-  if (stretch_ != nullptr) return is_remote();
-  return zarr != nullptr && is_remote() &&
-         (zarr->shards || !ChunkListing::of(storage_.directory, opening_));
+  if (!is_remote()) return false;
+  if (zarr != nullptr) return zarr->shards || !ChunkListing::of(storage_.directory, opening_);
+  return stretch_ != nullptr || !std::holds_alternative<Contiguous>(storage_.chunks);
 }
 
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {

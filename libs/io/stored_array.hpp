@@ -62,7 +62,10 @@ class StoredArray {
   bool is_in_memory() const;
   // True if they must come from an object store or a web server.
   bool is_remote() const;
-  // Whether locate() may need a request of its own for each chunk.
+  // The object that holds a chunk, as a number, and how many chunks one holds at most.
+  std::int64_t object_of(std::int64_t chunk) const;
+  std::int64_t chunks_in_an_object() const;
+  // Whether locate() may need a request.
   bool asks_store_to_locate() const;
   // False for a Zarr array, whose chunks are files.
   bool is_in_one_file() const;
@@ -92,7 +95,7 @@ class StoredArray {
               std::span<std::byte> out) const;
 
  private:
-  std::size_t file_in_stretch(std::int64_t chunk) const;
+  Coords object_shape() const;
   ChunkLocation locate_stored(const Coords& position) const;
   void fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const;
   [[noreturn]] void damaged(const InputFile& file, std::int64_t chunk,

@@ -25,6 +25,8 @@ class Attempts {
 
  private:
   bool is_running() const { return transfer_.state == Transfer::State::running; }
+  bool has_room_in_store();
+  void leave_store(bool is_told_to_slow_down);
   void begin(Transfers& transfers, Time now);
   bool take_body(std::string_view bytes);
   bool is_right_range() const;
@@ -52,6 +54,7 @@ class Attempts {
   bool has_stopped_body_ = false;
   bool is_too_long_ = false;
   bool is_answered_ = false;
+  bool is_counted_in_flight_ = false;
   std::int64_t unframed_bytes_ = -1;  // of the last body that ended with its connection
 
   Time began_at_{};

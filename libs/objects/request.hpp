@@ -36,6 +36,7 @@ struct Patience {
   std::function<void()> while_waiting{};            // called many times a second
   // Called if a try ends without a definite answer, so that the server may yet carry it out.
   std::function<void()> on_missed_answer{};
+  std::function<void()> on_bytes{};  // called as those of a range come in; it must not throw
 };
 
 struct Request {

@@ -51,6 +51,24 @@ bool is_bad_input(const std::exception_ptr& error) try {
   return dynamic_cast<const BadInput*>(&thrown) != nullptr;
 }
 
+// Calls `locate` with the place of each chunk. Those that may need a request for that get a thread
+// for each index, or page of one, that they are likely to be in.
+void locate_side_by_side(std::span<const Chunk> chunks, const auto& locate) {
+  constexpr std::int64_t chunks_of_a_page = 32;
+  std::map<std::pair<std::int64_t, std::int64_t>, std::vector<std::size_t>> by_page;
+  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    const Chunk& chunk = chunks[i];
+    by_page[{is_slow ? chunk.array->object_of(chunk.index) : 0,
+             is_slow ? chunk.index / chunks_of_a_page : 0}]
+        .push_back(i);
+  }
+  in_parallel(by_page.size(), by_page.size(), [&](std::size_t page) {
+    std::ranges::for_each(std::next(by_page.begin(), static_cast<std::ptrdiff_t>(page))->second,
+                          locate);
+  });
+}
+
 Cells load_privately(const Chunk& chunk, ByteRange range) {
   const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
   chunk.load({bytes->data(), bytes->size()});
@@ -74,6 +92,9 @@ struct ChunkCache::Shared {
   ChunkTable table;
   std::atomic<std::uint64_t> read_steps = 0;
   std::atomic<std::uint32_t> trims = 0;
+  // Of the compressed chunks that were read ahead. They begin with a guess.
+  std::atomic<std::int64_t> stored_bytes = 1 << 20;
+  std::atomic<std::int64_t> decoded_bytes = 2 << 20;
   std::int64_t first_bytes = 0;  // that were decoded
   std::int64_t repeated_bytes = 0;
   bool has_warned = false;
@@ -90,10 +111,11 @@ struct ChunkCache::Read {
   bool is_direct() const { return location.bytes == 0; }  // also if it was never written
   Buffer buffer() const { return is_plain ? entry->cells.first(location.bytes) : entry->stored; }
 
-  bool follows(const Read& before) const {
+  bool follows(const Read& before, std::int64_t bytes_since_gap) const {
     const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
     return location.file->path() == before.location.file->path() && gap >= 0 &&
-           gap <= std::min(max_gap_bytes, location.bytes / min_bytes_per_gap_byte);
+           gap <=
+               std::min(max_gap_bytes, (location.bytes + bytes_since_gap) / min_bytes_per_gap_byte);
   }
 };
 
@@ -377,8 +399,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());
-  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
-  in_parallel(chunks.size(), is_slow ? chunks.size() : 1, [&](std::size_t i) {
+  locate_side_by_side(chunks, [&](std::size_t i) {
     Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
     try {
       if (!locate_and_allocate(read)) {
@@ -405,7 +426,12 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
   for (std::span<const Read> rest = reads; !rest.empty();
        rest = rest.subspan(groups.back().size())) {
     std::size_t count = 1;
-    while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
+    for (std::int64_t since_gap = rest[0].location.bytes;
+         count < rest.size() && rest[count].follows(rest[count - 1], since_gap); ++count) {
+      const ChunkLocation& before = rest[count - 1].location;
+      if (rest[count].location.offset > before.offset + before.bytes) since_gap = 0;
+      since_gap += rest[count].location.bytes;
+    }
     groups.push_back(rest.first(count));
   }
   read_groups(groups);
@@ -469,16 +495,15 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
   }
   std::vector<std::span<const Read>> singles;  // to find which chunks of a bad group are bad
   Clock::time_point start = Clock::now();
-  InputFile::read_all(ranges, [&](std::size_t i, bool is_last, const std::exception_ptr& error) {
-    ++shared_.read_steps;
-    if (!is_last) return;
+  const auto on_end = [&](std::size_t i, const std::exception_ptr& error) {
     const Clock::time_point before = std::exchange(start, Clock::now());
     if (!error) return finish_group(groups[i], start - before);
     for (const Read& read : groups[i]) {
       groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1))
                                                   : fail(*read.entry, error);
     }
-  });
+  };
+  InputFile::read_all(ranges, on_end, [&] { ++shared_.read_steps; });
   if (!singles.empty()) read_groups(singles);
 }
 
@@ -486,9 +511,17 @@ void ChunkCache::finish_group(std::span<const Read> group, std::chrono::nanoseco
   const Lock lock(shared_.monitor);
   for (const Read& read : group) {
     read.entry->cost = cost / group.size();
+    if (read.entry->is_compressed) {
+      shared_.stored_bytes += read.location.bytes;
+      shared_.decoded_bytes += read.chunk->decoded_bytes();
+    }
     settle(*read.entry, read.is_plain ? State::ready : State::stored);
   }
   shared_.monitor.announce_arrivals(static_cast<int>(group.size()));
+}
+
+double ChunkCache::stored_share() const {
+  return static_cast<double>(shared_.stored_bytes) / static_cast<double>(shared_.decoded_bytes);
 }
 
 std::uint64_t ChunkCache::progress() const { return version() + shared_.read_steps; }

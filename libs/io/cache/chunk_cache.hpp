@@ -64,6 +64,8 @@ class ChunkCache {
   // for the chunks. It returns those for which there was no room, which are now deferred.
   bool claim_for_reading(const Chunk& chunk);
   std::vector<Chunk> read_claimed(std::span<const Chunk> chunks) noexcept;
+  // The stored size of the machine's compressed chunks so far, over their decoded size.
+  double stored_share() const;
   // Tells those who wait for these chunks to read them themselves.
   void defer(std::span<const Chunk> chunks);
 

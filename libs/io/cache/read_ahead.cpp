@@ -1,7 +1,11 @@
 #include "io/cache/read_ahead.hpp"
 
+#include <bit>
+#include <cmath>
 #include <system_error>
 #include <utility>
+
+#include "base/arithmetic.hpp"
 
 namespace bw::io {
 namespace {
@@ -18,15 +22,17 @@ constexpr std::size_t remote_threads_factor = 4;
 
 using State = ChunkCache::State;
 
-// A store is fast only if many requests are under way, so its chunks count for less than their
-// size. One that needs a request of its own counts as large, which bounds the connections.
-std::int64_t weight_of(const Chunk& chunk) {
-  constexpr std::int64_t min_bytes_of_a_request = 2 << 20;
-  if (!chunk.array->is_remote()) return chunk.decoded_bytes();
-  return std::max(chunk.decoded_bytes(),
-                  chunk.array->is_in_one_file() ? 0 : min_bytes_of_a_request) /
-         8;
-}
+// The same for a store, by the bytes that will probably be fetched. They make one or two requests.
+constexpr std::int64_t remote_run_bytes = 18 << 20;
+constexpr std::size_t max_remote_run_chunks = 1024;
+// A request counts for this much at least, which bounds the connections.
+constexpr std::int64_t min_bytes_of_a_request = 384 << 10;
+// A store is fast only if many requests are under way, so twice as much may be read at once.
+constexpr std::int64_t remote_bytes_per_weight = 2;
+
+// The other workers are about to ask for the chunks between those of this one. A read that only
+// looks ahead waits so long for them, and then makes long ranges.
+constexpr std::chrono::milliseconds time_to_gather(15);
 
 bool is_cached(const Chunk& chunk) {
   if (chunk.array->is_in_memory() || chunk.array->is_remote()) return chunk.array->is_in_memory();
@@ -82,7 +88,10 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   const std::lock_guard lock(mutex_);
   if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true))
     max_threads_ *= remote_threads_factor;
+  if (chunks[0].array->is_remote() && need == Need::later && to_read_.empty())
+    gathered_at_ = Clock::now() + time_to_gather;
   if (need == Need::now) {
+    awaited_ += chunks.size();
     to_read_.insert(to_read_.begin(), chunks.begin(), chunks.end());
   } else if (deferred_.empty()) {
     to_read_.insert(to_read_.end(), chunks.begin(), chunks.end());
@@ -107,25 +116,42 @@ bool ReadAhead::is_busy() {
   return !to_read_.empty() || reading_bytes_ > 0 || (!deferred_.empty() && !is_stuck);
 }
 
-bool ReadAhead::may_begin_read() const {
-  if (reading_bytes_ >= max_reading_bytes_) return false;
-  return !to_read_.empty() || (!deferred_.empty() && Clock::now() >= retry_at_);
+// A block that waits for a store does not queue behind the reads that look ahead.
+bool ReadAhead::is_saturated() const {
+  return reading_bytes_ >= max_reading_bytes_ * (awaited_ > 0 && has_read_remote_ ? 2 : 1);
+}
+
+ReadAhead::Clock::time_point ReadAhead::next_read_at() const {
+  if (is_saturated() || (to_read_.empty() && deferred_.empty())) return Clock::time_point::max();
+  if (to_read_.empty()) return retry_at_;
+  return awaited_ > 0 ? Clock::time_point() : gathered_at_;
+}
+
+bool ReadAhead::may_begin_read() const { return Clock::now() >= next_read_at(); }
+
+std::int64_t ReadAhead::bytes_of(const Chunk& chunk) const {
+  const StoredArray& array = *chunk.array;
+  if (!array.is_remote()) return chunk.decoded_bytes();
+  const double share = array.is_compressed() ? cache_.stored_share() : 1;
+  return std::max<std::int64_t>(std::llround(share * static_cast<double>(chunk.decoded_bytes())),
+                                min_bytes_of_a_request / array.chunks_in_an_object() + 1);
 }
 
 void ReadAhead::run_thread() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    if (!may_begin_read()) {
+    if (const Clock::time_point next = next_read_at(); Clock::now() < next) {
       ++idle_threads_;
-      const bool awaits_room = !deferred_.empty() && reading_bytes_ < max_reading_bytes_;
-      awaits_room ? void(has_work_.wait_until(lock, retry_at_)) : has_work_.wait(lock);
+      next < Clock::time_point::max() ? void(has_work_.wait_until(lock, next))
+                                      : has_work_.wait(lock);
       --idle_threads_;
       continue;
     }
     const std::vector<Chunk> run = claim_run();
     if (run.empty()) continue;
     std::int64_t bytes = 0;
-    for (const Chunk& chunk : run) bytes += weight_of(chunk);
+    for (const Chunk& chunk : run) bytes += bytes_of(chunk);
+    if (run[0].array->is_remote()) bytes = divide_up(bytes, remote_bytes_per_weight);
     reading_bytes_ += bytes;
     if (may_begin_read()) {
       idle_threads_ > 0 ? has_work_.notify_one() : void(start_thread());
@@ -142,17 +168,44 @@ void ReadAhead::run_thread() {
 
 std::vector<Chunk> ReadAhead::claim_run() {
   std::deque<Chunk>& line = to_read_.empty() ? deferred_ : to_read_;
+  const bool is_awaited = awaited_ > 0;
   std::vector<Chunk> run;
   std::int64_t bytes = 0;
   for (; !line.empty() && run.size() < max_run_chunks; line.pop_front()) {
-    Chunk& next = line.front();
-    const std::int64_t more = weight_of(next);
-    if (!run.empty() && (next.array != run.back().array || bytes + more > run_bytes)) break;
+    const Chunk& next = line.front();
+    const bool is_remote = next.array->is_remote();
+    const bool is_full =
+        is_remote ? bytes > remote_run_bytes / 2 : bytes + bytes_of(next) > run_bytes;
+    if (is_remote && is_awaited && awaited_ == 0) break;
+    if (!run.empty() && (next.array != run.back().array || is_full)) break;
+    awaited_ -= awaited_ > 0 ? 1 : 0;
     if (!cache_.claim_for_reading(next)) continue;
-    bytes += more;
-    run.push_back(std::move(next));
+    const std::size_t before = run.size();
+    run.push_back(next);
+    if (is_remote && next.range_bytes == 0) claim_neighbors(next, run);
+    bytes += bytes_of(next) * static_cast<std::int64_t>(run.size() - before);
   }
   return run;
+}
+
+// Adds the chunks around this one in its object, whichever of the machine's workers has queued
+// them. The object is cut into equal parts for that, so that no short range is left over between
+// two runs.
+void ReadAhead::claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run) {
+  const StoredArray& array = *chunk.array;
+  const std::int64_t in_object = array.chunks_in_an_object();
+  const std::int64_t most =
+      std::clamp<std::int64_t>(remote_run_bytes / bytes_of(chunk), 1, max_remote_run_chunks);
+  const std::int64_t in_part = divide_up(
+      in_object,
+      static_cast<std::int64_t>(std::bit_ceil<std::uint64_t>(divide_up(in_object, most))));
+  const std::int64_t first = chunk.index - chunk.index % in_object % in_part;
+  const std::int64_t end = std::min(first + in_part, array.chunk_counts().product());
+  const std::int64_t object = array.object_of(chunk.index);
+  for (Chunk other{chunk.array, first}; other.index < end; ++other.index) {
+    if (array.object_of(other.index) == object && cache_.claim_for_reading(other))
+      run.push_back(other);
+  }
 }
 
 // Nobody may be left waiting for a queued chunk meanwhile, so all that are in line are deferred
@@ -161,6 +214,7 @@ void ReadAhead::wait_for_room(std::vector<Chunk> deferred) {
   deferred.insert(deferred.end(), to_read_.begin(), to_read_.end());
   cache_.defer(std::span(deferred).last(to_read_.size()));
   to_read_.clear();
+  awaited_ = 0;
   deferred_.insert(deferred_.begin(), deferred.begin(), deferred.end());
   const Clock::time_point now = Clock::now();
   if (!full_since_) full_since_ = now;

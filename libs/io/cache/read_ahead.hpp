@@ -17,7 +17,8 @@ class ReadAhead {
   enum class Need : std::uint8_t { now, later };
 
   // The threads are started as they are needed. They begin no further read while chunks of
-  // `max_reading_bytes`, when decoded, are being read.
+  // `max_reading_bytes`, when decoded, are being read; or from a store, twice that as they are
+  // stored.
   ReadAhead(ChunkCache& cache, int max_threads, std::int64_t max_reading_bytes)
       : cache_(cache), max_threads_(max_threads), max_reading_bytes_(max_reading_bytes) {}
   ~ReadAhead();  // waits for the reads that have begun
@@ -38,9 +39,13 @@ class ReadAhead {
   using Clock = std::chrono::steady_clock;
 
   bool start_thread();
+  bool is_saturated() const;
+  Clock::time_point next_read_at() const;
   bool may_begin_read() const;
+  std::int64_t bytes_of(const Chunk& chunk) const;
   void run_thread();
   std::vector<Chunk> claim_run();
+  void claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run);
   void wait_for_room(std::vector<Chunk> deferred);
 
   ChunkCache& cache_;
@@ -50,6 +55,8 @@ class ReadAhead {
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Chunk> to_read_;
+  std::size_t awaited_ = 0;        // how many of those, from the first on, a block is waiting for
+  Clock::time_point gathered_at_;  // before which the others are not read
   // Chunks that found no room, and those that were in line behind them. They are read before any
   // that are added later, unless those are needed now.
   std::deque<Chunk> deferred_;

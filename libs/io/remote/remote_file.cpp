@@ -108,12 +108,11 @@ void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) co
 
 void RemoteFile::read_cells(std::int64_t offset, Buffers outs) const {
   const Range range{this, offset, {outs.begin(), outs.end()}};
-  read_all({&range, 1}, [](std::size_t, bool, const std::exception_ptr& error) {
-    if (error) std::rethrow_exception(error);
-  });
+  read_all({&range, 1});
 }
 
-void RemoteFile::read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read) {
+void RemoteFile::read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read,
+                            const std::function<void()>& on_progress) {
   std::vector<objects::Read> reads;
   std::vector<std::size_t> step_of_read;
   for (std::size_t i = 0; i < steps.size(); ++i) {
@@ -127,11 +126,12 @@ void RemoteFile::read_steps(std::span<const Range> steps, const objects::Client:
       step_of_read.push_back(i);
     }
   }
-  objects::Client().read_all(reads, [&](std::size_t i, const std::exception_ptr& error) {
-    ++detail::input_counters().reads;
-    if (!error) detail::input_counters().bytes_read += bytes_in(reads[i].outs);
-    on_read(step_of_read[i], error);
-  });
+  objects::Client({.on_bytes = on_progress})
+      .read_all(reads, [&](std::size_t i, const std::exception_ptr& error) {
+        ++detail::input_counters().reads;
+        if (!error) detail::input_counters().bytes_read += bytes_in(reads[i].outs);
+        on_read(step_of_read[i], error);
+      });
 }
 
 }  // namespace bw::io

@@ -18,7 +18,8 @@ class RemoteFile final : public InputFile {
   bool is_on_shared_file_system() const override { return true; }
 
   // For InputFile::read_all. Makes one request for each step, many at once.
-  static void read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read);
+  static void read_steps(std::span<const Range> steps, const objects::Client::OnRead& on_read,
+                         const std::function<void()>& on_progress);
 
  private:
   // Metadata is fetched in pages, of which the process keeps the latest. The page at the start,
