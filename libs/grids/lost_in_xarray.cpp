@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "io/variable_layout.hpp"
+
 namespace bw::grids {
 namespace {
 
@@ -188,8 +190,9 @@ bool may_have_lost_land(const FileVariable& field) {
   // A copy in Zarr has the integers that were NetCDF's default fill, and nothing that marks them.
   const Variable values = field.values();
   const auto is_empty = [](const auto& marks) { return marks.empty(); };
-  const bool marks_nothing = values.box().cells() > 0 &&
-                             std::visit(is_empty, values.encoding_at(values.box().lower).missing);
+  const bool marks_nothing =
+      values.box().cells() > 0 &&
+      std::visit(is_empty, values.layout().segments[0].array->encoding().missing);
   return is_changed(field) || is_from_xarray(field) || marks_nothing;
 }
 

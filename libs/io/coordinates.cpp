@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/threads.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw::io {
@@ -121,30 +122,36 @@ std::uint64_t digest_of(const std::shared_ptr<const FileIndex>& file, std::size_
                         std::size_t files) try {
   constexpr std::int64_t max_read_bytes = 8 << 20;
   constexpr std::int64_t tail_bytes = 32 << 10;  // a smaller read takes as long
+  constexpr std::size_t max_requests = 32;
+  constexpr std::int64_t max_chunks = 1 << 24;
 
   const StoredArray array(file, variable);
   const Bytes header = to_bytes(array.encoding(), array.shape(), array.chunk_shape());
   std::uint64_t digest = XXH3_64bits(header.data(), header.size());
-  const auto add = [&](std::string_view bytes, std::int64_t number) {
-    digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest + number);
+  const auto add = [](std::uint64_t& sum, std::string_view bytes, std::int64_t number) {
+    sum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), sum + number);
   };
   if (const auto* memory = std::get_if<InMemory>(&file->storage[variable].chunks)) {
-    add(memory->cells.text(), 0);
+    add(digest, memory->cells.text(), 0);
     return digest;
   }
   if (files == 1 || varies_in_time(*file, file->variables[variable])) return 0;
+  if (array.chunk_counts().product() > max_chunks) return 0;
   // The end of a deflated chunk is a checksum of all of it.
   const std::vector<Codec>& codecs = file->storage[variable].codecs;
   const bool is_deflated = !codecs.empty() && codecs.back().kind == Codec::Kind::zlib;
-  for (std::int64_t i = 0; i < array.chunk_counts().product(); ++i) {
-    const ChunkLocation chunk = array.locate(i);
-    if (!chunk.file) add("absent" + file->storage[variable].fill, i);
+  std::vector<std::uint64_t> of_chunks(array.chunk_counts().product());
+  in_parallel(of_chunks.size(), array.is_remote() ? max_requests : 1, [&](std::size_t i) {
+    const ChunkLocation chunk = array.locate(static_cast<std::int64_t>(i));
+    if (!chunk.file) add(of_chunks[i], "absent" + file->storage[variable].fill, 0);
     std::int64_t at = is_deflated ? std::max<std::int64_t>(chunk.bytes - tail_bytes, 0) : 0;
     for (; chunk.file && at < chunk.bytes; at += max_read_bytes) {
-      add(chunk.file->read(chunk.offset + at, std::min(chunk.bytes - at, max_read_bytes)),
-          chunk.bytes);
+      const Bytes bytes(std::min(chunk.bytes - at, max_read_bytes));
+      chunk.file->read(chunk.offset + at, {bytes.data(), bytes.size()});
+      add(of_chunks[i], bytes.text(), chunk.bytes);
     }
-  }
+  });
+  add(digest, to_bytes(of_chunks).text(), 0);
   return digest;
 } catch (const BadInput&) {  // which is an error only if someone goes on to use it
   return 0;

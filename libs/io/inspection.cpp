@@ -20,6 +20,7 @@
 #include "io/formats/zarr_chunks.hpp"
 #include "io/input_packings.hpp"
 #include "io/missing_values.hpp"
+#include "io/slow_start.hpp"
 #include "io/stored_array.hpp"
 #include "objects/client.hpp"
 #include "objects/request.hpp"
@@ -218,8 +219,12 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths, std::siz
   }
   CoordinatePool pool;
   std::vector<FileIndex> indexes;
+  constexpr std::size_t many_files = 200;
+  SlowStart progress;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     pool.share(indexes.emplace_back(receive_index(children[i % processes], paths[i])));
+    if (paths.size() > many_files)
+      progress.show("read the headers of {} of {} files", i + 1, paths.size());
   }
   return indexes;
 }

@@ -131,7 +131,8 @@ std::shared_ptr<const LocalFile> LocalFile::open_cached(const std::string& path,
     if (old && old->inode_ != entry->file->inode_) entry->first_opening = opening;
     entry->last_opening = std::max(entry->last_opening, opening);
   }
-  if (entry->file->stamp() != stamp || opening < entry->first_opening) refuse_as_changed(path);
+  if (entry->file->stamp() != stamp || opening < entry->first_opening)
+    detail::refuse_change(path, stamp, entry->file->stamp());
   return entry->file;
 }
 

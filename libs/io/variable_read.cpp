@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
 
+#include "base/threads.hpp"
 #include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
 #include "io/reorder.hpp"
@@ -73,6 +74,12 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   check_unchanged();
 }
 
+// Requests to a store go out side by side, as far as their chunks fit in a little memory.
+std::size_t threads_to_sample(std::span<const io::ChunkPart> parts) {
+  if (parts.empty() || !parts[0].chunk.array->is_remote()) return 1;
+  return std::clamp<std::int64_t>((64 << 20) / parts[0].chunk.decoded_bytes(), 1, 32);
+}
+
 template <class Real>
 void unpack(const Encoding& encoding, const std::byte* stored, std::int64_t count, void* out) {
   encoding.unpack(stored, count, static_cast<Real*>(out));
@@ -97,13 +104,15 @@ void Variable::read_unpacked(const detail::Cells& values, const Box& box) const 
 template <std::floating_point T>
 Array<T> Variable::sample(const Box& box) const {
   Array<T> values(box);
-  for (const io::ChunkPart& part : layout_->chunks_in(box)) {
+  const std::vector<io::ChunkPart> parts = layout_->chunks_in(box);
+  in_parallel(parts.size(), threads_to_sample(parts), [&](std::size_t i) {
+    const io::ChunkPart& part = parts[i];
     const io::StoredArray& array = *part.chunk.array;
     const Bytes stored(part.span_bytes());
     array.load_range(part.chunk.index, part.offset, {stored.data(), stored.size()});
     convert_rows({part.box, stored.data(), part.strides, &array.encoding_of(part.chunk.index)},
                  values.cells(), unpack<T>);
-  }
+  });
   return values;
 }
 

@@ -81,10 +81,13 @@ void ProgressDisplay::show(const Status& status, const Completion& completion,
                            const detail::InputCounters& input) {
   if (health_news_.is_awaiting_retry(status, Clock::now())) return;
   if (status.state != JobState::failed) announce_changes(status);
+  advance(status, completion);
+  if (input.bytes_used == 0) reading_since_ = Clock::now();
   if (style_ != Style::lines) {
-    advance(status, completion);
     draw_bar(details(status, completion, input));
-  } else if (const std::string line = summary(status);
+  } else if (const std::string line = input.bytes_used > 0 && status.state == JobState::running
+                                          ? details(status, completion, input)
+                                          : summary(status);
              line != last_line_ &&
              (status.state != shown_.state || Clock::now() >= next_line_at_)) {
     if (status.state != JobState::starting && status.state != JobState::failed) say(line);
@@ -149,6 +152,10 @@ std::string ProgressDisplay::details(const Status& status, const Completion& com
   if (const std::int64_t bytes = input.bytes_used; bytes > 0)
     text += fmt::format(", {} read", decimal_size(bytes));
   if (!is_running) return text;
+  if (const Seconds time = Clock::now() - reading_since_; time > 1s) {
+    const double rate = static_cast<double>(input.bytes_used) / time.count();
+    text += fmt::format(", {}/s", decimal_size(std::llround(rate)));
+  }
   if (start_ && Clock::now() - start_->first > 1s && fraction_ - start_->second > 0.01F) {
     const Seconds elapsed = Clock::now() - start_->first;
     text += fmt::format(", {} left",

@@ -42,6 +42,7 @@ class ProgressDisplay {
   float fraction_ = 0;  // It falls only in a recovery.
   // When the blocks were first seen to run, and how far they were then.
   std::optional<std::pair<Clock::time_point, float>> start_;
+  Clock::time_point reading_since_ = Clock::now();
   bool bar_drawn_ = false;
   Status shown_;
   HealthNews health_news_;

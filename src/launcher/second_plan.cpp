@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/file_stamps.hpp>
+
 #include "launcher/resumption.hpp"
+#include "objects/url.hpp"
 #include "runtime/fingerprint.hpp"
 
 namespace bw {
@@ -37,6 +40,45 @@ void finish_first_plan(const detail::Plan& first, const Finish& finish, const de
   if (finish) finish(result);
 }
 
+bool says(const BadInput& error, std::string_view words) {
+  return std::string_view(error.what()).find(words) != std::string_view::npos;
+}
+
+// Nothing shows afterwards whether a file with a new time of change has only had a chmod, so all is
+// computed again. Separate machines might not agree on the version from which.
+bool may_have_touched_input(const PreparedJob& job, const BadInput& error) {
+  const auto is_local = [](const auto& file) { return !objects::is_url(file.first); };
+  const std::optional<Rereadable>& input = job.setup.plan.rereadable;
+  return !job.file.node && says(error, detail::words_of_a_change) && input &&
+         std::ranges::all_of(input->inspected, is_local);
+}
+
+std::optional<Result> run_with_plan(PreparedJob& job, const Finish& first_finish,
+                                    const RunPrepared& run, const detail::Plan& plan,
+                                    const RunOptions& options, const Finish& finish) {
+  PreparedJob second = with_plan(job, plan);
+  const std::shared_ptr<void> give_back(nullptr, [&](void*) {
+    job.dir = std::move(second.dir);
+    job.etcd = std::move(second.etcd);
+  });
+  turn_to_second_plan(second);
+  return run(second, options, [&](Result& result) {
+    finish_first_plan(job.setup.plan, first_finish, plan, result);
+    if (finish) finish(result);
+  });
+}
+
+// Has the program declare its second plan, and gives that to `use`.
+std::optional<Result> with_second_plan(const Launch& use) {
+  std::optional<Result> result;
+  launch = [&](const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
+    return result = use(plan, options, finish);
+  };
+  run_second_plan();
+  launch = nullptr;
+  return result;
+}
+
 }  // namespace
 
 detail::SecondPlan::SecondPlan(std::function<void()> run) { run_second_plan = std::move(run); }
@@ -48,31 +90,27 @@ detail::SecondPlan::~SecondPlan() {
 const Launch& launch_of_second_plan() { return launch; }
 
 std::optional<Result> run_either_plan(PreparedJob& job, const RunOptions& options,
-                                      const Finish& finish, const RunPrepared& run) {
-  try {
-    return run(job, options, finish);
-  } catch (const BadInput& error) {
-    const std::string_view reason = error.what();
-    if (!run_second_plan || reason.find(detail::words_of_a_wrong_presumption) == reason.npos) throw;
-    say(fmt::format("{}; reading the header of every file", reason));
-  }
-  std::optional<Result> result;
-  launch = [&](const detail::Plan& plan, const RunOptions& own_options, const Finish& own_finish) {
+                                      const Finish& finish, const RunPrepared& run) try {
+  return run(job, options, finish);
+} catch (const BadInput& error) {
+  const bool may_be_touched = may_have_touched_input(job, error);
+  if (!run_second_plan || !(may_be_touched || says(error, detail::words_of_a_wrong_presumption)))
+    throw;
+  if (!may_be_touched) say(fmt::format("{}; reading the header of every file", error.what()));
+  return with_second_plan([&](const detail::Plan& plan, const RunOptions& own_options,
+                              const Finish& own_finish) {
     // The fingerprint vouches only for the files as the first plan saw them.
-    if (stamp_of_input(plan) != job.setup.input)
+    const bool is_same = stamp_of_input(plan) == job.setup.input;
+    if (may_be_touched) {
+      if (is_same || !std::ranges::equal(stamps_of_input(job.setup.plan), stamps_of_input(plan),
+                                         detail::may_be_only_touched))
+        throw BadInput(error);
+      say("an input file has been touched, as by chmod or a new link; computing everything again");
+    } else if (!is_same) {
       throw BadInput("an input file has changed since the job began; start a new job");
-    const auto finish_both = [&](Result& ours) {
-      finish_first_plan(job.setup.plan, finish, plan, ours);
-      if (own_finish) own_finish(ours);
-    };
-    PreparedJob second = with_plan(job, plan);
-    const std::shared_ptr<void> give_back(nullptr, [&](void*) { job.dir = std::move(second.dir); });
-    turn_to_second_plan(second);
-    return result = run(second, own_options, finish_both);
-  };
-  std::exchange(run_second_plan, nullptr)();
-  launch = nullptr;
-  return result;
+    }
+    return run_with_plan(job, finish, run, plan, own_options, own_finish);
+  });
 }
 
 }  // namespace bw

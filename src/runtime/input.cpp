@@ -195,6 +195,14 @@ std::vector<FileStamp> FileStamp::of(std::span<const std::string> paths) {
   return stamps;
 }
 
+void detail::refuse_change(const std::string& path, FileStamp then, FileStamp now) {
+  throw BadInput(fmt::format(
+      "{}: {}; start a new job{}", path, words_of_a_change,
+      then != now && may_be_only_touched(then, now)
+          ? ", or if only its permissions or links have changed, resume with --unchanged"
+          : ""));
+}
+
 void detail::check_unchanged(const Rereadable& input) {
   std::vector<std::function<void()>> checks;
   for (const auto& [path, check] : input.checks) checks.push_back(check);
@@ -216,8 +224,7 @@ void detail::check_unchanged(const Rereadable& input) {
   const std::vector<FileStamp> stamps = FileStamp::of(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) present[paths[i]] = stamps[i];
   for (const auto& [path, stamp] : input.inspected) {
-    if (present[path] == stamp) continue;
-    throw BadInput(fmt::format("{}: changed while it was being read; start a new job", path));
+    if (present[path] != stamp) refuse_change(path, stamp, present[path]);
   }
 }
 

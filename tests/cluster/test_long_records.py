@@ -2,11 +2,13 @@
 
 import os
 import re
+import signal
+from pathlib import Path
 
 import netCDF4
 import numpy as np
 import pytest
-from harness import BLOCKWORK, blockwork
+from harness import BLOCKWORK, blockwork, send_signal, wait_until
 
 DAYS = range(160)
 LATE = 85  # No sample has this file, and it has the size of the others.
@@ -137,6 +139,28 @@ def test_a_late_file_that_disagrees_is_refused_by_name(tmp_path, odd, says):
     last = done.stderr.splitlines()[-1]
     assert done.returncode == 2 and AGAIN in done.stderr and "day_085.nc" in last and says in last, done.stderr
     assert not (tmp_path / "c.csv").exists()
+
+
+def overwrite(file):
+    write(file, [int(file.stem[-3:])], dry=1)
+
+
+@pytest.mark.parametrize("day", [0, DAYS[-2]])
+@pytest.mark.parametrize("change", [lambda file: file.chmod(0o400), lambda file: os.link(file, f"{file}.bak"), overwrite],
+                         ids=["chmod", "link", "write"])
+def test_only_a_change_of_contents_ends_the_census(jobs, change, day):
+    expected = catalog_of(jobs.folder, DAYS)
+    files = record(jobs.folder)
+    job = jobs.start("census", jobs.folder / "day_*.nc", "-o", jobs.folder / "c.csv",
+                     "--machines 3 --processes 1 --window 16 --freeze m2@8 --failure-timeout 60")
+    wait_until(lambda: any("T (stopped)" in Path(f"/proc/{pid}/status").read_text() for pid in job.processes()),
+               "a machine to stop")
+    change(files[day])
+    send_signal(job.processes(), signal.SIGCONT)
+    if change is overwrite:
+        assert job.wait() == 2 and "changed while" in job.stderr and not (jobs.folder / "c.csv").exists()
+    else:
+        assert job.wait() == 0 and "touched" in job.stderr and (jobs.folder / "c.csv").read_text() == expected
 
 
 @pytest.mark.parametrize("names", ["s3://bucket/days/day_*.nc", "@list"])

@@ -37,6 +37,14 @@ using Listing = std::vector<std::pair<std::string, FileStamp>>;
 Listing list_files(const std::string& directory);
 FileStamp stamp_of_listing(const Listing& listing);
 
+inline constexpr std::string_view words_of_a_change = "changed while it was being read";
+// Whether the second may differ from the first only by a chmod, a new hard link or the like.
+inline bool may_be_only_touched(FileStamp then, FileStamp now) {
+  return then.bytes == now.bytes && then.modified_ns == now.modified_ns;
+}
+// Throws BadInput with those words, and with the remedy.
+[[noreturn]] void refuse_change(const std::string& path, FileStamp then, FileStamp now);
+
 // Throws BadInput, naming it, if one of the inspected files has changed.
 void check_unchanged(const Rereadable& input);
 

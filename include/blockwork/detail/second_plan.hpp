@@ -5,6 +5,8 @@
 // that presumes nothing. It stays one job, with the same fingerprint, directory and ledger, and the
 // ledger tells every machine and every resume which plan is in force. See
 // journal/inspecting-late.md.
+//
+// A job on one host also turns to that plan if its input has been touched, as by chmod.
 
 #include <functional>
 #include <string_view>

@@ -60,7 +60,7 @@ class Parser {
   std::string_view take(std::int64_t bytes) {
     if (bytes > file_.size() - position_) damaged();
     if (const std::int64_t have = std::ssize(header_); position_ + bytes > have) {
-      constexpr std::int64_t min_read_bytes = 32 << 10;
+      constexpr std::int64_t min_read_bytes = 8 << 10;
       const std::int64_t wanted = std::max({position_ + bytes, 2 * have, min_read_bytes});
       header_ += file_.read(have, std::min(wanted, file_.size()) - have);
     }

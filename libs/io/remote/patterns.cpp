@@ -11,6 +11,7 @@
 
 #include "base/threads.hpp"
 #include "io/input_file.hpp"
+#include "io/slow_start.hpp"
 #include "objects/client.hpp"
 #include "objects/signed_urls.hpp"
 
@@ -71,7 +72,11 @@ Names links_of(const std::string& folder, bool is_linked) {
 Names names_in(const std::string& folder, const std::string& start, bool is_linked) {
   if (!objects::is_s3(folder)) return links_of(folder, is_linked);
   Names names;
-  objects::Listing listing = objects::Client().list(folder + start, {.is_shallow = true});
+  const auto after_page = [&, progress = SlowStart(), pages = 0]() mutable {
+    if (++pages > 1) progress.show("listed about {},000 names in {}", pages, folder);
+  };
+  objects::Listing listing =
+      objects::Client().list(folder + start, {.is_shallow = true, .after_page = after_page});
   for (const objects::Object& object : listing.objects)
     names.all.insert(object.url.substr(folder.size()));
   for (const std::string& url : listing.folders) {
