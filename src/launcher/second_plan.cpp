@@ -16,9 +16,15 @@ thread_local Launch launch;
 
 PreparedJob with_plan(PreparedJob& job, const detail::Plan& plan) {
   const JobSetup& old = job.setup;
-  JobSetup setup{
-      plan,        old.settings,         old.secret,           old.ledger,      old.input,
-      old.workers, old.workers_per_core, old.read_cache_bytes, old.memory_bytes};
+  JobSetup setup{plan,
+                 old.settings,
+                 old.secret,
+                 old.ledger,
+                 stamp_of_input(plan),
+                 old.workers,
+                 old.workers_per_core,
+                 old.read_cache_bytes,
+                 old.memory_bytes};
   setup.joining = old.joining;
   setup.settings.has_second_plan = true;
   return {.dir = std::move(job.dir),
