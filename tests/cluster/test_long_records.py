@@ -152,7 +152,7 @@ def test_only_a_change_of_contents_ends_the_census(jobs, change, day):
     expected = catalog_of(jobs.folder, DAYS)
     files = record(jobs.folder)
     job = jobs.start("census", jobs.folder / "day_*.nc", "-o", jobs.folder / "c.csv",
-                     "--machines 3 --processes 1 --window 16 --freeze m2@8 --failure-timeout 60")
+                     "--processes 1 --window 16 --freeze m0@3")
     wait_until(lambda: any("T (stopped)" in Path(f"/proc/{pid}/status").read_text() for pid in job.processes()),
                "a machine to stop")
     change(files[day])
