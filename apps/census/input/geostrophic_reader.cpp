@@ -9,82 +9,65 @@ namespace census {
 namespace {
 
 // Gravity over the Coriolis parameter. Within 5 degrees of the equator the balance does not hold.
-[[gnu::always_inline]] inline float geostrophic_factor(double sin_latitude) {
+float geostrophic_factor(double sin_latitude) {
   const auto factor = static_cast<float>(9.81 / (1.45842e-4 * sin_latitude));
   return std::abs(sin_latitude) < 0.0871 ? undefined : factor;
 }
 
-BW_KERNEL void find_factors(const bw::Position* positions, std::int64_t count,
-                            float* __restrict factors) {
-  for (std::int64_t i = 0; i < count; ++i) factors[i] = geostrophic_factor(positions[i][2]);
-}
-
-BW_KERNEL void to_metres(float* heights, std::int64_t count, float scale, bool zero_is_land) {
-  for (std::int64_t i = 0; i < count; ++i) {
-    const float height = heights[i] * scale;
-    heights[i] = is_sea(height, height, zero_is_land) ? height : undefined;
-  }
-}
-
 class GeostrophicReader : public ConvertingReader {
  public:
-  GeostrophicReader(const ModelGrid& model, const HeightGeometry& geometry, const bw::Box& box,
-                    std::int64_t snapshot)
-      : ConvertingReader(model, box, snapshot), geometry_(geometry) {}
-
-  void expect_row(std::int64_t row, PrefetchQueue& queue) const override {
-    rows_.expect(row + rows_at_once + 1, queue);
+  GeostrophicReader(const ModelGrid& model, const HeightGeometry& geometry, const ReaderBox& box)
+      : ConvertingReader(model, box), geometry_(geometry), heights_(box.reach.shape()[x_axis]) {
+    const std::optional<bw::CurvilinearGrid>& grid = model.axes.curvilinear;
+    if (!grid) return;
+    factors_ = geometry.factors_of(box.reach);
+    const Rect wide = Rect::of(box.reach).widened(1);
+    const std::int64_t south = std::max<std::int64_t>(wide.first_row, 0);
+    const std::int64_t north = std::min(wide.first_row + wide.rows, grid->rows());
+    const auto add = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
+      stretches_.emplace_back(Rect{south, column, north - south, count},
+                              grid->metrics({{south, inside}, {north, inside + count}}));
+    };
+    bw::for_each_stretch(wide.first_column, wide.first_column + wide.columns, grid->columns(),
+                         grid->periodic(), add);
   }
 
  private:
-  void select(const bw::Box& slice) override { rows_.select(model().cells_read(0, slice)); }
-
-  void unpack() override {
-    const Rect wide = in_hand().widened(1);
-    heights_.resize(std::max<std::size_t>(heights_.size(), wide.cells() + lanes));
-    rows_.unpack(wide, heights_.data());
-    note_stored(0, heights_.data(), wide.cells());
-    for (std::int64_t j = 0; j < wide.rows; ++j)
-      apply_mask(wide.first_row + j, wide, &heights_[j * wide.columns]);
-    to_metres(heights_.data(), wide.cells(), model().fields[0].scale, model().zero_is_land);
-    const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
-    if (!grid) return;
-    mark_unusable_cells(*grid, wide);
-    factors_.resize(std::max<std::size_t>(factors_.size(), in_hand().cells() + lanes));
-    find_factors(grid->positions(in_hand().box()).values().data(), in_hand().cells(),
-                 factors_.data());
-  }
-
-  void convert(std::int64_t row, float* u, float* v) override {
-    const auto [south, west, rows, columns] = in_hand();
-    const HeightRow heights{&heights_[(row - south + 1) * (columns + 2) + 1], columns + 2, columns};
+  void convert(const Rect& rect, bool follows, float* u, float* v) override {
+    const auto [row, west, rows, columns] = rect;
+    for (std::int64_t j = follows ? row + 1 : row - 1; j <= row + 1; ++j)
+      add_heights({j, west - 1, 1, columns + 2});
+    const HeightRow heights{heights_.rows[0], heights_.rows[1], heights_.rows[2], columns};
     if (model().axes.curvilinear) {
-      const float* const factors = &factors_[(row - south) * columns];
-      return geostrophic_velocities(heights, metrics_at(row, west).gradient, factors, u, v);
+      const Rect all = reach(rect);
+      const float* const factors =
+          factors_.first + (row - all.first_row) * factors_.stride + (west - all.first_column);
+      return geostrophic_velocities(heights, metrics_at(row, west), {factors, factors_.stride}, u,
+                                    v);
     }
     const RowMetric metric{&geometry_.ax[west], geometry_.ay[row], geometry_.cy[row]};
     geostrophic_velocities(heights, metric, geometry_.factors[row], u, v);
   }
 
-  void mark_unusable_cells(const bw::CurvilinearGrid& grid, const Rect& rect) {
-    const std::int64_t south = std::max<std::int64_t>(rect.first_row, 0);
-    const std::int64_t north = std::min(rect.first_row + rect.rows, grid.rows());
-    const auto mark = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
-      const Metrics metrics = grid.metrics({{south, inside}, {north, inside + count}});
-      for (std::int64_t j = south; j < north; ++j) {
-        mark_unusable(metrics.at(j - south, 0).usable, count,
-                      &heights_[(j - rect.first_row) * rect.columns + column - rect.first_column]);
-      }
-    };
-    bw::for_each_stretch(rect.first_column, rect.first_column + rect.columns, grid.columns(),
-                         grid.periodic(), mark);
+  // Makes this row the northern one of the three.
+  void add_heights(const Rect& wide) {
+    std::ranges::rotate(heights_.rows, heights_.rows.begin() + 1);
+    float* const cells = heights_.rows[2] - 1;
+    rows_of(0).unpack(wide.first_row, wide.first_column, wide.columns, cells);
+    apply_mask(wide, cells);
+    to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
+    for (const auto& [rect, metrics] : stretches_) {
+      if (!rect.has_row(wide.first_row)) continue;
+      mark_unusable(metrics.at(wide.first_row - rect.first_row, 0).usable, rect.columns,
+                    cells + (rect.first_column - wide.first_column));
+    }
   }
 
   const HeightGeometry& geometry_;
-  ModelRows rows_{model(), model().fields[0].values};
-  // Of the band and a cell around it. They are in metres, and undefined on land and off the grid.
-  std::vector<float> heights_;
-  std::vector<float> factors_;  // of the band, on a curvilinear grid
+  ScratchRows<3> heights_;  // They are in metres, and undefined on land and off the grid.
+  // On a curvilinear grid: the factors within reach, and the metrics in and around that.
+  bw::CurvilinearGrid::Numbers factors_{};
+  std::vector<std::pair<Rect, Metrics>> stretches_;
 };
 
 }  // namespace
@@ -93,12 +76,15 @@ HeightGeometry::HeightGeometry(const Axes& grid) : Geometry(grid) {
   ax.insert(ax.end(), lanes, undefined);
   for (const double latitude : axes.y.values)
     factors.push_back(geostrophic_factor(bw::sin_degrees(latitude)));
+  if (!axes.curvilinear) return;
+  factors_of = axes.curvilinear->tabulate(
+      [](const bw::Position& position) { return geostrophic_factor(position[2]); });
 }
 
 std::unique_ptr<Reader> make_geostrophic_reader(const ModelGrid& model,
-                                                const HeightGeometry& geometry, const bw::Box& box,
-                                                std::int64_t snapshot) {
-  return std::make_unique<GeostrophicReader>(model, geometry, box, snapshot);
+                                                const HeightGeometry& geometry,
+                                                const ReaderBox& box) {
+  return std::make_unique<GeostrophicReader>(model, geometry, box);
 }
 
 }  // namespace census
