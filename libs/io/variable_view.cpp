@@ -18,6 +18,10 @@ void Variable::prefetch(const Box& box) const {
   ChunkReader::of_this_process().prefetch(*layout_, box);
 }
 
+void Variable::prefetch_for_all(const Box& box) const {
+  ChunkReader::of_this_process().prefetch_for_all(*layout_, box);
+}
+
 void Variable::release(const Box& box) const {
   ChunkReader::of_this_process().release(*layout_, box);
 }

@@ -1,6 +1,7 @@
 #include "census/input/file_source.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "census/input/lost_land.hpp"
 #include "census/input/model_readers.hpp"
@@ -27,7 +28,7 @@ class FileSource : public Source {
     if (!model_.is_plain) return Source::stored_cell_bytes();
     return u().encoding_at({0, 0, 0, 0}).cell_bytes() + v().encoding_at({0, 0, 0, 0}).cell_bytes();
   }
-  bool is_remote() const override { return u().is_remote(); }
+  bool is_remote() const override { return is_remote_; }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
   void offer_margin(std::int64_t width) override { margin_ = is_remote() ? 0 : width; }
@@ -40,6 +41,7 @@ class FileSource : public Source {
   }
 
   void prefetch(const bw::Box& box) override {
+    if (is_remote_) prefetch_whole_levels(box);
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
       const bw::Box cells = model_.cells_read(c, with_margin(box));
@@ -83,6 +85,22 @@ class FileSource : public Source {
   }
 
  private:
+  // Each block asks in its own time, which would cut a store's ranges short. So the first block to
+  // ask for some levels does so for all.
+  void prefetch_whole_levels(const bw::Box& box) {
+    constexpr std::size_t max_remembered = 1024;
+    if (asked_for_.size() > max_remembered) asked_for_.clear();
+    if (!asked_for_.emplace(box.lower[time_axis], box.lower[depth_axis]).second) return;
+    for (const ModelField& field : model_.fields) {
+      bw::Box levels = field.values.box();
+      for (const int axis : {time_axis, depth_axis}) {
+        levels.lower[axis] = box.lower[axis];
+        levels.upper[axis] = box.upper[axis];
+      }
+      field.values.prefetch_for_all(levels);
+    }
+  }
+
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
 
@@ -115,6 +133,8 @@ class FileSource : public Source {
   ModelGrid model_;
   std::optional<HeightGeometry> geometry_;  // for the slope of a height
   std::int64_t margin_ = 0;
+  bool is_remote_ = u().is_remote();
+  std::set<std::pair<std::int64_t, std::int64_t>> asked_for_;  // first snapshots and levels
 };
 
 }  // namespace

@@ -154,6 +154,9 @@ class Variable {
   // has released its own cells of it. The read() calls release what they read; view() does not.
   void prefetch(const Box& box) const;
   void release(const Box& box) const;
+  // Hints that every block will soon read its cells of this box. This machine's share of them is
+  // then asked for at once, which lets a store be read in long ranges.
+  void prefetch_for_all(const Box& box) const;
 
   // Its files, in the order in which they are joined, as they were when they were opened.
   std::vector<std::pair<std::string, FileStamp>> files() const;

@@ -142,6 +142,11 @@ ChunkCache::State ChunkCache::state(const Chunk& chunk) {
   return entry == nullptr ? State::absent : entry->state();
 }
 
+bool ChunkCache::has_met(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  return shared_.table.find(key_of(chunk)) != nullptr;
+}
+
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
@@ -405,14 +410,15 @@ ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
   return *entry;
 }
 
-std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
+std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
+                                            Priority priority) noexcept {
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());
   locate_side_by_side(chunks, [&](std::size_t i) {
     Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
     try {
-      if (!locate_and_allocate(read)) {
+      if (!locate_and_allocate(read, priority)) {
         next[i] = Next::defer;
       } else if (read.is_in_page_cache) {
         finish_group({&read, 1}, {});
@@ -454,11 +460,11 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 // fill the memory and leave none in which to decode them. If there is no room, the chunk is
 // deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
 // may then use the reserve.
-bool ChunkCache::locate_and_allocate(Read& read) {
+bool ChunkCache::locate_and_allocate(Read& read, Priority priority) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
-  entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
+  entry.cells = allocate(lock, read.chunk->decoded_bytes(), priority);
   if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
     lock.unlock();
     read.location = read.chunk->array->locate(read.chunk->index);
@@ -466,7 +472,8 @@ bool ChunkCache::locate_and_allocate(Read& read) {
     if (read.is_in_page_cache) return true;
     lock.lock();
     entry.skipped_codecs = read.location.skipped_codecs;
-    if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);
+    if (!read.is_direct())
+      entry.stored = allocate(lock, read.location.bytes, std::max(priority, Priority::reserve));
   } else if (!entry.cells.empty() && read.chunk->array->is_remote()) {
     lock.unlock();  // Its request is to go out along with the others.
     read.location = read.chunk->array->locate_cells(read.chunk->index);

@@ -28,6 +28,7 @@ inline ChunkKey key_of(const Chunk& chunk) {
 class ChunkCache {
  public:
   using State = ChunkTable::State;
+  using Priority = ChunkTable::Priority;
   using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);  // or null
 
   // The memory must be this much larger than the budget, for the ChunkTable's own containers. Few
@@ -41,6 +42,7 @@ class ChunkCache {
   std::size_t budget_bytes() const;
   std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
   State state(const Chunk& chunk);
+  bool has_met(const Chunk& chunk);  // whether a block has wanted it, as far as it remembers
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
@@ -63,7 +65,7 @@ class ChunkCache {
   // read_claimed(), which joins neighbors in a file into one read. Its errors go to those who wait
   // for the chunks. It returns those for which there was no room, which are now deferred.
   bool claim_for_reading(const Chunk& chunk);
-  std::vector<Chunk> read_claimed(std::span<const Chunk> chunks) noexcept;
+  std::vector<Chunk> read_claimed(std::span<const Chunk> chunks, Priority priority) noexcept;
   // The stored size of the machine's compressed chunks so far, over their decoded size.
   double stored_share() const;
   // Tells those who wait for these chunks to read them themselves.
@@ -93,7 +95,6 @@ class ChunkCache {
 
  private:
   using Entry = ChunkTable::Entry;
-  using Priority = ChunkTable::Priority;
   using Lock = std::unique_lock<SharedMonitor>;
   struct Shared;
   struct Read;
@@ -108,7 +109,7 @@ class ChunkCache {
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
-  bool locate_and_allocate(Read& read);
+  bool locate_and_allocate(Read& read, Priority priority);
   void load_directly(const Read& read);
   void read_groups(std::span<const std::span<const Read>> groups);
   void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);

@@ -23,7 +23,7 @@ constexpr std::int64_t max_predicted_blocks = 64;
 
 ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
                            const VariableLayout& variable, const Box& box,
-                           std::optional<BlockId> block)
+                           std::optional<BlockId> block, For whom)
     : worker_(worker), variable_(variable), box_(box) {
   if (variable.segments_in(box).empty()) return;  // and it throws for a box that is outside
   if (worker == nullptr || !BlockMap::fits(variable.shape, worker->decomposition())) return;
@@ -39,6 +39,7 @@ ChunkPlanner::ChunkPlanner(detail::WorkerContext* worker, Memo& memo,
         Memo::OfVariable{BlockMap(variable.shape, worker->decomposition())});
   }
   known_ = known;
+  if (whom == For::all_blocks) return;
   bounds_ = known_->map.bounds_meeting(*block_, box);
   if (bounds_ && known_->map.learn_margin(*bounds_, box)) known_->plans.clear();
 }
@@ -98,6 +99,13 @@ std::optional<ChunkPlanner::Reader> ChunkPlanner::reader_elsewhere(const ChunkPa
   if (!planned.reader || planned.reader == worker_->machine()) return std::nullopt;
   if (!bounds_ || bounds_->intersect(whole_chunk(part)).cells() == 0) return std::nullopt;
   return Reader{*planned.reader, planned.cells_at_reader};
+}
+
+bool ChunkPlanner::is_read_whole_here(const ChunkPart& part) {
+  if (!known_) return true;
+  const ChunkPlan& planned = plan(part);
+  if (planned.reader) return planned.reader == worker_->machine();
+  return planned.cells_here > 0 && planned.cells_here >= planned.cells_at_reader;
 }
 
 std::optional<ChunkFetcher::Order> ChunkPlanner::order_for(const ChunkPart& part) {

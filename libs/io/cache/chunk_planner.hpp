@@ -32,9 +32,11 @@ class ChunkPlanner {
     Box box;
   };
 
+  enum class For : std::uint8_t { one_block, all_blocks };  // whose cells the box has
+
   // `worker` may be null. The call is for the running block, unless another is named.
   ChunkPlanner(detail::WorkerContext* worker, Memo& memo, const VariableLayout& variable,
-               const Box& box, std::optional<BlockId> block = {});
+               const Box& box, std::optional<BlockId> block = {}, For whom = For::one_block);
 
   // The block that is calling, if the variable has the shape of the grid.
   std::optional<BlockId> block() const { return block_; }
@@ -55,6 +57,8 @@ class ChunkPlanner {
     std::int64_t demand_cells = 0;
   };
   std::optional<Reader> reader_elsewhere(const ChunkPart& part);
+  // Whether this machine reads all of the chunk, for its own blocks or for others.
+  bool is_read_whole_here(const ChunkPart& part);
   // Nothing if this machine reads the chunk. The order has all that the block will want of it.
   std::optional<ChunkFetcher::Order> order_for(const ChunkPart& part);
 

@@ -126,10 +126,24 @@ void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
 void ChunkReader::prefetch(const VariableLayout& variable, const Box& box,
                            std::optional<BlockId> block) {
   ChunkPlanner planner(worker_, memo_, variable, box, block);
-  const std::vector<ChunkPart> parts = planner.parts_in(box);
+  prefetch(planner, planner.parts_in(box));
+}
+
+void ChunkReader::prefetch_for_all(const VariableLayout& variable, const Box& box) {
+  ChunkPlanner planner(worker_, memo_, variable, box, {}, ChunkPlanner::For::all_blocks);
+  std::vector<ChunkPart> parts = variable.chunks_in(box);
+  // A block that is further on may have finished with a chunk already.
+  std::erase_if(parts, [&](const ChunkPart& part) {
+    return cache_.has_met(part.chunk) || !planner.is_read_whole_here(part);
+  });
+  prefetch(planner, parts);
+}
+
+void ChunkReader::prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& parts) {
+  const bool is_distant = worker_ != nullptr && !planner.block() && !worker_->running_block();
   std::vector<Pending> pending;
   for (const ChunkPart& part : parts) pending.push_back({.part = &part});
-  request(planner, pending, Need::later, /*queue=*/true);
+  request(planner, pending, is_distant ? Need::distant : Need::later, /*queue=*/true);
 }
 
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {

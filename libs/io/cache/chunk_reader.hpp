@@ -45,6 +45,7 @@ class ChunkReader final : public detail::InputService {
                      const Visit& visit);
   // For the running block, unless another of this worker's is named.
   void prefetch(const VariableLayout& variable, const Box& box, std::optional<BlockId> block = {});
+  void prefetch_for_all(const VariableLayout& variable, const Box& box);
   void release(const VariableLayout& variable, const Box& box);
 
   ChunkCache& cache() { return cache_; }
@@ -62,6 +63,7 @@ class ChunkReader final : public detail::InputService {
   };
 
   bool may_use_network() const;
+  void prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& parts);
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
   std::optional<ChunkView> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);

@@ -106,6 +106,7 @@ void ChunkTable::set_state(Entry& entry, State state) {
 }
 
 std::size_t ChunkTable::max_bytes(Priority priority) const {
+  if (priority == Priority::distant) return arena_.capacity() / 8 * 5;
   return arena_.capacity() - (priority == Priority::ahead ? arena_.capacity() / 8 : 0);
 }
 
@@ -131,7 +132,7 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
 }
 
 ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
-  if (!can_spill()) return nullptr;
+  if (!can_spill() || priority == Priority::distant) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
     if (priority < Priority::now && !entry->is_long_lived_) continue;

@@ -55,7 +55,8 @@ class ChunkTable {
 
   // What may be displaced to make room for a new buffer.
   enum class Priority : std::uint8_t {
-    ahead,        // no chunk that is still wanted, and an eighth of the memory stays free
+    distant,      // no chunk that is still wanted, and three eighths of the memory stay free
+    ahead,        // the same, but only an eighth stays free
     reserve,      // the same, but it may use that eighth
     now,          // chunks that are still wanted may go to the disk
     at_any_cost,  // any chunk that is not pinned

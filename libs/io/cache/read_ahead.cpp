@@ -21,6 +21,7 @@ constexpr std::chrono::nanoseconds max_retry_interval = std::chrono::seconds(1);
 constexpr std::size_t remote_threads_factor = 4;
 
 using State = ChunkCache::State;
+using Priority = ChunkCache::Priority;
 
 // The same for a store, by the bytes that will probably be fetched. They make one or two requests.
 constexpr std::int64_t remote_run_bytes = 18 << 20;
@@ -88,11 +89,15 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   const std::lock_guard lock(mutex_);
   if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true))
     max_threads_ *= remote_threads_factor;
-  if (chunks[0].array->is_remote() && need == Need::later && to_read_.empty())
+  if (chunks[0].array->is_remote() && need != Need::now && to_read_.empty() &&
+      (need == Need::later || distant_.empty()))
     gathered_at_ = Clock::now() + time_to_gather;
   if (need == Need::now) {
     awaited_ += chunks.size();
     to_read_.insert(to_read_.begin(), chunks.begin(), chunks.end());
+  } else if (need == Need::distant) {
+    cache_.defer(chunks);
+    distant_.insert(distant_.end(), chunks.begin(), chunks.end());
   } else if (deferred_.empty()) {
     to_read_.insert(to_read_.end(), chunks.begin(), chunks.end());
   } else {
@@ -106,14 +111,16 @@ void ReadAhead::read_now(std::vector<Chunk> chunks) {
   std::erase_if(chunks, [&](const Chunk& chunk) { return !cache_.claim_for_reading(chunk); });
   for (std::size_t first = 0; first < chunks.size(); first += max_run_chunks) {
     cache_.read_claimed(
-        std::span(chunks).subspan(first, std::min(max_run_chunks, chunks.size() - first)));
+        std::span(chunks).subspan(first, std::min(max_run_chunks, chunks.size() - first)),
+        Priority::ahead);
   }
 }
 
 bool ReadAhead::is_busy() {
   const std::lock_guard lock(mutex_);
   const bool is_stuck = full_since_ && Clock::now() - *full_since_ > max_retry_interval;
-  return !to_read_.empty() || reading_bytes_ > 0 || (!deferred_.empty() && !is_stuck);
+  return !to_read_.empty() || reading_bytes_ > 0 ||
+         (deferred_.size() + distant_.size() > 0 && !is_stuck);
 }
 
 // A block that waits for a store does not queue behind the reads that look ahead.
@@ -122,8 +129,9 @@ bool ReadAhead::is_saturated() const {
 }
 
 ReadAhead::Clock::time_point ReadAhead::next_read_at() const {
-  if (is_saturated() || (to_read_.empty() && deferred_.empty())) return Clock::time_point::max();
-  if (to_read_.empty()) return retry_at_;
+  if (is_saturated() || (to_read_.empty() && deferred_.empty() && distant_.empty()))
+    return Clock::time_point::max();
+  if (to_read_.empty()) return std::max(retry_at_, gathered_at_);
   return awaited_ > 0 ? Clock::time_point() : gathered_at_;
 }
 
@@ -147,7 +155,11 @@ void ReadAhead::run_thread() {
       --idle_threads_;
       continue;
     }
-    const std::vector<Chunk> run = claim_run();
+    const bool is_awaited = awaited_ > 0 && has_read_remote_;
+    const bool is_distant = to_read_.empty() && deferred_.empty();
+    const std::vector<Chunk> run = claim_run(is_distant         ? distant_
+                                             : to_read_.empty() ? deferred_
+                                                                : to_read_);
     if (run.empty()) continue;
     std::int64_t bytes = 0;
     for (const Chunk& chunk : run) bytes += bytes_of(chunk);
@@ -158,16 +170,17 @@ void ReadAhead::run_thread() {
     }
     lock.unlock();
     if (!run[0].array->is_compressed()) was_last_cached_ = is_cached(run[0]);
-    std::vector<Chunk> deferred = cache_.read_claimed(run);
+    std::vector<Chunk> deferred = cache_.read_claimed(run, is_awaited   ? Priority::now
+                                                           : is_distant ? Priority::distant
+                                                                        : Priority::ahead);
     lock.lock();
     reading_bytes_ -= bytes;
     if (deferred.size() < run.size()) full_since_.reset();
-    if (!deferred.empty()) wait_for_room(std::move(deferred));
+    if (!deferred.empty()) wait_for_room(std::move(deferred), is_distant);
   }
 }
 
-std::vector<Chunk> ReadAhead::claim_run() {
-  std::deque<Chunk>& line = to_read_.empty() ? deferred_ : to_read_;
+std::vector<Chunk> ReadAhead::claim_run(std::deque<Chunk>& line) {
   const bool is_awaited = awaited_ > 0;
   std::vector<Chunk> run;
   std::int64_t bytes = 0;
@@ -210,12 +223,17 @@ void ReadAhead::claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run) {
 
 // Nobody may be left waiting for a queued chunk meanwhile, so all that are in line are deferred
 // too.
-void ReadAhead::wait_for_room(std::vector<Chunk> deferred) {
-  deferred.insert(deferred.end(), to_read_.begin(), to_read_.end());
-  cache_.defer(std::span(deferred).last(to_read_.size()));
-  to_read_.clear();
-  awaited_ = 0;
-  deferred_.insert(deferred_.begin(), deferred.begin(), deferred.end());
+void ReadAhead::wait_for_room(std::vector<Chunk> deferred, bool is_distant) {
+  std::deque<Chunk>& line = is_distant ? distant_ : deferred_;
+  if (!is_distant) {
+    // Those that a block awaits from a store get their turn, or it would ask for one at a time.
+    const std::size_t kept = awaited_ = has_read_remote_ ? awaited_ : 0;
+    deferred.insert(deferred.end(), to_read_.begin() + static_cast<std::ptrdiff_t>(kept),
+                    to_read_.end());
+    cache_.defer(std::span(deferred).last(to_read_.size() - kept));
+    to_read_.resize(kept);
+  }
+  line.insert(line.begin(), deferred.begin(), deferred.end());
   const Clock::time_point now = Clock::now();
   if (!full_since_) full_since_ = now;
   retry_at_ = now + std::clamp((now - *full_since_) / 16, min_retry_interval, max_retry_interval);

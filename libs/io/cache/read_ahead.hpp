@@ -14,7 +14,11 @@ namespace bw::io {
 // While the cache has no room for the next, they wait. Any thread may use it.
 class ReadAhead {
  public:
-  enum class Need : std::uint8_t { now, later };
+  enum class Need : std::uint8_t {
+    now,      // A block is waiting for it.
+    later,    // A block that is running will want it.
+    distant,  // It is for blocks that have not begun, and must leave room for those that have.
+  };
 
   // The threads are started as they are needed. They begin no further read while chunks of
   // `max_reading_bytes`, when decoded, are being read; or from a store, twice that as they are
@@ -44,9 +48,9 @@ class ReadAhead {
   bool may_begin_read() const;
   std::int64_t bytes_of(const Chunk& chunk) const;
   void run_thread();
-  std::vector<Chunk> claim_run();
+  std::vector<Chunk> claim_run(std::deque<Chunk>& line);
   void claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run);
-  void wait_for_room(std::vector<Chunk> deferred);
+  void wait_for_room(std::vector<Chunk> deferred, bool is_distant);
 
   ChunkCache& cache_;
   std::size_t max_threads_;
@@ -60,6 +64,8 @@ class ReadAhead {
   // Chunks that found no room, and those that were in line behind them. They are read before any
   // that are added later, unless those are needed now.
   std::deque<Chunk> deferred_;
+  // These count as deferred too, so that nobody waits for them, and come last.
+  std::deque<Chunk> distant_;
   std::optional<Clock::time_point> full_since_;
   Clock::time_point retry_at_;
   std::vector<std::thread> threads_;
