@@ -1,22 +1,24 @@
 #!/usr/bin/env python3
 """The census of long records in a throttled store, beside the time of only downloading and decoding them.
 
-    long_records.py [LAYOUT...]
+    long_records.py [LAYOUT|sharing|start]...
 
 BENCH_STORE_MB_S ("150,600") lists the rates of the store. Every run is appended to records.csv in the scratch folder.
 """
+import functools
 import hashlib
 import json
 import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import BLOCKWORK, SCRATCH, alternate, expect, row, run_job
-from record_layouts import LAYOUTS, Record
+from harness import BLOCKWORK, REPEATS, SCRATCH, Figures, alternate, expect, family, row, run_job
+from record_layouts import LAYOUTS, Record, tiny_files
 from throttled_store import Store, serving
 
 FLOOR = Path(BLOCKWORK).parent / "download_floor"
@@ -97,5 +99,31 @@ def sharing() -> None:
     row("four jobs on one store", f"{four}; {ratio:.2f} times a job's share", "1.25", ratio <= 1.25)
 
 
+def start_of(days: int) -> tuple[float, int]:
+    """The seconds from the listing until a worker has been given cells, and the memory of all processes by then."""
+    record = tiny_files(days)
+    with serving(record.objects, RATES[0]) as store, tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
+        Trial(record, store)
+        command = [BLOCKWORK, "census", f"s3://bucket/{record.name}", "-o", "catalog.csv", "--dir", "job"]
+        with subprocess.Popen(command, cwd=folder, env=os.environ | dict(BLOCKWORK_PROGRESS_AS_JSON="1"),
+                              stderr=subprocess.PIPE, text=True) as process:
+            assert process.stderr is not None
+            expect(any("B read" in line for line in process.stderr), "the census has read nothing")
+            seconds = time.monotonic() - store.listed_at
+            rollups = [Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in family(process.pid)]
+            process.terminate()
+            process.communicate()
+    return seconds, sum(1024 * int(text.split("Pss:")[1].split()[0]) for text in rollups)
+
+
+def start() -> None:
+    for days in 1000, 100_000:
+        runs = [start_of(days) for _ in range(REPEATS)]
+        seconds = Figures([seconds for seconds, _ in runs])
+        row(f"from listing {days} files to the first cell", f"{seconds}; {runs[0][1] / 1e6:.0f} MB", "2 s",
+            seconds.worst <= 2)
+
+
 if __name__ == "__main__":
-    layouts(*sys.argv[1:])
+    for word in sys.argv[1:] or [*LAYOUTS, "sharing", "start"]:
+        dict(sharing=sharing, start=start).get(word, functools.partial(layouts, word))()

@@ -18,6 +18,7 @@ import drill
 import eddies
 import grids
 import labelling
+import long_records
 import memory
 import objects
 import output
@@ -41,6 +42,7 @@ BENCHMARKS = {
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "s3-census": objects.census, "s3-mean": objects.mean,
+    "records": long_records.layouts, "records-start": long_records.start, "records-sharing": long_records.sharing,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
