@@ -23,6 +23,7 @@ extern "C" {
 #include "io/data_type.hpp"
 #include "io/inflate/inflate.hpp"
 #include "io/lz4_block.hpp"
+#include "io/number_filters.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
 #include "io/zstd/frame.hpp"
@@ -179,6 +180,9 @@ In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
       return out.first(decompress_bzip2(in, out));
     case szip:
       return out.first(decompress_szip(in, out, codec.parameters));
+    case delta:
+    case scaling:
+      return out.first(undo_number_filter(codec, in, out));
   }
   throw Malformed("its codec is unknown");
 }

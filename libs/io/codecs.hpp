@@ -23,7 +23,9 @@ struct Codec {
     blosc,
     lz4,  // a block that follows its decoded size, as numcodecs writes it
     bzip2,
-    szip,  // its parameters are those of HDF5's filter
+    szip,   // its parameters are those of HDF5's filter
+    delta,  // these two are of number_filters.hpp
+    scaling,
   };
   Kind kind = Kind::zlib;
   std::vector<std::uint32_t> parameters{};

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "io/data_type.hpp"
+#include "io/number_filters.hpp"
 
 namespace bw::io {
 namespace {
@@ -183,6 +184,39 @@ Codec byte_codec(std::string name, const Json& settings) {
   return {found->second};
 }
 
+// As NumPy names it. It is `other` unless it has this processor's byte order.
+DataType native_type(const Json& name) {
+  const std::string text = name.is_string() ? name.get<std::string>() : "";
+  const bool has_order = text.starts_with(is_big_endian ? '>' : '<') || text.starts_with('|');
+  return data_type(text.substr(has_order ? 1 : 0));
+}
+
+// Adds a filter of numcodecs from numbers to numbers, or returns false. Rounding is not undone.
+bool add_number_filter(Storage& storage, std::string name, const Json& settings) {
+  if (name.starts_with("numcodecs.")) name.erase(0, name.find('.') + 1);
+  const Json& own = member(settings, name == "astype" ? "decode_dtype" : "dtype");
+  const Json& other = member(settings, name == "astype" ? "encode_dtype" : "astype");
+  const bool keeps_type = other.is_null() || other == own;
+  if (name == "bitround" || (name == "quantize" && keeps_type)) return true;
+  const DataType type = native_type(own);
+  const DataType stored = keeps_type ? type : native_type(other);
+  const bool is_widened =
+      type <= DataType::float64 && is_number(stored) && bytes_of(stored) <= bytes_of(type);
+  const bool is_transposed =
+      !storage.codecs.empty() && storage.codecs[0].kind == Codec::Kind::transpose;
+  if (name == "delta" && keeps_type && is_number(type) && !is_transposed) {
+    storage.codecs.push_back(delta_filter(type));
+  } else if (name == "fixedscaleoffset" && is_widened && stored != DataType::float32) {
+    storage.codecs.push_back(scaling_filter(type, stored, settings.at("scale").get<double>(),
+                                            settings.at("offset").get<double>()));
+  } else if ((name == "quantize" || name == "astype") && is_widened) {
+    storage.codecs.push_back(scaling_filter(type, stored, 1, -0.0));  // which changes no sign of 0
+  } else {
+    return false;
+  }
+  return true;
+}
+
 char separator(const Json& settings, const char* name, const char* otherwise) {
   const auto text = member_or<std::string>(settings, name, otherwise);
   require(text == "." || text == "/", "the separator in chunk keys is neither '.' nor '/'");
@@ -200,7 +234,9 @@ void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
     storage.codecs.push_back({Codec::Kind::transpose, order});
   }
   for (const Json& filter : member(array, "filters")) {
-    storage.codecs.push_back(byte_codec(filter.at("id").get<std::string>(), filter));
+    const auto name = filter.at("id").get<std::string>();
+    if (!add_number_filter(storage, name, filter))
+      storage.codecs.push_back(byte_codec(name, filter));
   }
   if (const Json& compressor = array.at("compressor"); !compressor.is_null()) {
     storage.codecs.push_back(byte_codec(compressor.at("id").get<std::string>(), compressor));
@@ -227,6 +263,9 @@ void read_zarr3_codecs(Storage& storage, const VariableInfo& variable, const Jso
       for (std::size_t i = 0; i < axes.size(); ++i) order[i] = before[axes[i]];
     } else if (name == "bytes") {
       has_bytes = true;
+      if (!storage.codecs.empty() &&
+          (!std::ranges::is_sorted(order) || stores_big_endian(codec) != is_big_endian))
+        unknown_codec(name_of(codecs[0]));  // Filters are undone only on cells in the usual order.
       const std::vector<int> surplus = surplus_axes(variable);
       for (auto axis = surplus.rbegin(); axis != surplus.rend(); ++axis) {
         std::erase(order, static_cast<std::uint32_t>(*axis));
@@ -234,7 +273,7 @@ void read_zarr3_codecs(Storage& storage, const VariableInfo& variable, const Jso
       }
       if (!std::ranges::is_sorted(order)) storage.codecs.push_back({Codec::Kind::transpose, order});
       if (stores_big_endian(codec) != is_big_endian) storage.encoding.swapped = true;
-    } else {
+    } else if (!add_number_filter(storage, name, configuration(codec))) {
       unknown_codec(name);
     }
   }

@@ -1,0 +1,69 @@
+#include "io/number_filters.hpp"
+
+#include <array>
+#include <bit>
+#include <blockwork/errors.hpp>
+
+#include "io/data_type.hpp"
+
+namespace bw::io {
+namespace {
+
+using Words = std::array<std::uint32_t, 2>;
+
+template <class From, class To>
+std::size_t transform(std::span<const std::byte> in, std::span<std::byte> out, auto change) {
+  const std::size_t count = in.size() / sizeof(From);
+  if (in.size() % sizeof(From) != 0 || count > out.size() / sizeof(To))
+    throw Malformed("it has the wrong size");
+  for (std::size_t i = 0; i < count; ++i) {
+    From stored;
+    std::memcpy(&stored, &in[i * sizeof stored], sizeof stored);
+    const To value = change(stored, i);
+    std::memcpy(&out[i * sizeof value], &value, sizeof value);
+  }
+  return count * sizeof(To);
+}
+
+// Integers wrap around, as in NumPy.
+template <class T>
+T sum_of(T a, T b) {
+  if constexpr (std::is_floating_point_v<T>)
+    return a + b;
+  else
+    return static_cast<T>(static_cast<std::uint64_t>(a) + static_cast<std::uint64_t>(b));
+}
+
+}  // namespace
+
+Codec delta_filter(DataType type) {
+  return {Codec::Kind::delta, {static_cast<std::uint32_t>(type)}};
+}
+
+Codec scaling_filter(DataType type, DataType stored, double scale, double offset) {
+  const auto [a, b] = std::bit_cast<Words>(scale);
+  const auto [c, d] = std::bit_cast<Words>(offset);
+  return {Codec::Kind::scaling,
+          {static_cast<std::uint32_t>(stored), static_cast<std::uint32_t>(type), a, b, c, d}};
+}
+
+std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
+                               std::span<std::byte> out) {
+  const std::vector<std::uint32_t>& words = codec.parameters;
+  return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
+    if (codec.kind == Codec::Kind::delta) {
+      return transform<T, T>(
+          in, out, [&](T step, std::size_t i) { return sum = i == 0 ? step : sum_of(sum, step); });
+    }
+    const auto scale = std::bit_cast<double>(Words{words.at(2), words.at(3)});
+    const auto offset = std::bit_cast<double>(Words{words.at(4), words.at(5)});
+    const auto unscale = [=](T stored, std::size_t) {
+      return static_cast<double>(stored) / scale + offset;
+    };
+    return static_cast<DataType>(words[1]) == DataType::float32
+               ? transform<T, float>(in, out, unscale)
+               : transform<T, double>(in, out, unscale);
+  });
+}
+
+}  // namespace bw::io
