@@ -316,6 +316,8 @@ class Allocation {
                     "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
                     step.node.name),
         ' ');
+    // This command may itself be a step, as in a shell of `srun --pty`, which has the cores.
+    if (std::getenv("SLURM_STEP_ID") != nullptr) words.emplace_back("--overlap");
     words.insert(words.end(),
                  {self_, "node", "--name", step.machine, "--listen", step.node.address,
                   "--machines", std::to_string(steps_.size()), "--processes",

@@ -54,6 +54,17 @@ void refuse_as_changed(const std::string& path) {
   refuse(path, "changed while it was being read; start a new job");
 }
 
+void refuse_unknown_scheme(const std::string& path) {
+  if (path.starts_with("gs://") || path.starts_with("gcs://")) {
+    refuse(path,
+           "Google's store is read as s3://BUCKET/KEY; write that, and set "
+           "AWS_ENDPOINT_URL=https://storage.googleapis.com");
+  }
+  const std::size_t colon = path.find("://");
+  if (colon != std::string::npos && path.find('/') == colon + 1)
+    refuse(path, "only s3://, https:// and http:// URLs can be read; give one of those");
+}
+
 std::shared_ptr<const InputFile> InputFile::open_if_present(const std::string& path) {
   if (objects::is_url(path)) return RemoteFile::open_if_present(path);
   return LocalFile::open_if_present(path);

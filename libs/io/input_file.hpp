@@ -14,6 +14,8 @@ namespace bw::io {
 // Throws BadInput with the line "PATH: REASON".
 [[noreturn]] void refuse(const std::string& path, const std::string& reason);
 [[noreturn]] void refuse_as_changed(const std::string& path);
+// For a path that names no file. Throws if it looks like a URL, such as gs://.
+void refuse_unknown_scheme(const std::string& path);
 
 // What tells the file that was inspected from any other that has had its name.
 struct FileVersion {

@@ -74,6 +74,7 @@ FileIndex inspect_remote(const std::string& url) {
 FileIndex inspect_header(const std::string& path) {
   if (objects::is_url(path)) return inspect_remote(path);
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
+  if (!file) refuse_unknown_scheme(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
   if (!file->is_directory()) return inspect_netcdf(*file);
   std::optional<FileIndex> store = inspect_zarr(path);

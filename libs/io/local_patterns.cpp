@@ -29,6 +29,7 @@ void add_matches(const std::string& word, std::vector<std::string>& paths) {
   const int status = glob(word.c_str(), GLOB_NOSORT | GLOB_NOESCAPE, ends_search, &found);
   std::vector<std::string> matches(found.gl_pathv, found.gl_pathv + found.gl_pathc);
   globfree(&found);
+  if (status != 0) refuse_unknown_scheme(word);
   if (status == GLOB_NOMATCH) refuse(word, "cannot be read: No such file or directory matches it");
   if (status != 0) refuse(word, "a folder of this pattern cannot be read; see to its permissions");
   std::ranges::sort(matches);

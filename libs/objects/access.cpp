@@ -82,6 +82,21 @@ Access find_access(const std::string& bucket) {
   return access;
 }
 
+// Keys are renewed early, so that a failure to do so can be borne. It is tried again when half of
+// the time that is then left has passed.
+Access renewed_or_kept(const std::string& bucket, const Access& old, std::int64_t now_s) {
+  const bool is_valid = old.keys.expires_s > now_s + old.clock_offset_s;
+  try {
+    Access access = find_access(bucket);
+    // An instance's service that does not answer gives no keys.
+    const bool has_lost_keys = access.keys.id.empty() && old.keys.expires_s != Keys().expires_s;
+    return has_lost_keys && is_valid ? old : access;
+  } catch (const std::runtime_error&) {
+    if (!is_valid) throw;
+    return old;
+  }
+}
+
 // `correct` may change what was found, which is then remembered.
 std::shared_ptr<const Access> look_up(const std::string& url,
                                       const std::function<void(Access&)>& correct) {
@@ -93,7 +108,7 @@ std::shared_ptr<const Access> look_up(const std::string& url,
   const bool is_current = known.access && known.variables == variables;
   if (is_current && now_s < known.renew_at_s && !correct) return known.access;
 
-  Access access = find_access(bucket);
+  Access access = is_current ? renewed_or_kept(bucket, *known.access, now_s) : find_access(bucket);
   if (is_current) {
     access.region = known.access->region;
     access.clock_offset_s = known.access->clock_offset_s;

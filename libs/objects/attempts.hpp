@@ -44,6 +44,7 @@ class Attempts {
   const Patience& patience_;
   std::string kind_;  // Requests of one kind are each other's peers.
   std::shared_ptr<const Access> access_;
+  std::shared_ptr<const Access> redirected_;  // for the next attempt alone
   Transfer transfer_;
 
   std::deque<std::span<std::byte>> unfilled_;
@@ -67,6 +68,7 @@ class Attempts {
   int failures_ = 0;
   int straggles_ = 0;
   int lessons_ = 0;
+  int redirects_ = 0;
 };
 
 }  // namespace bw::objects

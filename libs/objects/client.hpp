@@ -118,6 +118,7 @@ class Client {
   // A try whose reply was lost leaves an upload behind, which list_uploads() shows.
   Upload begin_upload(const std::string& url, const Headers& of_the_object = {}) const;
   Part put_part(const Upload& upload, int number, std::string_view bytes) const;
+  // Where the store cannot copy parts, as Google's cannot, the bytes pass through this machine.
   Part copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
                  std::int64_t bytes) const;
   // Makes the object from these parts, in rising order, and returns its ETag. It also succeeds if

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cstring>
 #include <ctime>
 #include <iomanip>
 #include <map>
@@ -61,7 +62,13 @@ std::string xml_escape(std::string_view text) {
 
 std::int64_t parse_time(const std::string& text) {
   std::tm parts{};
-  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &parts) != nullptr) return timegm(&parts);
+  for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%Y-%m-%d %H:%M:%S"}) {
+    const char* rest = strptime(text.c_str(), format, &parts);
+    if (rest == nullptr) continue;
+    std::tm zone{};  // UTC, unless an offset follows the fraction of a second
+    strptime(rest + std::strspn(rest, ".,0123456789"), "%z", &zone);
+    return timegm(&parts) - zone.tm_gmtoff;
+  }
   std::istringstream stream(text);
   stream.imbue(std::locale::classic());  // The names are English in any locale.
   return stream >> std::get_time(&parts, "%a, %d %b %Y %H:%M:%S") ? timegm(&parts) : 0;

@@ -7,6 +7,7 @@
 #include <array>
 #include <filesystem>
 #include <list>
+#include <sstream>
 #include <utility>
 
 #include "base/require.hpp"
@@ -105,6 +106,40 @@ void set_certificates(const Handle& handle, std::string bundle) {
   handle.set(CURLOPT_CAPATH, folder.empty() ? nullptr : folder.c_str());
 }
 
+// Those of all the process's transfers, so that a single sign-on is passed once. They are never
+// written anywhere.
+struct Cookies {
+  std::map<std::string, std::string> lines;  // as libcurl lists them, by host, path and name
+
+  static void give_to(const Handle& handle) {
+    handle.set(CURLOPT_COOKIEFILE, "");
+    const std::lock_guard lock(mutex);
+    for (const auto& [name, line] : all().lines) handle.set(CURLOPT_COOKIELIST, line.c_str());
+  }
+
+  static void take_from(const Handle& handle) {
+    constexpr std::size_t max_cookies = 256;
+    curl_slist* list = nullptr;
+    curl_easy_getinfo(handle.easy, CURLINFO_COOKIELIST, &list);
+    const std::lock_guard lock(mutex);
+    for (const curl_slist* one = list; one != nullptr; one = one->next) {
+      std::istringstream line(one->data);
+      std::array<std::string, 6> fields;
+      for (std::string& field : fields) std::getline(line, field, '\t');
+      if (all().lines.size() > max_cookies) all().lines.clear();
+      all().lines[fields[0] + fields[2] + ' ' + fields[5]] = one->data;
+    }
+    curl_slist_free_all(list);
+    handle.set(CURLOPT_COOKIEFILE, nullptr);  // which drops the handle's own
+  }
+
+  static Cookies& all() {
+    static Cookies& cookies = *new Cookies();
+    return cookies;
+  }
+  static inline std::mutex mutex;  // which is taken only under a ForkGuard
+};
+
 void set_request(Handle& handle) {
   const Transfer& transfer = *handle.transfer;
   const bool is_secure = transfer.url.starts_with("https:");
@@ -127,6 +162,7 @@ void set_request(Handle& handle) {
   handle.set(CURLOPT_MAXREDIRS, 10L);
   handle.set(CURLOPT_NETRC, long{transfer.is_of_web ? CURL_NETRC_OPTIONAL : CURL_NETRC_IGNORED});
   handle.set(CURLOPT_PROTOCOLS_STR, is_secure ? "https" : "http,https");
+  if (transfer.is_of_web) Cookies::give_to(handle);
   if (transfer.avoids_proxy) handle.set(CURLOPT_NOPROXY, "*");
   if (is_secure || transfer.is_of_web) set_certificates(handle, transfer.ca_bundle);
 }
@@ -152,6 +188,7 @@ void set_plumbing(Handle& handle) {
 
 State state_after(CURLcode result) {
   if (result == CURLE_OK) return State::done;
+  if (result == CURLE_TOO_MANY_REDIRECTS) return State::goes_in_circles;
   const bool is_untrusted =
       result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE;
   return is_untrusted ? State::untrusted : State::broken;
@@ -172,6 +209,7 @@ struct Transfers::Session {
 
   void release(Handle& handle) const {
     curl_multi_remove_handle(multi, handle.easy);
+    if (handle.transfer->is_of_web) Cookies::take_from(handle);
     curl_easy_reset(handle.easy);
     curl_slist_free_all(handle.headers);
     handle = {handle.easy};

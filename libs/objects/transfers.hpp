@@ -30,12 +30,12 @@ struct Transfer {
   Headers headers;
   std::string_view body;
   std::string ca_bundle;   // If it is empty, the host's certificates are trusted.
-  bool is_of_web = false;  // It follows redirects, and takes passwords from ~/.netrc.
+  bool is_of_web = false;  // It follows redirects, and uses cookies and ~/.netrc.
   bool avoids_proxy = false;
   // Takes the next bytes of the body, once the reply has its status and headers. False ends it.
   std::function<bool(std::string_view)> on_body;
 
-  enum class State : std::uint8_t { idle, running, done, broken, untrusted };
+  enum class State : std::uint8_t { idle, running, done, broken, untrusted, goes_in_circles };
   State state = State::idle;
   Reply reply;
   std::string error;  // why it is broken or untrusted

@@ -71,7 +71,17 @@ Part Client::copy_part(const Upload& upload, int number, const Object& source, s
     request.headers["x-amz-copy-source-range"] =
         fmt::format("bytes={}-{}", offset, offset + bytes - 1);
   }
-  return {number, send_copy(request, source.url, source.etag, patience_)};
+  try {
+    return {number, send_copy(request, source.url, source.etag, patience_)};
+  } catch (const Refused& refusal) {
+    if (refusal.status != 501 && refusal.code != "NotImplemented") throw;
+  }
+  const std::string etag =
+      !source.etag.empty() ? source.etag
+                           : send({"GET", source.url, {}, {{"range", "bytes=0-0"}}}).header("etag");
+  std::string contents(bytes, '\0');
+  read({source.url, etag, offset, {std::as_writable_bytes(std::span(contents))}});
+  return put_part(upload, number, contents);
 }
 
 std::optional<std::string> Client::complete_upload(const Upload& upload,

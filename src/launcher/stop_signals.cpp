@@ -49,7 +49,9 @@ struct Handler {
     action.sa_flags = SA_RESTART | SA_SIGINFO;
     // If both are pending, SIGTERM must not overtake SIGINT, or the two would count as impatience.
     sigaddset(&action.sa_mask, SIGTERM);
-    sigaction(signal, &action, &before);
+    sigaction(signal, nullptr, &before);
+    const bool is_the_programs = signal == SIGUSR1 && before.sa_handler != SIG_DFL;
+    if (!is_the_programs) sigaction(signal, &action, nullptr);
   }
 
   void release() {
@@ -60,6 +62,7 @@ struct Handler {
 std::mutex handlers_mutex;
 Handler on_interrupt{SIGINT, count_signal};
 Handler on_terminate{SIGTERM, count_signal};
+Handler on_notice{SIGUSR1, count_signal};  // as from Slurm's --signal=B:USR1
 // Unlike SIG_IGN, a handler is not passed on to the programs that other threads start.
 Handler on_broken_pipe{SIGPIPE, [](int, siginfo_t*, void*) {}};
 
@@ -124,6 +127,7 @@ StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
   const std::lock_guard lock(handlers_mutex);
   on_broken_pipe.use();
   on_terminate.use();
+  on_notice.use();
   if (sigint_ == Sigint::count) on_interrupt.use();
 }
 
@@ -131,6 +135,7 @@ StopSignals::~StopSignals() {
   const std::lock_guard lock(handlers_mutex);
   if (sigint_ == Sigint::count) on_interrupt.release();
   on_terminate.release();
+  on_notice.release();
   if (count() == 0) on_broken_pipe.release();
 }
 

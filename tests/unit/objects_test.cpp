@@ -9,6 +9,7 @@
 #include "base/threads.hpp"
 #include "object_store_rig.hpp"
 #include "objects/access.hpp"
+#include "objects/crowding.hpp"
 
 namespace bw::objects {
 namespace {
@@ -282,6 +283,36 @@ TEST_F(Objects, ProfilesGiveTheEndpointAndTheKeysAndTheStoreCorrectsTheRegion) {
   ::setenv("AWS_PROFILE", "misspelt", 1);
   EXPECT_THAT([&] { client.get("s3://bucket/a"); }, ThrowsMessage<BadInput>(HasSubstr("misspelt")));
   ::unsetenv("AWS_PROFILE");
+}
+
+}  // namespace
+}  // namespace bw::objects
+
+namespace bw::objects {
+namespace {
+
+// Returns how many requests were in flight in the end, and the share that was refused.
+std::pair<int, double> crowd(const auto& is_refused) {
+  constexpr int requests = 20'000;
+  Crowding crowding;
+  int in_flight = 0;
+  int refused = 0;
+  for (int i = 0; i < requests; ++i, --in_flight) {
+    while (in_flight < 200 && crowding.try_to_begin()) ++in_flight;
+    refused += is_refused(i, in_flight) ? 1 : 0;
+    crowding.end(is_refused(i, in_flight));
+  }
+  return {in_flight + 1, static_cast<double>(refused) / requests};
+}
+
+TEST(Crowding, SettlesAtWhatTheStoreAllows) {
+  const auto [in_flight, refused] = crowd([](int, int count) { return count > 20; });
+  EXPECT_NEAR(in_flight, 20, 3);
+  EXPECT_LT(refused, 0.12);
+}
+
+TEST(Crowding, IgnoresRareRefusals) {
+  EXPECT_EQ(crowd([](int request, int) { return request % 20 == 0; }).first, 200);
 }
 
 }  // namespace

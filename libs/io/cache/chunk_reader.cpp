@@ -185,7 +185,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
     const bool is_cached = !pending.at_hand &&
                            (MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
-                           read_ahead_.is_at_hand(part.chunk);
+                           read_ahead_.is_at_hand(part.chunk, need);
     if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
       pending.at_hand = mapped_.add(part, *planner.block());
     }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
+#include "io/file_index.hpp"
 
 namespace bw::io {
 namespace {
@@ -62,8 +63,14 @@ bool ReadAhead::is_available() {
   return !threads_.empty() || start_thread();
 }
 
-bool ReadAhead::is_at_hand(const Chunk& chunk) {
+bool ReadAhead::is_at_hand(const Chunk& chunk, Need need) {
   if (chunk.array->is_compressed()) return false;
+  // Finding out would inspect the file. A hint may span thousands of small ones, and no block could
+  // run meanwhile, so those are taken to be like the last.
+  const bool is_in_small_file =
+      chunk.array->file().is_stretch && !chunk.array->is_remote() &&
+      chunk.array->chunks_in_an_object() * chunk.array->decoded_bytes() < run_bytes;
+  if (need != Need::now && is_in_small_file) return was_last_cached_;
   // If the last chunk was not in the page cache, later ones are checked only if their file is open,
   // which makes it cheap. They may have arrived since, and this worker would otherwise copy what
   // the other workers have mapped.

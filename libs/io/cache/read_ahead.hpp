@@ -31,7 +31,7 @@ class ReadAhead {
   bool is_available();
   // Whether the chunk is uncompressed, not in the cache, and known to be in the system's memory.
   // Reading it ahead would only take up a buffer for longer.
-  bool is_at_hand(const Chunk& chunk);
+  bool is_at_hand(const Chunk& chunk, Need need);
 
   // Takes chunks that have been queued, here or by another process.
   void add(std::vector<Chunk> chunks, Need need);

@@ -105,6 +105,10 @@ class FileDraft final : public BucketDraft {
       destination_.fail("some of its rows are missing");
     }
     if (std::ssize(ranges_) > max_parts_) join_ranges();
+    make_upload();
+  }
+
+  void make_upload() {
     std::map<std::size_t, Hash> hashes;
     for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
     // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
@@ -166,6 +170,10 @@ class FileDraft final : public BucketDraft {
         if (auto etag = join_parts(found.empty(), found)) return *etag;
       } catch (const objects::Refused& refusal) {
         if (refusal.status >= 500 && refusal.status != 501) throw;
+        if (refusal.code == "ConditionalRequestConflict") {  // S3 then wants a new upload.
+          make_upload();
+          continue;
+        }
       }
       refused = found;
     }

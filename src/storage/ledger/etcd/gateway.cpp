@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "base/fork_guard.hpp"
 #include "base/held_folder.hpp"
@@ -35,6 +36,18 @@ void explain_bad_certificate(const std::string& url, const char* why) {
   fmt::print(stderr,
              "blockwork: cannot trust {} ({}); check --ledger-ca and this machine's clock\n", url,
              why);
+}
+
+// The same holds of a refusal, as by an etcd that wants a user's name.
+void explain_refusal(const std::string& url, long status, const std::string& reply) {
+  static std::atomic_flag explained;
+  if (explained.test_and_set()) return;
+  const auto json = nlohmann::json::parse(reply, nullptr, /*allow_exceptions=*/false);
+  const std::string why = json.contains("message") ? json["message"].dump().substr(0, 200) : "";
+  fmt::print(stderr,
+             "blockwork: {} refuses the ledger's requests (status {} {}); check the URL, and that "
+             "--ledger-cert names a user who may write\n",
+             url, status, why);
 }
 
 }  // namespace
@@ -164,7 +177,10 @@ Gateway::Outcome Gateway::attempt(std::string_view path, const std::string& requ
   curl_easy_setopt(curl_->easy, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.size()));
   curl_easy_setopt(curl_->easy, CURLOPT_POSTFIELDS, request.data());
   const CURLcode result = curl_->perform(deadline, abandoned_);
-  if (result == CURLE_OK && curl_->info(CURLINFO_RESPONSE_CODE) == 200) return Outcome::answered;
+  const long status = result == CURLE_OK ? curl_->info(CURLINFO_RESPONSE_CODE) : 0;
+  if (status == 200) return Outcome::answered;
+  if (status >= 400 && status <= 405)
+    explain_refusal(place_.endpoints[member_], status, curl_->reply);
   if (result == CURLE_PEER_FAILED_VERIFICATION) {
     explain_bad_certificate(place_.endpoints[member_], curl_->error.data());
   }
