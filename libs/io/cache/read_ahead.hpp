@@ -15,10 +15,15 @@ namespace bw::io {
 // While the cache has no room for the next, they wait. Any thread may use it.
 class ReadAhead {
  public:
-  enum class Need : std::uint8_t { now, later };
+  enum class Need : std::uint8_t {
+    now,      // A block is waiting for it.
+    later,    // A block that is running will want it.
+    distant,  // It is for blocks that have not begun, and must leave room for those that have.
+  };
 
   // The threads are started as they are needed. They begin no further read while chunks of
-  // `max_reading_bytes`, when decoded, are being read.
+  // `max_reading_bytes`, when decoded, are being read; or from a store, twice that as they are
+  // stored.
   ReadAhead(ChunkCache& cache, int max_threads, std::int64_t max_reading_bytes)
       : cache_(cache), max_threads_(max_threads), max_reading_bytes_(max_reading_bytes) {}
   ~ReadAhead();  // waits for the reads that have begun
@@ -27,7 +32,7 @@ class ReadAhead {
   bool is_available();
   // Whether the chunk is uncompressed, not in the cache, and known to be in the system's memory.
   // Reading it ahead would only take up a buffer for longer.
-  bool is_at_hand(const Chunk& chunk);
+  bool is_at_hand(const Chunk& chunk, Need need);
 
   // Takes chunks that have been queued, here or by another process.
   void add(std::vector<Chunk> chunks, Need need);
@@ -39,10 +44,14 @@ class ReadAhead {
   using Clock = std::chrono::steady_clock;
 
   bool start_thread();
+  bool is_saturated() const;
+  Clock::time_point next_read_at() const;
   bool may_begin_read() const;
+  std::int64_t bytes_of(const Chunk& chunk) const;
   void run_thread();
-  std::vector<Chunk> claim_run();
-  void wait_for_room(std::vector<Chunk> deferred);
+  std::vector<Chunk> claim_run(std::deque<Chunk>& line);
+  void claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run);
+  void wait_for_room(std::vector<Chunk> deferred, bool is_distant);
 
   ChunkCache& cache_;
   std::size_t max_threads_;
@@ -51,9 +60,13 @@ class ReadAhead {
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Chunk> to_read_;
+  std::size_t awaited_ = 0;        // how many of those, from the first on, a block is waiting for
+  Clock::time_point gathered_at_;  // before which the others are not read
   // Chunks that found no room, and those that were in line behind them. They are read before any
   // that are added later, unless those are needed now.
   std::deque<Chunk> deferred_;
+  // These count as deferred too, so that nobody waits for them, and come last.
+  std::deque<Chunk> distant_;
   std::optional<Clock::time_point> full_since_;
   Clock::time_point retry_at_;
   std::vector<std::thread> threads_;
