@@ -13,7 +13,7 @@ import os
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -86,7 +86,8 @@ def run(command: str, words: list[str]) -> tuple[float, float, str]:
 
 def compare(name: str, given: argparse.Namespace) -> None:
     words = [*record_of(given.folder / name, given.days), *given.options.split()]
-    turns = [[run(command, words) for command in given.commands] for _ in range(given.repeats)]
+    with ThreadPoolExecutor(len(given.commands) if given.together else 1) as pool:
+        turns = [list(pool.map(lambda command: run(command, words), given.commands)) for _ in range(given.repeats)]
     if len({digest for turn in turns for _, _, digest in turn}) != 1:
         sys.exit(f"{name}: the catalogs differ")
     ns = 1e9 / (given.days * LEVELS * ROWS * COLUMNS)
@@ -104,6 +105,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=91)
     parser.add_argument("--inputs", default=",".join(INPUTS))
     parser.add_argument("--days", type=int, default=12)
+    parser.add_argument("--together", action="store_true", help="run all at once, which is fairer on a busy host")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--options", default="--smooth 8 --blocks 12,1,8,8 --processes 4 --memory 8G")
     arguments = parser.parse_args()
