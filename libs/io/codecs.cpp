@@ -14,6 +14,7 @@ extern "C" {
 }
 
 #include <array>
+#include <blockwork/detail/simd.hpp>
 #include <blockwork/errors.hpp>
 #include <climits>
 #include <cstring>
@@ -22,8 +23,10 @@ extern "C" {
 #include "io/data_type.hpp"
 #include "io/inflate/inflate.hpp"
 #include "io/lz4_block.hpp"
+#include "io/number_filters.hpp"
 #include "io/reorder.hpp"
 #include "io/unshuffle.hpp"
+#include "io/zstd/frame.hpp"
 
 namespace bw::io {
 namespace {
@@ -85,6 +88,9 @@ std::size_t inflate(In in, Out out, bool is_gzip) {
 }
 
 std::size_t decompress_zstd(In in, Out out) {
+  if (detail::instruction_set >= detail::InstructionSet::avx2) {  // It has been timed only there.
+    if (const std::optional size = zstd::try_decompress(in, out)) return *size;
+  }
   thread_local const std::unique_ptr<ZSTD_DCtx, std::size_t (*)(ZSTD_DCtx*)> context(
       ZSTD_createDCtx(), ZSTD_freeDCtx);
   if (!context) throw std::bad_alloc();
@@ -174,6 +180,9 @@ In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
       return out.first(decompress_bzip2(in, out));
     case szip:
       return out.first(decompress_szip(in, out, codec.parameters));
+    case delta:
+    case scaling:
+      return out.first(undo_number_filter(codec, in, out));
   }
   throw Malformed("its codec is unknown");
 }

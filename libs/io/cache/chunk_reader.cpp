@@ -126,10 +126,24 @@ void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
 void ChunkReader::prefetch(const VariableLayout& variable, const Box& box,
                            std::optional<BlockId> block) {
   ChunkPlanner planner(worker_, memo_, variable, box, block);
-  const std::vector<ChunkPart> parts = planner.parts_in(box);
+  prefetch(planner, planner.parts_in(box));
+}
+
+void ChunkReader::prefetch_for_all(const VariableLayout& variable, const Box& box) {
+  ChunkPlanner planner(worker_, memo_, variable, box, {}, ChunkPlanner::For::all_blocks);
+  std::vector<ChunkPart> parts = variable.chunks_in(box);
+  // A block that is further on may have finished with a chunk already.
+  std::erase_if(parts, [&](const ChunkPart& part) {
+    return cache_.has_met(part.chunk) || !planner.is_read_whole_here(part);
+  });
+  prefetch(planner, parts);
+}
+
+void ChunkReader::prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& parts) {
+  const bool is_distant = worker_ != nullptr && !planner.block() && !worker_->running_block();
   std::vector<Pending> pending;
   for (const ChunkPart& part : parts) pending.push_back({.part = &part});
-  request(planner, pending, Need::later, /*queue=*/true);
+  request(planner, pending, is_distant ? Need::distant : Need::later, /*queue=*/true);
 }
 
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {
@@ -142,8 +156,10 @@ void ChunkReader::release(ChunkPlanner& planner, const ChunkPart& part) {
   if (!planner.block()) return;
   mapped_.release(part.chunk, *planner.block());
   const bool was_fetched = network_->fetcher.release(*planner.block(), part.in_whole_chunk());
-  if (!was_fetched && may_use_network() && cache_.state(part.chunk) != State::absent) {
-    if (const auto reader = planner.reader_elsewhere(part)) {
+  if (!was_fetched && may_use_network()) {
+    // The reader keeps the chunk for every margin, and a block need not read all of its own.
+    const auto reader = planner.reader_elsewhere(part);
+    if (reader && (reader->is_for_margin || cache_.state(part.chunk) != State::absent)) {
       network_->fetcher.decline(reader->machine,
                                 {key_of(part.chunk), part.box.cells(), reader->demand_cells});
     }
@@ -169,9 +185,12 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
                                              planner.lifetime(part));
     }
     // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
-    const bool is_cached = !pending.at_hand &&
-                           (MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
-                           read_ahead_.is_at_hand(part.chunk);
+    // A hint from outside any block is for all of a window, whichever blocks it names.
+    const bool is_for_window = need == Need::later && !planner.block();
+    const bool is_cached =
+        !pending.at_hand &&
+        (is_for_window || MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
+        read_ahead_.is_at_hand(part.chunk, need);
     if (may_map && is_cached && worker_->checks_file(part.chunk.array->file().path)) {
       pending.at_hand = mapped_.add(part, *planner.block());
     }
