@@ -10,7 +10,7 @@ import os
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import Any
 
-from . import _absent_chunks, _engine, _identity, _merging, _opaque, _remembered, _remote, _zarr_guard
+from . import _absent_chunks, _engine, _identity, _merging, _opaque, _remembered, _remote, _state, _zarr_guard
 from ._block import Merged, PlanContext
 from ._code import is_analysts, variables_of
 from ._datasets import Dataset, Variable
@@ -165,7 +165,7 @@ class LastCheck:
 
         is_new = self._input is None and job_input.needs_last_step  # a job may be run again
         if is_new and plan.slides():
-            plan.after_last_window(self._check)
+            plan.compare_input_of_windows(_state.check_may_save, self._check)
         elif is_new:
             plan.name_steps("check input")
             all_have_read: Merged[int] = Merged(grid, plan.merge(lambda state, lent: 0, max, _merging.hints(())))

@@ -21,9 +21,13 @@ def save_with_states(axis_of: dict[Hashable, int]) -> None:
     _axis_of = axis_of
 
 
-def pack(state: Any) -> list[Any]:
+def check_may_save() -> None:
     for call in _before_saving:
         call()
+
+
+def pack(state: Any) -> list[Any]:
+    check_may_save()
     return [*_pickling.pack(state, keep_views=True), pickle.dumps(_axis_of)]
 
 

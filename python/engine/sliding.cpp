@@ -43,11 +43,25 @@ std::uint32_t scan_windows(Job& job, Callback value_of, nb::object initial, Call
       .index;
 }
 
-void after_last_window(Job& job, Callback call) {
-  auto& finish = job.plan().slide.value().finish;
-  finish = [call, rest = finish](const auto& state, const auto& carry, const bw::Block& block) {
+// For input that only Python can compare. No state is ever saved, so `before_saving` is called
+// whenever a worker has made something that a commit may cover.
+void compare_input_of_windows(Job& job, Callback before_saving, Callback at_end) {
+  // With a join, the last window waits until all others have read their input.
+  if (!job.joined) job.sliding.value().join([](State&) { return 0; }, [](auto&) { return 0; });
+  bw::detail::Slide& slide = job.plan().slide.value();
+  const auto checked = [before_saving](auto make) {
+    return [=](const auto&... arguments) {
+      auto made = make(arguments...);
+      call_back(before_saving);
+      return made;
+    };
+  };
+  slide.kept_of = checked(slide.kept_of);
+  slide.join = checked(slide.join);
+  slide.finish = [=, rest = slide.finish](auto& state, auto& carry, const bw::Block& block) {
     if (rest) rest(state, carry, block);
-    if (block.window() + 1 == block.decomposition().window_count()) call_back(call);
+    call_back(before_saving);
+    if (block.window() + 1 == block.decomposition().window_count()) call_back(at_end);
   };
 }
 
@@ -67,7 +81,7 @@ void bind_sliding(nb::class_<Job>& job_class) {
       .def("has_joined_windows", [](Job& job) { return job.joined.has_value(); })
       .def("join_windows", join_windows, "seam_of"_a.none(), "kept_of"_a, "join"_a)
       .def("scan_windows", scan_windows, "value_of"_a, "initial"_a, "combine"_a, "receive"_a.none())
-      .def("after_last_window", after_last_window);
+      .def("compare_input_of_windows", compare_input_of_windows);
 }
 
 }  // namespace engine

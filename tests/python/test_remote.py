@@ -177,6 +177,32 @@ def test_what_netcdf4_read_from_another_version_is_not_saved_for_a_resume(analys
     assert job.stdout == "9.0\n", job.stderr
 
 
+def test_nor_is_a_window_that_slides(analyse, tmp_path):
+    (tmp_path / "replace_later").touch()
+    job = analyse("""
+        import netCDF4, subprocess
+        u = netCDF4.Dataset(url + "/u.nc#mode=bytes")["u"]
+
+        def load(block):
+            if block.window > 0:
+                return 0.0
+            subprocess.run(["mv", "replace_later", "replace"], capture_output=True)  # only in the first run
+            return float(u[9].mean())
+
+        job = bw.Job(blocks=40, windows=bw.Windows())
+        job.load(load, rereadable=True)
+        with job.slide():
+            pass
+        job.join_windows(lambda state: state, lambda kept: kept[0])
+        total = job.scan_windows(lambda mean: mean, 0.0, np.add)
+        print(job.run(processes=1, dir="job", commit="every").get(total))
+        """)
+    assert job.returncode == 2 and "changed during the job" in job.stderr, job.stderr
+    (tmp_path / "replace").unlink()
+    job = subprocess.run([BLOCKWORK, "resume", "job", "--unchanged"], cwd=tmp_path, capture_output=True, text=True)
+    assert job.stdout == "9.0\n", job.stderr
+
+
 def test_a_server_that_stops_answering_is_named(analyse, tmp_path):
     job = analyse(SOURCES["bytes"], """
         import os

@@ -1,12 +1,17 @@
 """Jobs that slide, against the same work done on the whole array."""
 
+import json
 import operator
 import os
+import subprocess
+import sys
+import textwrap
 
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from harness import blockwork, wait_until
 
 import blockwork as bw
 
@@ -109,6 +114,51 @@ def test_variables_in_other_orders_are_matched_by_name(run):
     job.join_windows(lambda same: same.all(), all)
     same = job.scan_windows(bool, True, operator.and_)
     assert run(job).get(same)
+
+
+@pytest.mark.parametrize("mishap, message", [("raise bw.BadInput('not now')", "not now"),
+                                             ("os.utime('sst.npy', (1, 1))", "has changed")])
+def test_a_job_goes_on_from_its_commit_unless_its_input_has_changed(tmp_path, mishap, message):
+    np.save(tmp_path / "sst.npy", SST.values)
+    (tmp_path / "job.py").write_text(textwrap.dedent(f"""
+        import operator, os, time
+        import blockwork as bw, numpy as np
+
+        def load(block):
+            assert block.window >= 5 or not os.path.exists("resumed")
+            return int(np.load("sst.npy")[block.bounds].sum())
+
+        def must_wait(part, block):
+            if block.window != 15 or os.path.exists("resumed"):
+                return False
+            if not os.path.exists("committed"):
+                return time.sleep(0.01) or True
+            {mishap}
+            return False
+
+        job = bw.Job((23, 12, 12), blocks=(23, 2, 1), windows=bw.Windows())
+        job.load(load, rereadable="sst.npy")
+        with job.slide():
+            with job.repeat_while(lambda now: now.get(waits)):
+                waits = job.merge(must_wait, max)
+        job.join_windows(lambda part: part, lambda parts: sum(parts))
+        total = job.scan_windows(lambda one: one, 0, operator.add)
+        print(job.run(machines=2, processes=2, commit="every", dir="job").get(total))
+        """))
+
+    def committed():
+        return json.loads(blockwork("status", tmp_path / "job", "--json").stdout or "{}").get("committed_round") or 0
+
+    with subprocess.Popen([sys.executable, "job.py"], cwd=tmp_path, stderr=subprocess.PIPE, text=True) as job:
+        try:
+            wait_until(lambda: committed() >= 5, "a commit")
+        finally:
+            (tmp_path / "committed").touch()
+        assert message in job.communicate()[1] and job.returncode == 2
+    assert committed() <= 15
+    if message == "not now":
+        (tmp_path / "resumed").touch()
+        assert blockwork("resume", tmp_path / "job", "--unchanged").stdout == f"{int(SST.sum())}\n"
 
 
 def test_the_check_names_the_window(run):
