@@ -21,8 +21,11 @@ set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_with_stripes_and_output 55000000000)
+set(first_seed_with_stripes_and_everything 65937500000)
 set(first_seed_with_launches 90000000000)
 set(first_seed_with_launches_and_everything 95750000000)
+set(first_seed_with_sliding_and_output 75000000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
@@ -37,10 +40,13 @@ if(BLOCKWORK_SANITIZE)
   set(windows_campaign --seeds 300)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
+  set(stripes_campaign --seeds 300)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
   set(partial_campaign --seeds 100)
+  set(sliding_campaign --seeds 200)
+  set(other_sliding_campaign --seeds 50)
   set(publishing_campaign --seeds 2000)
   set(left_out Scale.*)
 else()
@@ -50,10 +56,13 @@ else()
   set(windows_campaign --seeds 10000)
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
+  set(stripes_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_stripe_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
   set(partial_campaign --seeds 1500)
+  set(sliding_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_sliding_paths.txt)
+  set(other_sliding_campaign --seeds 800)
   set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
   add_subdirectory(planted)
 endif()
@@ -76,6 +85,10 @@ add_test(NAME Simulation.SeedsWithAPartialFault
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault} ${partial_campaign})
 add_test(NAME Simulation.SeedsWithAPartialFaultAndOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_a_partial_fault_and_output} ${partial_campaign})
+add_test(NAME Simulation.SeedsWithStripes
+         COMMAND simulate --processes 8 --first ${first_seed_with_stripes_and_output} ${stripes_campaign})
+add_test(NAME Simulation.SeedsWithStripesAndEverything
+         COMMAND simulate --processes 8 --first ${first_seed_with_stripes_and_everything} ${partial_campaign})
 add_test(NAME Simulation.SeedsWithLaunches
          COMMAND simulate --processes 8 --first ${first_seed_with_launches} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithLaunchesAndEverything
@@ -88,8 +101,18 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
+                     Simulation.SeedsWithStripes Simulation.SeedsWithStripesAndEverything
                      Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+
+function(add_sliding_seeds name first)
+  add_test(NAME Simulation.SeedsThatSlide${name} COMMAND simulate --processes 8 --first ${first} ${ARGN})
+  set_tests_properties(Simulation.SeedsThatSlide${name} PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+endfunction()
+add_sliding_seeds("" ${first_seed_with_sliding_and_output} ${sliding_campaign})
+add_sliding_seeds(WithoutOutput 70000000000 ${other_sliding_campaign})
+add_sliding_seeds(WithEverything 75937500000 ${other_sliding_campaign})
+add_sliding_seeds(WithLaunches 85000000000 ${other_sliding_campaign})
 
 # These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.
 set(long_stories Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)

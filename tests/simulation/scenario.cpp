@@ -145,6 +145,20 @@ Timeouts draw_timeouts(Random& random) {
   return timeouts;
 }
 
+// A piece has 8 to 28 bytes. Some faults wait until a stripe is read, or named in the ledger.
+Scenario with_stripes(Scenario scenario) {
+  Random random(mix(scenario.seed, first_seed_with_stripes));
+  scenario.settings.min_machines_for_stripes = 2;
+  scenario.settings.whole_output_bytes = random.pick({0, 0, 0, 50, 400, 1 << 20});
+  if (!scenario.faults.empty() && random.one_in(4)) {
+    Fault& last = scenario.faults.back();
+    last.trigger = random.pick<const char*>({"writer:took", "check:stripes"});
+    last.round.reset();
+    last.aim = Aim::anyone;
+  }
+  return scenario;
+}
+
 void make_it_slide(Scenario& scenario) {
   Random random(mix(scenario.seed, 1));
   scenario.declare = random_sliding_job;
@@ -187,6 +201,11 @@ Scenario draw_scenario(std::uint64_t seed) {
     scenario.hardware.draws_tickets = seed >= first_seed_with_sliding + count;
     make_it_slide(scenario);
     return scenario;
+  }
+  if (seed >= first_seed_with_stripes) {
+    constexpr std::uint64_t count = (first_seed_with_sliding - first_seed_with_stripes) / 2;
+    const bool slides = seed >= first_seed_with_stripes + count;
+    return with_stripes(draw_scenario(seed % count + (slides ? first_seed_with_sliding : 0)));
   }
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};

@@ -1,7 +1,7 @@
 #pragma once
 
 // The census's ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
-// ghosts are used straight from the messages that brought them, in the file's own encoding.
+// ghosts are used straight from the messages that brought them.
 
 #include <blockwork/block.hpp>
 #include <blockwork/links.hpp>
@@ -21,17 +21,18 @@ struct Patch {
 // The cells of a block that lie in the ghost layers of others, by the block that needs them.
 using BoundaryCells = std::map<bw::BlockId, std::vector<Patch>>;
 
-// Links each block to those whose ghost layers hold any of its cells.
-bw::Links ghost_links(const bw::Decomposition& decomposition);
+// Links each block to those whose ghost layers hold any of its cells. Blocks whose readers have a
+// margin need `only_seam`.
+bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam);
 
 // The parts of a block that lie in ghost layers.
 class BoundaryRects {
  public:
-  BoundaryRects(const bw::Block& block, const bw::Links& links);
+  BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam = false);
 
   // Adds their cells, through all levels of the reader's box, to `boundary_cells`.
-  void copy(Reader& reader, const Components<Encoding>& encodings, const bw::Box& box,
-            std::int64_t snapshot, BoundaryCells& boundary_cells) const;
+  void copy(Reader& reader, const bw::Box& box, std::int64_t snapshot,
+            BoundaryCells& boundary_cells) const;
 
  private:
   std::vector<Rect> rects_;

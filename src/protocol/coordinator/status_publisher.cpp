@@ -68,7 +68,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
                            ? can_save(cluster) || !cluster.total
                            : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
              .missing = situation.missing,
-             .output_is_missing = !situation.missing.empty() && situation.is_output_missing,
+             .missing_logs = situation.missing_logs,
              .silent = cluster.absences.silent,
              .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),
@@ -79,6 +79,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .cannot_write = situation.cannot_write,
              .awaits_second_store = situation.awaits_second_store,
              .awaits_word = situation.awaits_word};
+  if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
   } else {
