@@ -84,7 +84,7 @@ process had 515 MB on one machine, where it had 378 MB before.
 | | four machines | 5.2, 4.5, 3.7 | 5.0, 4.4, 6.6 |
 | | and one is killed | 7.1, 30.6, 6.5 | 6.6, 4.1, 6.3 |
 
-So it slides if it has at least 16 rows of blocks, and four times as many as one of its earlier windows had. With few rows, as in the second half of the table, it gained nothing when undisturbed.
+So it slides if it has at least 16 rows of blocks, and four times as many as one of its earlier windows had. Those two limits are a guess, so that all workers have rows to take. An undisturbed run gained nothing that this noise would show.
 A machine takes no more rows at once than such a window had, which keeps its memory as it was.
 
 `reduce` does not slide, and that was not measured. Along time, its values are whole maps, and they would all pass through one scan, whose left fold has other bits than the

@@ -5,6 +5,7 @@
 #include <zlib.h>
 
 #include <optional>
+#include <algorithm>
 #include <random>
 #include <vector>
 
