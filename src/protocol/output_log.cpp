@@ -19,11 +19,21 @@ bool OutputReport::has_news_since(const OutputReport& before) const {
   return std::ranges::any_of(replicas, differs) || std::ranges::any_of(before.replicas, differs);
 }
 
-std::vector<LogId> OutputLog::stripes() const {
-  std::vector<LogId> named;
-  named.reserve(stripes_.size());
-  for (const auto& [stripe, first] : stripes_) named.push_back(stripe);
-  return named;
+std::size_t OutputLog::segments_through(Round round) const {
+  const auto round_of = [&](const Segment& segment) {
+    return pieces_[segment.end - 1].place.round;
+  };
+  return std::ranges::upper_bound(segments_, round, {}, round_of) - segments_.begin();
+}
+
+SyncedLog OutputLog::prefix_through(Round round) const {
+  const std::size_t count = segments_through(round);
+  const Segment last = count > 0 ? segments_[count - 1] : Segment();
+  SyncedLog prefix{round, last.hash};
+  for (const auto& [stripe, first] : stripes_) {
+    if (first < last.end) prefix.stripes.push_back(stripe);
+  }
+  return prefix;
 }
 
 std::optional<Hash> OutputLog::seek(Hash head) {
@@ -43,8 +53,11 @@ std::optional<Hash> OutputLog::seek(Hash head) {
   return std::nullopt;
 }
 
-void OutputLog::supply(Hash segment, const Bytes& blob) {
-  supplied_.emplace(segment, from_bytes<OutputSegment>(blob));
+std::vector<Hash> OutputLog::supply(Hash segment, const Bytes& blob) {
+  std::vector<Hash> needed = (supplied_[segment] = from_bytes<OutputSegment>(blob)).earlier;
+  std::erase_if(needed,
+                [&](Hash one) { return lengths_.contains(one) || supplied_.contains(one); });
+  return needed;
 }
 
 bool OutputLog::seek(Hash head, const ReadBlob& read) {
@@ -57,7 +70,12 @@ bool OutputLog::seek(Hash head, const ReadBlob& read) {
 }
 
 Bytes OutputLog::append(std::vector<OutputPiece> pieces) {
-  const OutputSegment segment{head(), std::move(pieces)};
+  OutputSegment segment{head(), std::move(pieces)};
+  constexpr std::size_t radix = 8;
+  std::size_t reach = 1;
+  while (!segments_.empty() && segments_.size() % (reach * radix) == 0) reach *= radix;
+  for (const Segment& one : std::span(segments_).last(reach > 1 ? reach : 0))
+    segment.earlier.push_back(one.hash);
   Bytes blob = to_bytes(segment);
   add(hash_of(blob), segment);
   return blob;

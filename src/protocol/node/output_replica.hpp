@@ -42,7 +42,10 @@ class OutputReplica {
   // A commit counts this replica only after a sync that began for its generation and round. That
   // fails if the store's files are not as they were, and costs far less than reading the log.
   using Claim = std::pair<Generation, Round>;
-  Claim present_claim() const { return {record_.generation, collector_->through()}; }
+  Claim present_claim() const { return {record_.generation, claimed_round()}; }
+  Round claimed_round() const {
+    return std::min(collector_->through(), assignment_ ? assignment_->to_commit : every_round);
+  }
 
   Hash committed_head() const {
     return record_.commit ? record_.commit->log(id_).manifest : Hash();
@@ -62,6 +65,8 @@ class OutputReplica {
   void announce();
   void restart();
   void advance();
+  void want_segment(Hash segment);
+  void read_segments();
   void index_committed();
   void count_stored();
   void sync();
@@ -80,6 +85,11 @@ class OutputReplica {
   std::optional<PieceCollector> collector_;  // unless absent
 
   OutputLog log_;
+  struct Indexing {
+    std::set<Hash> wanted;    // segments
+    std::deque<Hash> unread;  // those of them that the store has not been asked for
+    std::size_t reads = 0;    // that it has yet to answer
+  } indexing_;
   // How much of the log is committed, stored and synced. All count segments, except
   // `stored_pieces_`.
   std::size_t committed_ = 0;
@@ -90,10 +100,11 @@ class OutputReplica {
   std::vector<Hash> to_read_back_;  // after a failed sync
   CallbackGuard read_back_guard_;
 
-  bool is_waiting_for_store_ = false;  // to read a segment, or to sync
+  bool is_waiting_for_store_ = false;  // to sync
   std::uint64_t failed_syncs_;         // of the store, as last seen
   bool awaits_disk_ = false;           // a sync has failed, and the disk has not passed a probe yet
   OutputNews announced_;               // to the launcher
+  std::pair<Epoch, std::size_t> announced_length_;  // in segments
   std::set<Address> preconnected_;
   CallbackGuard guard_;  // replaced at each restart, to cancel old completions
 };
