@@ -148,6 +148,27 @@ Hdf5Index find_hdf5_index(const InputFile& file, std::int64_t base, std::uint64_
   return Hdf5BTree{base, fields.address()};
 }
 
+Hdf5Chunks list_hdf5_chunks(const InputFile& file, const Hdf5BTree& tree,
+                            const Coords& chunk_shape) {
+  Hdf5Chunks chunks;
+  for (std::vector unseen{read_node(file, tree, chunk_shape, tree.root)}; !unseen.empty();) {
+    const Node node = std::move(unseen.back());
+    unseen.pop_back();
+    for (const Node::Child& child : node.children) {
+      if (node.level == 0) {
+        chunks[child.first] = {{},
+                               tree.base + static_cast<std::int64_t>(child.address),
+                               child.bytes,
+                               child.skipped_codecs};
+        continue;
+      }
+      unseen.push_back(read_node(file, tree, chunk_shape, child.address));
+      if (unseen.back().level != node.level - 1) damaged_index(file);
+    }
+  }
+  return chunks;
+}
+
 ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf5BTree& tree,
                                 const Coords& chunk_shape, const Coords& position,
                                 std::uint64_t array) {

@@ -4,6 +4,7 @@
 // has them. The library's own call for this visits every chunk to find one, cannot be used from
 // threads, and would have every worker open the file again. Addresses must have eight bytes.
 
+#include <map>
 #include <variant>
 
 #include "io/file_index.hpp"
@@ -23,5 +24,10 @@ Hdf5Index find_hdf5_index(const InputFile& file, std::int64_t base, std::uint64_
 ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf5BTree& tree,
                                 const Coords& chunk_shape, const Coords& position,
                                 std::uint64_t array);
+
+// All chunks of the tree, by their first cells. It uses no cache. Throws BadInput.
+using Hdf5Chunks = std::map<std::array<std::uint64_t, max_axes>, ChunkLocation>;
+Hdf5Chunks list_hdf5_chunks(const InputFile& file, const Hdf5BTree& tree,
+                            const Coords& chunk_shape);
 
 }  // namespace bw::io

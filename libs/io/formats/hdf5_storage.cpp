@@ -109,6 +109,13 @@ class Hdf5Dataset {
     return storage;
   }
 
+  std::optional<Hdf5BTree> btree() const {
+    const Hdf5Index index = find_hdf5_index(file_.input, 0, header_address());
+    const auto* tree = std::get_if<Hdf5BTree>(&index);
+    if (tree == nullptr || tree->root == hdf5_no_address) return std::nullopt;
+    return Hdf5BTree{0, tree->root, 2 * std::int64_t{file_.min_btree_children}};
+  }
+
  private:
   template <class Status>
   Status check(Status status) const {
@@ -308,6 +315,10 @@ class Hdf5Dataset {
 };
 
 }  // namespace
+
+std::optional<Hdf5BTree> find_hdf5_btree(const InputFile& file, const std::string& variable) {
+  return Hdf5Dataset(Hdf5File(file, nullptr), variable).btree();
+}
 
 void refuse_newer_hdf5(const InputFile& file, void* image) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);

@@ -61,10 +61,28 @@ DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
 }
 
 void DraftWatch::expect(std::uint64_t offset, std::string_view data) {
-  if (data.empty()) return;
-  const Checksum checksum = checksum_of(data);
+  if (!data.empty()) expect(offset, checksum_of(data));
+}
+
+void DraftWatch::expect(std::uint64_t offset, const Checksum& checksum) {
   const std::lock_guard lock(mutex_);
-  extents_[offset] = checksum;
+  if (!extents_.emplace(offset, checksum).second) fail();
+}
+
+void DraftWatch::accept_the_rest(std::uint64_t size) {
+  std::uint64_t next = 0;
+  const auto accept_up_to = [&](std::uint64_t end) {
+    if (end < next || end > size) fail();
+    if (end == next) return;
+    const Bytes found = read_range(destination_, draft_, next, end - next);
+    if (found.size() != end - next) fail();
+    expect(next, found.text());
+  };
+  for (const auto& [offset, checksum] : extents_) {
+    accept_up_to(offset);
+    next = offset + checksum.size;
+  }
+  accept_up_to(size);
 }
 
 void DraftWatch::check(const OpenFile& file) const {

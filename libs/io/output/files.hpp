@@ -41,6 +41,9 @@ class DraftWatch {
 
   void expect(std::uint64_t offset, std::string_view data);  // threads may call it at once
 
+  void expect(std::uint64_t offset, const Checksum& checksum);
+  // Takes what lies between the expected ranges as it now is. Fails if any of those overlap.
+  void accept_the_rest(std::uint64_t size);
   // Call it before the writer closes any descriptor of its own. `file` is one of them.
   void check(const OpenFile& file) const;
   // The same, for a file of `size` bytes, each of which has been expected once.

@@ -12,6 +12,8 @@
 #include <map>
 #include <mutex>
 
+#include "io/formats/hdf5_index.hpp"
+#include "io/formats/hdf5_storage.hpp"
 #include "io/output/compression.hpp"
 #include "io/output/files.hpp"
 #include "io/output/netcdf_hashes.hpp"
@@ -242,19 +244,17 @@ class NetcdfWriter final : public ArrayWriter {
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
     if (!watch_) destination_.fail("it was never begun");
     watch_->check(handle_);
-    if (!close()) destination_.fail("HDF5 could not close it; is the disk full?");
-    open();  // anew, so that the index of the chunks is read from the file too
-    for (const Chunk& chunk : chunks_) {
-      if (!is_in_file(chunk)) watch_->fail();
+    close_or_fail();
+    if (description_.is_table) shorten_to(rows);
+    const std::optional<std::vector<Hdf5Chunks>> indexes = read_indexes();
+    if (!indexes) {
+      open_and_check(chunks_);
+      close_or_fail();
     }
-    const hsize_t length = rows;
-    for (std::size_t i = 0; description_.is_table && i < arrays_.size(); ++i) {
-      checked(H5Dset_extent(arrays_[i], &length));
-    }
-    if (!close()) destination_.fail("HDF5 could not close it; is the disk full?");
     destination_.check(::ftruncate(handle_.fd(), static_cast<off_t>(handle_.size())) ==
                        0);  // frees what was reserved
     handle_.sync();
+    if (indexes) draft_->vouch_for(read_back(*indexes));
     return *draft_;
   }
 
@@ -273,6 +273,60 @@ class NetcdfWriter final : public ArrayWriter {
       const bool is_aside = H5Lexists(file_, aside.c_str(), H5P_DEFAULT) > 0;
       arrays_.push_back(checked(H5Dopen2(file_, (is_aside ? aside : name).c_str(), H5P_DEFAULT)));
     }
+  }
+
+  // It is opened anew, so that the index of the chunks is read from the file too.
+  void open_and_check(std::span<const Chunk> chunks) {
+    open();
+    for (const Chunk& chunk : chunks) {
+      if (!is_in_file(chunk)) watch_.value().fail();
+    }
+  }
+
+  // HDF5 rewrites each column's last chunk, so those are checked now, and then forgotten.
+  void shorten_to(hsize_t rows) {
+    const auto last = std::ranges::partition(chunks_, [&](const Chunk& chunk) {
+      return chunk.first[0] + description_.arrays[chunk.array].chunk[0] <= rows;
+    });
+    open_and_check(last);
+    chunks_.erase(last.begin(), last.end());
+    for (const hid_t array : arrays_) checked(H5Dset_extent(array, &rows));
+    close_or_fail();
+  }
+
+  // Where the closed file says that each array's chunks are. Gives nothing if our own reader cannot
+  // tell, as for more than four axes. HDF5 must then read the chunks, and also judges any damage.
+  std::optional<std::vector<Hdf5Chunks>> read_indexes() const try {
+    const auto file = InputFile::open(draft_->path());
+    std::vector<Hdf5Chunks> indexes(names_.size());
+    for (std::size_t i = 0; i < indexes.size(); ++i) {
+      const ArrayDescription& array = description_.arrays[i];
+      if (array.chunk.empty()) continue;
+      const std::optional<Hdf5BTree> tree = find_hdf5_btree(*file, names_[i]);
+      if (!tree || array.chunk.size() > max_axes) return std::nullopt;
+      indexes[i] = list_hdf5_chunks(*file, *tree, Coords(array.chunk));
+    }
+    return indexes;
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+
+  // One reading both checks the chunks and gives the checksum for the seal.
+  CheckedFile read_back(const std::vector<Hdf5Chunks>& indexes) const {
+    DraftWatch whole(destination_, draft_->path());
+    for (const Chunk& chunk : chunks_) {
+      Hdf5Chunks::key_type first{};
+      std::ranges::copy(chunk.first, first.begin());
+      const auto found = indexes[chunk.array].find(first);
+      if (found == indexes[chunk.array].end() || found->second.skipped_codecs != 0 ||
+          std::cmp_not_equal(found->second.bytes, chunk.checksum.size)) {
+        whole.fail();
+      }
+      whole.expect(found->second.offset, chunk.checksum);
+    }
+    const std::uint64_t size = handle_.size();
+    whole.accept_the_rest(size);
+    return whole.check_whole(handle_, size);
   }
 
   bool is_in_file(const Chunk& chunk) const {
@@ -313,6 +367,10 @@ class NetcdfWriter final : public ArrayWriter {
     if (file_ >= 0) is_sound &= H5Fclose(std::exchange(file_, -1)) >= 0;
     if (!is_sound) has_failed = true;
     return is_sound;
+  }
+
+  void close_or_fail() {
+    if (!close()) destination_.fail("HDF5 could not close it; is the disk full?");
   }
 
   hid_t checked(hid_t result) const {
