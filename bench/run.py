@@ -48,6 +48,7 @@ BENCHMARKS = {
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
+    "tables": script("tables.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,
     "baseline": baseline.compare}
 

@@ -117,7 +117,8 @@ struct Request {
     app.add_option("FILE", files,
                    "NetCDF files or Zarr stores, in order of time; and any grid file");
     app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
-    app.add_option("-o,--output", catalog, "the catalog to write: .csv, .nc or .zarr")->required();
+    app.add_option("-o,--output", catalog, "the catalog to write: .csv, .parquet, .nc or .zarr")
+        ->required();
     // Labels are off because most runs need only the catalog, and a Zarr store of them added 17% to
     // 26% to a census. Ask for them to work on the eddies' cells (journal/census-labels.md).
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");

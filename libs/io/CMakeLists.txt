@@ -9,7 +9,8 @@ if(BLOCKWORK_WITH_NETCDF)
   list(APPEND dependencies external::netcdf external::hdf5_hl external::hdf5)
 endif()
 target_link_libraries(blockwork_io PUBLIC Blockwork::blockwork blockwork_objects PRIVATE ${dependencies})
-set_source_files_properties(output/provenance.cpp PROPERTIES COMPILE_DEFINITIONS BLOCKWORK_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(output/provenance.cpp output/parquet/footer.cpp
+                            PROPERTIES COMPILE_DEFINITIONS BLOCKWORK_VERSION="${PROJECT_VERSION}")
 # Unpacking is defined to the bit, so no fused multiply-add. The other two change no value, and let
 # loops that choose between numbers be vectorized.
 target_compile_options(blockwork_io PRIVATE -ffp-contract=off -fno-trapping-math -fno-math-errno)

@@ -158,4 +158,16 @@ std::optional<std::string> format_date(double value, const std::string& units,
                      clock / 3600, clock / 60 % 60, clock % 60);
 }
 
+std::optional<std::int64_t> timestamp_of(const std::string& date, const std::string& calendar) {
+  const std::optional<TimeOrigin> time = parse_epoch("seconds since " + date, calendar);
+  const auto seconds_to = [](const Date& day) {
+    return day_number(day, Calendar::gregorian) * day_seconds;
+  };
+  if (!time) return std::nullopt;
+  const bool is_reformed =
+      time->calendar == Calendar::mixed && time->minute_seconds >= seconds_to(first_gregorian_date);
+  if (time->calendar != Calendar::gregorian && !is_reformed) return std::nullopt;
+  return time->minute_seconds + std::llround(time->more_seconds) - seconds_to({1970, 1, 1});
+}
+
 }  // namespace bw

@@ -1,6 +1,7 @@
 import contextlib
 import hashlib
 import importlib.metadata
+import importlib.util
 import json
 import os
 import signal
@@ -45,7 +46,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
             or computed is first copied, a slice at a time, to a temporary file (under $TMPDIR).
         u, v: the names of the velocities along x and y, if they are not the usual ones.
         blocks: how many along time, depth, y and x; chosen if left out.
-        output: a .csv, .nc or .zarr file in which to keep the catalog as well.
+        output: a .csv, .parquet, .nc or .zarr file in which to keep the catalog as well.
         ignore_dates: take the snapshots as given, although their dates fall or repeat, or those of u
             and v differ.
         rereadable: the files or folders that tasks of Dask, as from `dask.delayed`, read for a Dataset.
@@ -92,6 +93,8 @@ def _check_arguments(files: Any, options: dict[str, Any]) -> None:
 def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, Any],
              rereadable: Any) -> "pandas.DataFrame | None":
     """None if another machine has it."""
+    if output and Path(output).suffix == ".parquet" and importlib.util.find_spec("pyarrow") is None:
+        raise BadInput("a Parquet catalog is read back with pyarrow: pip install pyarrow")
     command_line, shared_name = _options.from_command_line(), _node.shared_name()
     with contextlib.ExitStack() as cleanup:
         paths = [*map(_identity.absolute, _paths_of(files, options, rereadable, shared_name is not None, cleanup))]
@@ -131,10 +134,11 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         if output is None and shared_name:
             cleanup.callback(Path(catalog).unlink, missing_ok=True)
         with _read_back.as_published(os.fspath(catalog), bytes.fromhex(outcome.pop("summary"))) as held:
-            table = _read_csv(held) if held.endswith(".csv") else _read_variables(held)
+            table = {".csv": _read_csv, ".parquet": _read_parquet}.get(Path(held).suffix, _read_variables)(held)
     if "date" in table:
         with contextlib.suppress(ValueError):  # such as the 30th of February
-            table["date"] = table["date"].to_numpy(str).astype("datetime64[s]")
+            dates = table["date"]
+            table["date"] = dates.to_numpy(None if dates.dtype.kind == "M" else str).astype("datetime64[s]")
     table.attrs.update({name: value for name, value in outcome.items() if name != "catalog"})
     return table
 
@@ -190,6 +194,12 @@ def _read_csv(path: str | os.PathLike) -> "pandas.DataFrame":
 
     return pandas.read_csv(path, keep_default_na=False, na_values=["nan", "-nan"],
                            dtype={"polarity": "category"})
+
+
+def _read_parquet(path: str | os.PathLike) -> "pandas.DataFrame":
+    import pandas
+
+    return pandas.read_parquet(path, engine="pyarrow").astype({"polarity": "category"})
 
 
 def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":

@@ -1,6 +1,7 @@
 """Tables and fields that a job writes while it runs. The engine does the writing; this module turns
 what callbacks return, and xarray's coordinates, into plain arrays for it."""
 
+import datetime
 import functools
 import os
 import warnings
@@ -70,17 +71,25 @@ class _Column:
             self.dtype = np.dtype(object)
         if self.dtype.kind == "b":  # xarray reads such bytes back as booleans
             self.labels, self.attrs["dtype"] = ["False", "True"], "bool"
+        elif self.dtype.kind == "M":  # Parquet has only these three units
+            unit = np.datetime_data(self.dtype)[0]
+            unit, word = {"ns": ("ns", "nano"), "us": ("us", "micro"), "generic": ("us", "micro")}.get(
+                unit, ("ms", "milli"))
+            self.dtype = np.dtype(f"datetime64[{unit}]")
+            self.attrs |= {"units": f"{word}seconds since 1970-01-01", "calendar": "proleptic_gregorian"}
         elif self.dtype.kind not in "iu" and self.dtype not in (np.float32, np.float64):
-            raise BadInput(f"the column {name} cannot hold {kind}: give a type of number, bool, or a list "
-                           "of the words that it may hold")
+            raise BadInput(f"the column {name} cannot hold {kind}: give a type of number, bool, datetime64, or a "
+                           "list of the words that it may hold")
 
     def stored_type(self) -> tuple[str, int]:
-        return ("i", 1) if self.dtype.kind == "b" else _type_of(self.dtype)
+        return ("i", self.dtype.itemsize) if self.dtype.kind in "bM" else _type_of(self.dtype)
 
     def values(self, given: Any) -> np.ndarray:
-        values = _fields.unmasked(given)
+        values = self._instants(given) if self.dtype.kind == "M" else _fields.unmasked(given)
         if values.ndim != 1:
             raise ValueError(f"the column {self.name} has shape {values.shape}, and must have one axis")
+        if self.dtype.kind == "M":
+            return _plain(values).view("i8")
         if self.categories:
             import pandas
 
@@ -92,14 +101,31 @@ class _Column:
             raise ValueError(f"the column {self.name} holds {self.dtype}, which would change its values")
         return _plain(values, self.dtype)
 
+    def _instants(self, given: Any) -> np.ndarray:
+        """Dates with a time zone become those in UTC, and masked ones become NaT."""
+        if getattr(getattr(given, "dtype", None), "tz", None):
+            given = given.to_numpy(f"datetime64[{given.dtype.unit}]")
+        values = np.asarray(given)
+        if all(isinstance(one, datetime.date) for one in values.flat):  # cftime's dates are not
+            values = values.astype("datetime64[us]")
+        if values.dtype.kind != "M":
+            raise ValueError(f"the column {self.name} holds dates, and not {values.dtype}; for those of another "
+                             "calendar, declare numbers with `units`, or a list of words")
+        if np.ma.isMaskedArray(given):
+            values = np.where(np.ma.getmaskarray(given), np.array("NaT", values.dtype), values)
+        instants = values.astype(self.dtype)
+        if not np.array_equal(instants.astype(values.dtype), values, equal_nan=True):
+            raise ValueError(f"the column {self.name} holds {self.dtype}, which would change its values")
+        return instants
+
 
 class Table:
     """A table for `Job.write_table`, which appears under its name once the job is complete.
 
     Args:
-        path: ends in .csv, .nc or .zarr. The last two hold a variable for each column.
-        columns: for each name, a NumPy type of number, `bool`, or a list of the words that the
-            column may hold. A pair such as `("f4", {"units": "m"})` gives it attributes as well.
+        path: ends in .csv, .parquet, .nc or .zarr. The last two hold a variable for each column.
+        columns: for each name, a NumPy type of number, `bool`, `datetime64`, or a list of the words
+            that the column may hold. A pair such as `("f4", {"units": "m"})` gives it attributes as well.
         dimension: the name of the variables' one dimension.
         attrs: the attributes of the whole file. A CSV has no place for any.
     """
@@ -111,6 +137,8 @@ class Table:
         self._description = [dimension, without_remarks(attrs or {}), [  # for a job's fingerprint
             (one.name, one.dtype, one.categories, without_remarks(one.attrs)) for one in self._columns]]
         for column in self._columns:
+            if column.dtype.kind == "M" and os.fspath(path).endswith(".csv"):
+                raise BadInput(f"the column {column.name} of a CSV cannot hold dates: write .parquet, .nc or .zarr")
             self._file.column(column.name, column.stored_type(), _attributes(column.attrs),
                               dict(enumerate(column.labels)))
 

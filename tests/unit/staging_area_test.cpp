@@ -101,6 +101,12 @@ class Launcher {
 struct Staging : testing::TestWithParam<const char*> {
   std::vector<std::string> names() const { return *storage::names_in(path.parent_path()); }
 
+  // Some file of the output. `key` is the one to take of a Zarr store.
+  fs::path file_of_output(const char* key) const {
+    if (!is_folder) return path;
+    return path / (path.extension() == ".zarr" ? key : "part-00000000.parquet");
+  }
+
   std::vector<fs::path> staged_files() const {
     std::vector<fs::path> files;
     for (const auto& entry : fs::recursive_directory_iterator(path.parent_path())) {
@@ -112,9 +118,11 @@ struct Staging : testing::TestWithParam<const char*> {
 
   const storage_rig::Scratch dir;
   const fs::path path = dir / GetParam();
+  const bool is_folder = path.extension() == ".zarr" || path.extension() == ".parquet";
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, Staging, testing::Values("out.csv", "out.nc", "out.zarr"));
+INSTANTIATE_TEST_SUITE_P(Formats, Staging,
+                         testing::Values("out.csv", "out.nc", "out.zarr", "out.parquet"));
 
 TEST_P(Staging, AnEarlierOutputIsReplacedAndNothingElseIsLeft) {
   Launcher(path).run();
@@ -125,7 +133,7 @@ TEST_P(Staging, AnEarlierOutputIsReplacedAndNothingElseIsLeft) {
 TEST_P(Staging, WhatNoJobWroteStaysAlsoIfItAppearsDuringTheRun) {
   const Launcher launcher(path);
   const auto writer = launcher.write(launcher.emit());
-  const fs::path file = path.extension() == ".zarr" ? path / "zarr.json" : path;
+  const fs::path file = file_of_output("zarr.json");
   fs::create_directories(file.parent_path());
   std::ofstream(file) << "noise,salt\n1,2\n";
   EXPECT_THAT([&] { writer->publish(); },
@@ -143,7 +151,7 @@ TEST_P(Staging, AnOutputThatWasMovedIsReplacedButNotOneWithAChangedByte) {
   Launcher(path, "other").run();
   const Launcher launcher(path);
   const auto writer = launcher.write(launcher.emit());
-  const fs::path file = path.extension() == ".zarr" ? path / "other/c.0" : path;
+  const fs::path file = file_of_output("other/c.0");
   ASSERT_TRUE(std::fstream(file).seekp(5000) << "x");
   const std::optional<std::string> edited = read_file(file);
   EXPECT_THAT([&] { writer->publish(); }, ThrowsMessage<JobFailed>(HasSubstr("has been edited")));
@@ -211,7 +219,7 @@ TEST(SwappedArea, AFolderOfOursThatIsGivenItsNameLosesNothing) {
 
 TEST_P(Staging, AnInputStaysUnderWhateverNameItIsRead) {
   Launcher(path).run();
-  fs::create_symlink(path.extension() == ".zarr" ? path / "noise" : path, dir / "input");
+  fs::create_symlink(file_of_output("noise"), dir / "input");
   EXPECT_THAT([&] { Launcher(path, "noise", {.inputs = {dir / "input"}}); },
               ThrowsMessage<BadInput>(HasSubstr("would replace the input")));
 }
@@ -381,7 +389,7 @@ TEST_P(Staging, AWriterThatHasCaughtUpDoesWithoutPiecesThatWereStagedAgain) {
   const std::vector<Bytes> first = launcher.emit(Epoch(1));
   const auto writer = launcher.write(first);
   const std::optional<Hash> contents = launcher.output().contents_of(first.front());
-  EXPECT_EQ(contents.has_value(), path.extension() != ".zarr");
+  EXPECT_EQ(contents.has_value(), !is_folder);
   EXPECT_EQ(launcher.output().contents_of(launcher.emit(Epoch(2)).front()), contents);
   if (!contents) return;
   writer->catch_up();

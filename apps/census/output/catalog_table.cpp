@@ -1,5 +1,7 @@
 #include "census/output/catalog_table.hpp"
 
+#include <blockwork/io/calendar.hpp>
+
 #include "census/output/cf_attributes.hpp"
 
 namespace census {
@@ -13,13 +15,29 @@ auto depth_of(std::uint32_t Eddy::*level, const Axes& axes) {
   return [level, depths = axes.depth.values](const Row& row) { return depths[row.eddy.*level]; };
 }
 
-// A CSV has dates, if they are known. The other formats have times as the input gives them.
-void add_time(bw::TableOutput<Row>& table, const Axes& axes, bool is_csv) {
-  if (is_csv && !axes.dates.empty()) {
-    bw::ColumnOptions options;
+// Returns false if the dates are those of another calendar, which a timestamp would misstate.
+bool add_timestamps(bw::TableOutput<Row>& table, const Axes& axes) {
+  std::vector<std::int64_t> milliseconds;
+  for (const std::string& date : axes.dates) {
+    const std::optional<std::int64_t> seconds = bw::timestamp_of(date, axes.calendar);
+    if (!seconds) return false;
+    milliseconds.push_back(1000 * *seconds);
+  }
+  const auto date = [milliseconds](const Row& row) { return milliseconds[row.snapshot]; };
+  table.column("date", date, {as_text({{"units", "milliseconds since 1970-01-01"}})});
+  return true;
+}
+
+// CSV and Parquet have dates, if they are known. The others have times as the input gives them.
+void add_time(bw::TableOutput<Row>& table, const Axes& axes) {
+  const bool is_parquet = table.output()->path().ends_with(".parquet");
+  const bool has_dates = is_parquet || table.output()->path().ends_with(".csv");
+  if (has_dates && !axes.dates.empty()) {
+    if (is_parquet && add_timestamps(table, axes)) return;
+    bw::ColumnOptions options{as_text({{"calendar", axes.calendar}})};
     for (const std::string& date : axes.dates) options.labels.emplace(options.labels.size(), date);
     table.column("date", &Row::snapshot, options);
-  } else if (!is_csv && !axes.time.values.empty()) {
+  } else if (!has_dates && !axes.time.values.empty()) {
     const auto time = [times = axes.time.values](const Row& row) { return times[row.snapshot]; };
     table.column("time", time, {as_text(time_attributes(axes))});
   }
@@ -72,7 +90,7 @@ bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes) 
   table.column("min_w", real(&Eddy::min_w), measure("least Okubo-Weiss parameter", "s-2"));
   table.column("mean_vorticity", real(&Eddy::mean_vorticity),
                measure("weighted mean of the relative vorticity", "s-1"));
-  add_time(table, axes, path.ends_with(".csv"));
+  add_time(table, axes);
   return table;
 }
 

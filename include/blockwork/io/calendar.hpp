@@ -20,6 +20,10 @@ namespace bw {
 std::optional<std::string> format_date(double value, const std::string& units,
                                        const std::string& calendar);
 
+// The seconds from 1970 to a date that format_date() has given, as a timestamp counts them. Returns
+// nothing unless the date is a Gregorian one, which in the standard calendar it is from 1582-10-15.
+std::optional<std::int64_t> timestamp_of(const std::string& date, const std::string& calendar);
+
 // The snapshots that follow a gap, before which every track ends. A gap is a step of over five
 // times the median of the (up to nine) steps before it, so later snapshots never change the answer.
 // Times may rise or fall. Steps of 0, to or from NaN, or against the first step are passed over.

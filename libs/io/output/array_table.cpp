@@ -89,16 +89,15 @@ class ArrayTable final : public TableBase {
 
   void encode(std::span<const void* const> values, std::size_t count,
               const EmitPiece& emit) const override {
-    for (std::size_t first = 0; first < count; first += max_piece_rows) {
-      const std::size_t rows = std::min(max_piece_rows, count - first);
+    for_each_batch(values, count, max_piece_rows, [&](Values batch, std::size_t rows) {
       PackedRows packed{static_cast<std::int64_t>(rows), {}};
-      for (const void* column : from_row(values, first)) {
+      for (const void* column : batch) {
         const std::size_t value_bytes = description_.arrays[packed.columns.size()].type.bytes;
         packed.columns.push_back(blosc_encode(
             {static_cast<const std::byte*>(column), rows * value_bytes}, value_bytes, spare()));
       }
       emit(piece_of(std::move(packed)));
-    }
+    });
   }
 
   const RowChunker* row_chunker() const override {

@@ -78,6 +78,9 @@ std::vector<std::string> urls_under(const Destination& destination, const std::s
 
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
   const objects::Client client;
+  if (destination.format() != Format::zarr) {  // those of a BucketJoiner
+    for (const objects::Upload& one : client.list_uploads(attempt_prefix)) client.abort_upload(one);
+  }
   std::vector<std::string> urls = urls_under(destination, attempt_prefix);
   std::erase(urls, attempt_prefix + alive_name);
   for (const std::string& url : urls) {

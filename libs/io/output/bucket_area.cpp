@@ -139,7 +139,7 @@ class BucketArea final : public StagingArea {
   }
 
   // After a failure this worker's pieces travel in the log, so that each does not wait as long.
-  void store(std::span<const File> files) override {
+  void store(std::span<const File> files, std::int64_t /*modified_s*/) override {
     std::vector<File> objects(files.begin(), files.end());
     for (auto& [name, contents] : objects) name.insert(0, root());
     is_shared_ = false;

@@ -27,6 +27,16 @@ std::unique_ptr<T, Freed (*)(T*)> owned(T* made, Freed (*free)(T*)) {
   return {made, free};
 }
 
+// Among digits or numbers, short or distant matches save little, and each costs time at both ends.
+ZSTD_CCtx* quick_compressor() {
+  thread_local const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 10);
+  return context.get();
+}
+
 template <std::size_t ValueBytes>
 [[gnu::always_inline]] inline void shuffle(const std::byte* __restrict values, std::size_t count,
                                            std::byte* __restrict out) {
@@ -70,12 +80,8 @@ Bytes compress_text(std::string_view text, Spare spare) {
     if (size <= 0) throw JobFailed("LZ4 cannot compress a piece of the output");
     return Bytes::copy_of({out, 1 + static_cast<std::size_t>(size)});
   }
-  thread_local const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
-  // Among digits, short or distant matches save nothing, and each costs time at both ends.
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 10);
-  const std::size_t size = ZSTD_compress2(context.get(), out + 1, room, text.data(), text.size());
+  const std::size_t size =
+      ZSTD_compress2(quick_compressor(), out + 1, room, text.data(), text.size());
   if (ZSTD_isError(size) != 0) throw JobFailed(ZSTD_getErrorName(size));
   return Bytes::copy_of({out, 1 + size});
 }
@@ -107,6 +113,30 @@ void blosc_decode(const Bytes& encoded, std::span<std::byte> out) {
   if (blosc_decompress_ctx(encoded.data(), out.data(), out.size(), 1) != std::ssize(out)) {
     throw Malformed("a piece of the output cannot be decompressed");
   }
+}
+
+// Each plane ends a block, as for Blosc, unless it is so short that its code would cost too much.
+std::string_view shuffle_and_compress(std::string_view values, std::size_t value_bytes) {
+  constexpr std::size_t min_block_bytes = 512;
+  const std::size_t plane_bytes = values.size() / value_bytes;
+  const std::size_t room = value_bytes * ZSTD_compressBound(plane_bytes);
+  char* const shuffled = scratch(values.size() + room);
+  if (value_bytes > 1) {
+    shuffle(reinterpret_cast<const std::byte*>(values.data()), plane_bytes, value_bytes,
+            reinterpret_cast<std::byte*>(shuffled));
+  }
+  ZSTD_CCtx* const context = quick_compressor();
+  ZSTD_CCtx_setPledgedSrcSize(context, values.size());
+  ZSTD_inBuffer in{value_bytes > 1 ? shuffled : values.data(), 0, 0};
+  ZSTD_outBuffer out{shuffled + values.size(), room, 0};
+  do {
+    in.size += plane_bytes < min_block_bytes ? values.size() : plane_bytes;
+    const ZSTD_EndDirective end = in.size < values.size() ? ZSTD_e_flush : ZSTD_e_end;
+    if (ZSTD_compressStream2(context, &out, &in, end) != 0) {
+      throw JobFailed("Zstandard cannot compress a page of the output");
+    }
+  } while (in.size < values.size());
+  return {shuffled + values.size(), out.pos};
 }
 
 Bytes shuffle_and_deflate(std::span<const std::byte> values, std::size_t value_bytes) {

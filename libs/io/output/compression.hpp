@@ -23,6 +23,9 @@ Bytes blosc_encode(std::span<const std::byte> values, std::size_t value_bytes,
 Bytes blosc_encode_runs(std::span<const std::byte> values, std::size_t value_bytes);
 void blosc_decode(const Bytes& encoded, std::span<std::byte> out);
 
+// One frame of Zstandard: a page of Parquet. It is valid until this thread next calls a codec.
+std::string_view shuffle_and_compress(std::string_view values, std::size_t value_bytes);
+
 // HDF5's shuffle and deflate filters: a chunk of a NetCDF file. Every reader has these.
 inline constexpr int deflate_level = 1;
 Bytes shuffle_and_deflate(std::span<const std::byte> values, std::size_t value_bytes);

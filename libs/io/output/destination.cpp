@@ -18,12 +18,13 @@ namespace bw::io {
 Format format_of(std::string_view path) {
   if (path.ends_with(".csv")) return Format::csv;
   if (path.ends_with(".nc")) return Format::netcdf;
+  if (path.ends_with(".parquet") || path.ends_with(".parquet/")) return Format::parquet;
   return path.ends_with(".zarr") || path.ends_with(".zarr/") ? Format::zarr : Format::other;
 }
 
 Destination::Destination(std::string path, std::string author)
     : path_(std::move(path)), author_(std::move(author)), format_(format_of(path_)) {
-  if (format_ == Format::zarr && path_.ends_with('/')) path_.pop_back();
+  if (format_ != Format::other && path_.ends_with('/')) path_.pop_back();
   if (format_ == Format::netcdf) require_netcdf(path_);
   if (objects::is_url(path_) && !objects::is_s3(path_)) {
     throw BadInput(fmt::format("cannot write {}: give a path, or an s3:// URL", path_));
@@ -33,12 +34,20 @@ Destination::Destination(std::string path, std::string author)
 
 bool Destination::is_in_bucket() const { return objects::is_s3(path_); }
 
+bool Destination::has_many_files() const {
+  return format_ == Format::zarr || (format_ == Format::parquet && !is_in_bucket());
+}
+
 // It does not contain the output's name, which may already be as long as a name can be.
 std::string Destination::name_of_area() const {
   return fmt::format(".blockwork-{}-{}-staged", context_.job, short_hash(area_->output_name()));
 }
 
 void Destination::refuse_if_in_store(const std::string& folder) const {
+  if (!is_in_bucket() && folder.ends_with(".parquet")) {
+    throw BadInput(
+        fmt::format("cannot write {}: it lies in a Parquet table; put it beside that", path_));
+  }
   if ((folder + "/").find(".zarr/") == std::string::npos) return;
   throw BadInput(
       fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));

@@ -9,7 +9,7 @@
 
 namespace bw::io {
 
-enum class Format : std::uint8_t { csv, netcdf, zarr, other };
+enum class Format : std::uint8_t { csv, netcdf, zarr, parquet, other };
 
 Format format_of(std::string_view path);
 
@@ -23,6 +23,7 @@ class Destination {
   const std::string& author() const { return author_; }
   Format format() const { return format_; }
   bool is_in_bucket() const;
+  bool has_many_files() const;  // a Zarr store has, and so has Parquet in a file system
   // How many threads may store chunks at once.
   std::size_t writing_threads() const;
   StagingArea& area() const { return *area_; }

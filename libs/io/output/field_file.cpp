@@ -22,7 +22,9 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
   const auto refuse = [&](std::string_view why) {
     throw BadInput(fmt::format("the field {} {}", path, why));
   };
-  if (destination_.format() == Format::csv) refuse("must be NetCDF (.nc) or Zarr (.zarr)");
+  if (destination_.format() != Format::netcdf && destination_.format() != Format::zarr) {
+    refuse("must be NetCDF (.nc) or Zarr (.zarr)");
+  }
   check_attributes(destination_, attributes_);
   if (std::ssize(dimensions_) != cells_.size()) {
     refuse(fmt::format("needs a name for each of the grid's {} axes", cells_.size()));

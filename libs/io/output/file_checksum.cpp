@@ -102,7 +102,11 @@ std::string size_and_time(const fs::path& file) {
 }
 
 std::string size_and_time(const struct stat& about) {
-  return fmt::format("{} {}.{}", about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
+  return size_and_time(about.st_size, about.st_mtim);
+}
+
+std::string size_and_time(std::uint64_t size, const timespec& modified) {
+  return fmt::format("{} {}.{}", size, modified.tv_sec, modified.tv_nsec);
 }
 
 }  // namespace bw::io

@@ -22,5 +22,6 @@ std::optional<std::vector<Checksum>> checksums_of_files(const Destination& desti
 // What a CheckedFile keeps to notice a later write. It is empty if the file cannot be found.
 std::string size_and_time(const fs::path& file);
 std::string size_and_time(const struct stat& about);
+std::string size_and_time(std::uint64_t size, const timespec& modified);
 
 }  // namespace bw::io

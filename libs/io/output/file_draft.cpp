@@ -9,6 +9,7 @@
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_joiner.hpp"
 #include "io/output/bucket_late_pieces.hpp"
 #include "io/output/files.hpp"
 #include "io/output/piece.hpp"
@@ -20,11 +21,11 @@ namespace {
 constexpr std::int64_t max_buffered_bytes = 128 << 20;
 constexpr const char* label_header = "x-amz-meta-blockwork";
 
-// A part of a CSV is a whole number of its ranges.
+// A part of a CSV or a Parquet file is a whole number of its ranges.
 std::int64_t part_bytes_for(const Destination& destination, std::int64_t size,
                             std::int64_t max_parts) {
   const std::int64_t least = std::max(Draft::range_bytes, divide_up(size, max_parts));
-  if (destination.format() != Format::csv) return least;
+  if (destination.format() != Format::csv && destination.format() != Format::parquet) return least;
   return divide_up(least, Draft::range_bytes) * Draft::range_bytes;
 }
 
@@ -61,6 +62,20 @@ class FileDraft final : public BucketDraft {
     Part gathered = gather(part);
     const std::lock_guard lock(mutex_);
     ranges_[index] = std::move(gathered);
+  }
+
+  bool join_range(std::int64_t index, std::span<const Slice> slices) override {
+    std::optional<Part> joined = asking_the_store(destination_, [&] {
+      try {
+        return joiner_.join(slices);
+      } catch (const objects::Refused&) {
+        check_alive();  // since fencing aborts the joiner's uploads
+        throw;
+      }
+    });
+    const std::lock_guard lock(mutex_);
+    if (joined) ranges_[index] = *joined;
+    return joined.has_value();
   }
 
  private:
@@ -184,6 +199,7 @@ class FileDraft final : public BucketDraft {
   }
 
   const std::int64_t max_parts_;
+  BucketJoiner joiner_{destination_, area_, attempt_};
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
   objects::Upload upload_;
   std::vector<objects::Part> parts_;

@@ -233,7 +233,7 @@ class FolderArea final : public StagingArea {
            disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
   }
 
-  void store(std::span<const File> files) override {
+  void store(std::span<const File> files, std::int64_t modified_s) override {
     if (files.empty()) return;
     const fs::path folder = (root() / files.front().first).parent_path();
     if (!folders_.contains(folder)) make_folder_for_pieces(folder);
@@ -242,6 +242,8 @@ class FolderArea final : public StagingArea {
       for (const auto& [name, contents] : files) {
         opened.emplace_back(destination_, root() / name, O_WRONLY | O_CREAT | O_EXCL)
             .write(0, contents.text());
+        const std::array times{timespec{0, UTIME_OMIT}, timespec{modified_s, 0}};
+        ::futimens(opened.back().fd(), times.data());  // if that fails, the writer reads the file
       }
       // A commit may follow, and then the block that made them never runs this step again.
       for (const OpenFile& file : opened) file.sync();

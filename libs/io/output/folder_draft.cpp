@@ -58,7 +58,7 @@ class FolderDraft final : public Draft {
     if (!part.file.empty() &&
         (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
-      Linked linked{key, part};
+      Linked linked{key, part, size_and_time(part.size, {part.modified_s, 0})};
       verify(linked);
       const std::lock_guard lock(mutex_);
       return linked_.push_back(std::move(linked));
@@ -92,7 +92,7 @@ class FolderDraft final : public Draft {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    destination_.format() == Format::zarr ? take_name_of_store() : take_name_of_file();
+    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
     spare_what_is_unchecked();
     destination_.set_stamp(stamp_);
     end_loan(target_);
@@ -115,7 +115,7 @@ class FolderDraft final : public Draft {
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
     pool.wait_for_all();
-    if (destination_.format() == Format::zarr) sync_directory(destination_, output_);
+    if (destination_.has_many_files()) sync_directory(destination_, output_);
     for (const Linked& linked : linked_) {
       checked_[linked.key] = {{linked.part.size, linked.part.hash}, linked.verified};
     }
@@ -126,10 +126,10 @@ class FolderDraft final : public Draft {
   struct Linked {
     std::string key;
     Part part;
-    std::string verified{};  // its size and time when its checksum was right
+    std::string verified;  // its size and time when its checksum was right
   };
 
-  // Reads the file only if it has been written to since the last call.
+  // Reads the file only if it has been written to since it was staged, or since the last call.
   void verify(Linked& linked) const {
     const fs::path place = output_ / linked.key;
     const std::string now = size_and_time(place);
@@ -245,7 +245,7 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
     if (errno == ENOENT) return std::nullopt;
     return Occupant{std::generic_category().message(errno)};
   }
-  const bool is_store = destination.format() == Format::zarr;
+  const bool is_store = destination.has_many_files();
   if (S_ISLNK(found.st_mode)) return Occupant{"it has become a symbolic link"};
   if (found.st_uid != owner) {
     return Occupant{fmt::format("it belongs to another account (uid {})", found.st_uid)};

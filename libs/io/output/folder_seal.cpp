@@ -27,6 +27,18 @@ Hash seal_in_format_2(const Destination& destination,
   return {mark_of_format_2 << 32 | (hash.high & 0xffff'ffff), hash.low};
 }
 
+// The name also has the checksum of all the files joined, so that more can be sealed after them
+// without reading these.
+constexpr std::string_view seal_file_prefix = "_seal-";
+std::string name_of_seal_file(const Destination& destination,
+                              std::map<std::string, Checksum> checksums) {
+  Checksum whole;
+  for (auto& [name, checksum] : checksums) whole.append(std::exchange(checksum, {checksum.size}));
+  checksums[""] = whole;
+  return fmt::format("{}{}-{}", seal_file_prefix, in_hex(seal_in_format_2(destination, checksums)),
+                     in_hex(whole.crcs));
+}
+
 std::int64_t nanoseconds(const timespec& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
@@ -64,7 +76,9 @@ OutputListing::OutputListing(const Destination& destination, fs::path output, bo
       is_complete_ = false;
       continue;
     }
-    if (!name.empty()) newest_ns_ = std::max(newest_ns_, nanoseconds(about.st_mtim));
+    if (!name.empty() || destination.format() == Format::parquet) {
+      newest_ns_ = std::max(newest_ns_, nanoseconds(about.st_mtim));
+    }
     if (S_ISDIR(about.st_mode)) {
       std::error_code error;
       for (const std::string& entry : names_in(path_of(name), error)) {
@@ -175,8 +189,23 @@ std::string OutputListing::tail_of_label() const {
   return fmt::format("-{}", short_hash(in_hex(seal_of(destination_, {{stamp(), {}}}))));
 }
 
+std::string OutputListing::seal_file() const {
+  std::vector<std::string> found;
+  for (const auto& [name, about] : files_) {
+    if (name.starts_with(seal_file_prefix) && about.st_size == 0) found.push_back(name);
+  }
+  return is_complete_ && found.size() == 1 ? found.front() : "";
+}
+
 bool OutputListing::is_intact(Scrutiny scrutiny) const {
   const bool goes_by_times = may_go_by_times(scrutiny, bytes_, files_.size());
+  if (is_parquet()) {
+    const std::string name = seal_file();
+    if (name.empty()) return false;
+    if (goes_by_times && nanoseconds(files_.at(name).st_mtim) == newest_ns_) return true;
+    std::optional<Checksums> sums = checksums();
+    return sums && sums->erase(name) == 1 && name == name_of_seal_file(destination_, *sums);
+  }
   if (is_store()) {
     std::string root = text_of_root().value_or("");
     const std::optional<Hash> seal = take_seal(root);
@@ -198,6 +227,10 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
 }
 
 std::string OutputListing::recorded_seal() const {
+  if (is_parquet()) {
+    const std::string name = seal_file();
+    return name.substr(0, name.rfind('-')).erase(0, seal_file_prefix.size());
+  }
   if (is_store()) {
     std::string root = text_of_root().value_or("");
     const std::optional<Hash> seal = take_seal(root);
@@ -214,8 +247,17 @@ std::string OutputListing::seal(const CheckedFiles& checked) {
     destination_.fail(path_of(name).native() +
                       " has vanished or changed; to write it again: blockwork resume");
   }
-  if (!sums || (is_store() && !sums->contains(root_metadata))) {
+  if (!sums || (is_store() && !is_parquet() && !sums->contains(root_metadata))) {
     destination_.fail("it cannot be read back; to write it again: blockwork resume");
+  }
+  if (is_parquet()) {
+    const std::string name = name_of_seal_file(destination_, *sums);
+    const OpenFile file(destination_, path_of(name), O_WRONLY | O_CREAT | O_EXCL);
+    ::futimens(file.fd(), nullptr);  // so that it is no older than the folder, which it has changed
+    file.sync();
+    sync_directory(destination_, output_);
+    destination_.check(::lstat(path_of(name).c_str(), &files_[name]) == 0);
+    return stamp();
   }
   const Hash seal = seal_in_format_2(destination_, *sums);
   if (is_store()) {

@@ -3,7 +3,8 @@
 // Seals (seal.hpp) in a file system.
 //
 // A single file has no place for its seal, so that goes on a label: an extended attribute, or where
-// there are none, the name of an empty hidden file beside it.
+// there are none, the name of an empty hidden file beside it. The seal of a Parquet folder is the
+// name of an empty file in it, which readers pass over.
 
 #include <sys/stat.h>
 
@@ -34,6 +35,7 @@ class OutputListing {
 
  private:
   bool is_store() const { return !files_.contains(""); }
+  bool is_parquet() const { return is_store() && destination_.format() == Format::parquet; }
   fs::path path_of(const std::string& name) const {
     return name.empty() ? output_ : output_ / name;
   }
@@ -46,6 +48,7 @@ class OutputListing {
   std::optional<Hash> seal_in_format(int format) const;
 
   std::string tail_of_label() const;
+  std::string seal_file() const;  // of a Parquet folder; empty unless it has just one
 
   const Destination& destination_;
   fs::path output_;

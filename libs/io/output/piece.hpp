@@ -19,7 +19,7 @@ inline constexpr std::string_view pieces_prefix = "pieces-";  // of their folder
 // What the writer will do with the parts.
 enum class Use : std::uint8_t {
   copy,   // it copies them into the output, so they are staged as one file
-  adopt,  // each becomes a file of a Zarr store, so each is staged as one
+  adopt,  // each becomes a file of the output, so each is staged as one
 };
 
 Bytes make_piece(Bytes header, std::vector<Bytes> parts, Use use);

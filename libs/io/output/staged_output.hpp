@@ -30,7 +30,7 @@ class StagedOutput : public Interface, public detail::Sealed {
   explicit StagedOutput(const std::string& path) : destination_(path) {
     if (destination_.format() != Format::other) return;
     throw BadInput(fmt::format(
-        "the name of an output must end in .csv, .nc or .zarr, and '{}' does not", path));
+        "the name of an output must end in .csv, .parquet, .nc or .zarr, and '{}' does not", path));
   }
 
   struct AnyFormat {};

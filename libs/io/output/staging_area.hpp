@@ -23,6 +23,13 @@ struct Part {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   Hash hash{};
+  std::int64_t modified_s = 0;  // the time that its maker gave that file; see StagingArea::store
+};
+
+struct Slice {
+  Part part;
+  std::uint64_t offset = 0;  // into the part
+  std::uint64_t size = 0;
 };
 
 // A file of a draft that is known to have had the right bytes.
@@ -61,11 +68,15 @@ class Draft {
   virtual void vouch_for(const CheckedFile& /*file*/) {}
 
   // Or else it hands over the output's parts, which are checked if they were staged. Threads may
-  // call these at once. The first adds a file to a Zarr store. The second is for a single file in
-  // an object store, whose ranges must all have `range_bytes`, except the last.
+  // call these at once. The first adds a file to an output that has many. The second is for a
+  // single file in an object store, whose ranges must all have `range_bytes`, except the last.
   static constexpr std::int64_t range_bytes = 8 << 20;
   virtual void put(const std::string& /*key*/, const Part& /*part*/) { BW_REQUIRE(false); }
   virtual void put_range(std::int64_t /*index*/, const Part& /*part*/) { BW_REQUIRE(false); }
+  // Has the storage itself make such a range. If this returns false, put_range() is still needed.
+  virtual bool join_range(std::int64_t /*index*/, std::span<const Slice> /*slices*/) {
+    return false;
+  }
 
   // As those of OutputWriter. Both ask whether replacing.hpp allows it.
   virtual void seal() = 0;
@@ -113,9 +124,10 @@ class StagingArea {
   virtual bool is_worth_copying(std::uint64_t bytes) const = 0;
 
   // Makes these files durable. A name is a folder, a slash and the file's own name, and is never
-  // used again.
+  // used again. In a folder they get that time, so a writer can tell without reading a file that
+  // nobody has written to it since.
   using File = std::pair<std::string, Bytes>;
-  virtual void store(std::span<const File> files) = 0;
+  virtual void store(std::span<const File> files, std::int64_t modified_s) = 0;
 };
 
 std::string random_word();

@@ -30,15 +30,19 @@ Bytes TableBase::description() const {
   return to_bytes(destination_.format(), columns);
 }
 
-std::vector<const void*> TableBase::from_row(std::span<const void* const> values,
-                                             std::size_t row) const {
+void TableBase::for_each_batch(Values values, std::size_t count, std::size_t max_rows,
+                               const std::function<void(Values, std::size_t)>& visit) const {
   if (values.size() != columns_.size()) throw std::logic_error("a row lacks some of the columns");
-  std::vector<const void*> moved;
-  for (std::size_t i = 0; i < values.size(); ++i) {
-    const std::size_t offset = row * element_type(columns_[i].type).bytes;
-    moved.push_back(static_cast<const std::byte*>(values[i]) + offset);
+  std::vector<const void*> next(values.begin(), values.end());
+  for (std::size_t batches = (count + max_rows - 1) / max_rows; batches > 0; --batches) {
+    const std::size_t rows = (count + batches - 1) / batches;
+    visit(next, rows);
+    count -= rows;
+    for (std::size_t i = 0; i < next.size(); ++i) {
+      next[i] =
+          static_cast<const std::byte*>(next[i]) + rows * element_type(columns_[i].type).bytes;
+    }
   }
-  return moved;
 }
 
 }  // namespace io
@@ -46,6 +50,9 @@ std::vector<const void*> TableBase::from_row(std::span<const void* const> values
 std::shared_ptr<TableFile> TableFile::make(const std::string& path, std::string dimension,
                                            Attributes attributes) {
   if (io::format_of(path) == io::Format::csv) return io::make_csv_table(path);
+  if (io::format_of(path) == io::Format::parquet) {
+    return io::make_parquet_table(path, std::move(attributes));
+  }
   return io::make_array_table(path, std::move(dimension), std::move(attributes));
 }
 

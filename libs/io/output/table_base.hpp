@@ -28,14 +28,17 @@ class TableBase : public StagedOutput<TableFile> {
     return row_chunker() == nullptr && destination_.area().is_shared() ? Spare::time : Spare::bytes;
   }
 
-  // Where each column's value for this row is.
-  std::vector<const void*> from_row(std::span<const void* const> values, std::size_t row) const;
+  // Divides the rows evenly among as few batches as have at most `max_rows` each.
+  using Values = std::span<const void* const>;  // where those of each column begin
+  void for_each_batch(Values values, std::size_t count, std::size_t max_rows,
+                      const std::function<void(Values, std::size_t count)>& visit) const;
 
  private:
   std::vector<Column> columns_;
 };
 
 std::shared_ptr<TableFile> make_csv_table(const std::string& path);
+std::shared_ptr<TableFile> make_parquet_table(const std::string& path, Attributes attributes);
 std::shared_ptr<TableFile> make_array_table(const std::string& path, std::string dimension,
                                             Attributes attributes);
 

@@ -58,6 +58,20 @@ std::string in_base64(double number) {
   return text + alphabet[bits << 2 & 63] + '=';
 }
 
+json codecs_of(ElementType type, bool is_sparse) {
+  const bool is_text = type.kind == Kind::text;
+  const json layout = is_text ? json{{"name", "vlen-utf8"}, {"configuration", json::object()}}
+                              : json{{"name", "bytes"}, {"configuration", {{"endian", "little"}}}};
+  const json blosc{{"cname", is_sparse ? "lz4" : "zstd"},
+                   {"clevel", blosc_level},
+                   {"shuffle", is_sparse ? "noshuffle" : "shuffle"},
+                   {"typesize", type.is_string() ? 1 : type.bytes},
+                   {"blocksize", 0}};
+  return {layout, {{"name", "blosc"}, {"configuration", blosc}}};
+}
+
+}  // namespace
+
 json attributes_as_json(const Attributes& attributes) {
   json all = json::object();
   for (const auto& [name, value] : attributes) {
@@ -73,20 +87,6 @@ json attributes_as_json(const Attributes& attributes) {
   }
   return all;
 }
-
-json codecs_of(ElementType type, bool is_sparse) {
-  const bool is_text = type.kind == Kind::text;
-  const json layout = is_text ? json{{"name", "vlen-utf8"}, {"configuration", json::object()}}
-                              : json{{"name", "bytes"}, {"configuration", {{"endian", "little"}}}};
-  const json blosc{{"cname", is_sparse ? "lz4" : "zstd"},
-                   {"clevel", blosc_level},
-                   {"shuffle", is_sparse ? "noshuffle" : "shuffle"},
-                   {"typesize", type.is_string() ? 1 : type.bytes},
-                   {"blocksize", 0}};
-  return {layout, {{"name", "blosc"}, {"configuration", blosc}}};
-}
-
-}  // namespace
 
 json array_metadata(const ArrayDescription& array) {
   static_assert(std::endian::native == std::endian::little);

@@ -8,6 +8,7 @@
 
 namespace bw::io {
 
+nlohmann::json attributes_as_json(const Attributes& attributes);
 // `array.chunk` must be set.
 nlohmann::json array_metadata(const ArrayDescription& array);
 

@@ -1,0 +1,165 @@
+#include "io/output/parquet/writer.hpp"
+
+#include <fmt/format.h>
+
+#include "io/output/draft_writer.hpp"
+#include "io/output/parquet/footer.hpp"
+#include "io/output/range_cutter.hpp"
+
+namespace bw::io::parquet {
+namespace {
+
+// Joins the small pieces into row groups, and leaves it to a subclass where the groups go.
+class GroupWriter : public DraftWriter {
+ public:
+  GroupWriter(TableBase& table, const Schema& schema, const Attributes& attributes,
+              const std::string& attempt)
+      : destination_(table.destination()),
+        schema_(schema),
+        attributes_(destination_.with_provenance(attributes)),
+        draft_(destination_.area().open(attempt)),
+        table_(table) {}
+
+  void write(const Bytes& bytes) final {
+    const Piece piece = open_piece(bytes);
+    auto [form, rows] = from_bytes<PieceHeader>(piece.header);
+    all_rows_ += rows.count;
+    if (form == Form::group) {
+      end_group();
+      return put_finished(rows, piece.parts.at(0));
+    }
+    rows_in_group_ += rows.count;
+    const Bytes contents = read_part(destination_, piece.parts.at(0));
+    if (form == Form::pages) {
+      encode_values();
+      runs_.push_back({std::move(rows), contents});
+    } else {
+      const auto columns = from_bytes<std::vector<Bytes>>(contents);
+      for (std::size_t i = 0; i < values_.size(); ++i) values_[i] += columns.at(i).text();
+    }
+    if (rows_in_group_ >= limits_.in_joined_group) end_group();
+  }
+
+ protected:
+  virtual void put_finished(const RowsSummary& rows, const Part& part) = 0;  // see Form::group
+  virtual void put_joined(EncodedRows group) = 0;
+  virtual void put_end() = 0;
+
+  const Destination& destination_;
+  const Schema& schema_;
+  const Attributes attributes_;
+  const std::unique_ptr<Draft> draft_;
+
+ private:
+  Draft& complete() final {
+    end_group();
+    put_end();
+    table_.on_complete(all_rows_);
+    return *draft_;
+  }
+
+  void encode_values() {
+    if (values_.front().empty()) return;
+    std::vector<const void*> columns(values_.size());
+    std::ranges::transform(values_, columns.begin(), &std::string::c_str);
+    runs_.push_back(
+        encode_rows(schema_, columns, values_.front().size() / schema_.front().given.bytes));
+    for (std::string& column : values_) column.clear();
+  }
+
+  void end_group() {
+    if (std::exchange(rows_in_group_, 0) == 0) return;
+    encode_values();
+    put_joined(join_into_group(schema_, std::exchange(runs_, {})));
+  }
+
+  TableBase& table_;
+  const RowLimits limits_{schema_};
+  std::int64_t all_rows_ = 0;
+  // The group that is being joined has these runs, and then these values.
+  std::vector<EncodedRows> runs_;
+  std::vector<std::string> values_{schema_.size()};
+  std::size_t rows_in_group_ = 0;
+};
+
+// In a file system each group is a file, so one that a worker has staged needs only a link.
+class FolderWriter final : public GroupWriter {
+ public:
+  using GroupWriter::GroupWriter;
+
+  void catch_up() override { pool_.wait_for_all(); }
+
+ private:
+  // Only the first file has the table's attributes, since they may list thousands of inputs.
+  void put_finished(const RowsSummary& rows, const Part& file) override {
+    if (files_ > 0) return put(file);
+    put_joined({rows, read_part(destination_, file).slice(magic.size(), rows.bytes())});
+  }
+
+  void put_joined(EncodedRows group) override {
+    put({file_of_one_group(schema_, group, files_ == 0 ? attributes_ : Attributes())});
+  }
+
+  void put_end() override {
+    if (files_ == 0) put({empty_file(schema_, attributes_)});
+    pool_.wait_for_all();
+  }
+
+  void put(const Part& file) {
+    pool_.add([this, file, number = files_++] {
+      draft_->put(fmt::format("part-{:08}.parquet", number), file);
+    });
+  }
+
+  std::int64_t files_ = 0;
+  TaskPool pool_;
+};
+
+// In a bucket only one object can appear at once, so all groups make one file.
+class BucketWriter final : public GroupWriter {
+ public:
+  BucketWriter(TableBase& table, const Schema& schema, const Attributes& attributes,
+               const std::string& attempt)
+      : GroupWriter(table, schema, attributes, attempt) {
+    file_.append({Bytes::copy_of(magic)});
+  }
+
+  void catch_up() override { file_.catch_up(); }
+
+ private:
+  void put_finished(const RowsSummary& rows, const Part& pages) override {
+    footer_.add(rows);
+    file_.append(pages);
+  }
+
+  void put_joined(EncodedRows group) override { put_finished(group.summary, {group.pages}); }
+
+  void put_end() override {
+    file_.append({footer_.encoded(attributes_)});
+    file_.finish();
+  }
+
+  Footer footer_{schema_};
+  RangeCutter file_{destination_, *draft_};
+};
+
+}  // namespace
+
+RowLimits::RowLimits(const Schema& schema) {
+  std::size_t row_bytes = 0;
+  for (const ColumnSchema& column : schema) row_bytes += column.given.bytes;
+  min_for_group = (1 << 20) / std::clamp<std::size_t>(row_bytes, 16, 1024);
+  in_joined_group = 8 * min_for_group;
+  max_in_piece = 16 * min_for_group;
+}
+
+std::unique_ptr<OutputWriter> open_writer(TableBase& table, const Schema& schema,
+                                          const Attributes& attributes,
+                                          const std::string& attempt) {
+  if (table.destination().is_in_bucket()) {
+    return std::make_unique<BucketWriter>(table, schema, attributes, attempt);
+  }
+  return std::make_unique<FolderWriter>(table, schema, attributes, attempt);
+}
+
+}  // namespace bw::io::parquet

@@ -1,0 +1,53 @@
+#include "io/output/range_cutter.hpp"
+
+#include "base/threads.hpp"
+#include "io/output/piece.hpp"
+
+namespace bw::io {
+
+void RangeCutter::append(const Part& part) {
+  const std::uint64_t size = part.file.empty() ? part.bytes.size() : part.size;
+  for (std::uint64_t offset = 0; offset < size;) {
+    const std::uint64_t taken = std::min(size - offset, Draft::range_bytes - bytes_);
+    slices_.push_back({part, offset, taken});
+    offset += taken;
+    bytes_ += taken;
+    if (bytes_ == Draft::range_bytes) put_range();
+  }
+}
+
+void RangeCutter::catch_up() {
+  for (Slice& slice : slices_) slice.part = {read_part(destination_, slice.part)};
+  senders_.wait_for_all();
+  askers_.wait_for_all();
+}
+
+void RangeCutter::finish() {
+  if (bytes_ > 0) put_range();
+  catch_up();
+}
+
+// For each slice the store needs several requests, and copies over 5 MiB. That pays only if the
+// slices are few and it has most of their bytes, and not for the last range, which the job awaits.
+void RangeCutter::put_range() {
+  constexpr std::size_t max_slices = 16;
+  std::uint64_t staged_bytes = 0;
+  for (const Slice& slice : slices_) staged_bytes += slice.part.file.empty() ? 0 : slice.size;
+  const bool asks = std::exchange(bytes_, 0) == Draft::range_bytes &&
+                    2 * staged_bytes > Draft::range_bytes && slices_.size() <= max_slices;
+  (asks ? askers_ : senders_)
+      .add([this, asks, index = ranges_++, slices = std::exchange(slices_, {})] {
+        if (!asks || !draft_.join_range(index, slices)) draft_.put_range(index, {read(slices)});
+      });
+}
+
+Bytes RangeCutter::read(std::span<const Slice> slices) const {
+  constexpr std::size_t threads = 8;
+  std::vector<Bytes> all(slices.size());
+  in_parallel(all.size(), threads, [&](std::size_t i) {
+    all[i] = read_part(destination_, slices[i].part).slice(slices[i].offset, slices[i].size);
+  });
+  return Bytes::joined(all);
+}
+
+}  // namespace bw::io

@@ -1,0 +1,166 @@
+"""A Parquet table that separate machines write to a file server or a bucket: complete or absent, whatever happens."""
+
+import io
+import json
+import os
+import signal
+import sys
+import threading
+
+import numpy as np
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+from harness import BLOCKWORK, blockwork, wait_until, words
+from outputs import leftovers, staged_files
+from request_hook import hooked
+from shim import FOR_EVER, Shim
+
+COUNTS = [100_000, 3, 500, *[170_000, 90_000] * 9, *[0] * 300, 70_000]  # 18 MB, so three parts of an upload
+
+# Each attempt at a window gives other rows, and the scan tells which one has counted.
+JOB = f"""
+import json, operator, os, pathlib, secrets, sys, time, numpy as np, blockwork as bw
+
+def roll(_, block):
+    if block.window >= 20 and os.path.exists("hold"):  # a worker that never returned would hold up earlier windows
+        time.sleep(0.3)
+    return secrets.randbits(60)
+
+def report(result):
+    pathlib.Path("report").write_text(json.dumps(result.get(seeds)))
+
+job = bw.Job(blocks={len(COUNTS)}, windows=bw.Windows())
+job.self_contained()
+job.load(lambda: 0, rereadable=True)
+with job.slide():
+    job.each(roll)
+job.join_windows(lambda seed: seed, list)
+seeds = job.scan_windows(list, [], operator.add)
+job.write_windows(bw.Table(sys.argv[1], {{"noise": "f8"}}),
+                  lambda seed, block: {{"noise": np.random.default_rng(seed[0]).normal(size={COUNTS}[block.window])}})
+job.run(report, commit="every")
+"""
+
+
+class Writing:
+    def __init__(self, jobs, s3):
+        self.jobs, self.s3 = jobs, s3
+        self.path = "s3://bucket/table.parquet" if s3 else jobs.folder / "table.parquet"
+        self.shim = Shim.create(jobs.folder / "dials")
+        self.shim.allow(FOR_EVER)
+        self.shim.is_nfs = True
+        (jobs.folder / "job.py").write_text(JOB)
+        assert blockwork("secret", jobs.folder / "secret").returncode == 0
+
+    def start(self):
+        options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret secret --ledger ledger --"
+        self.nodes = [self.jobs.spawn([*self.shim.prefix, BLOCKWORK, *words(f"node --name {name} --store {name}", options),
+                                       sys.executable, "job.py", self.path], self.jobs.folder / name) for name in "abc"]
+        return self
+
+    def start_and_hold(self):
+        (self.jobs.folder / "hold").touch()
+        self.start().nodes[0].wait_for_commit(12)
+
+    def release(self):
+        (self.jobs.folder / "hold").unlink()
+
+    def writer(self):
+        return wait_until(lambda: next((node for node in self.nodes
+                                        if any(note["event"] == "output-writer" for note in node.events())), None),
+                          "the writer")
+
+    def staged(self, window):
+        every = [url for url in self.s3.list() if "/pieces-" in url] if self.s3 else staged_files(self.jobs.folder)
+        return [one for one in every if os.path.basename(one).split("-")[2] == str(window)]
+
+    def is_absent(self):
+        return not (self.s3.list(self.path) if self.s3 else self.path.exists())
+
+    def check(self, without=None):
+        assert {node.wait() for node in self.nodes if node is not without} == {0}, [one.stderr for one in self.nodes]
+        seeds = json.loads((self.jobs.folder / "report").read_text())
+        files = [io.BytesIO(self.s3.get(self.path))] if self.s3 else sorted(self.path.glob("part-*"))
+        noise = [np.random.default_rng(seed).normal(size=count) for seed, count in zip(seeds, COUNTS, strict=True)]
+        assert np.array_equal(pd.read_parquet(files[0] if self.s3 else self.path).noise, np.concatenate(noise))
+        assert [footer.row_group(i).num_rows for footer in map(pq.read_metadata, files)
+                for i in range(footer.num_row_groups)] == [100_000, 503, *COUNTS[3:21], 70_000]
+        if without is None:
+            assert (self.s3.list() + self.s3.open_uploads() == [self.path]) if self.s3 else not leftovers(self.jobs.folder)
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def writing(request, jobs):
+    return Writing(jobs, request.getfixturevalue("s3") if request.param == "bucket" else None)
+
+
+def test_the_rows_pass_through_no_replica_and_the_writer_reads_only_one_end(writing):
+    writing.start().check()
+    assert sum(file.stat().st_size for file in writing.jobs.folder.glob("?/?/**/*") if file.is_file()) < 1_000_000
+    if writing.s3:
+        assert writing.s3.counts()["bytes_down"] < len(writing.s3.get(writing.path)) / 4
+    else:  # only a staged file has a time in whole seconds
+        assert [file.stat().st_mtime_ns % 10**9 for file in sorted(writing.path.glob("part-*"))[2:]] == [0] * 19
+
+
+def test_the_writer_dies(writing):
+    writing.start_and_hold()
+    (writer := writing.writer()).kill()
+    assert writing.is_absent()
+    writing.release()
+    writing.check(without=writer)
+
+
+def test_a_writer_that_wakes_after_another_has_published_changes_nothing(writing):
+    writing.start_and_hold()
+    os.killpg((writer := writing.writer()).process.pid, signal.SIGSTOP)
+    writing.release()
+    writing.check(without=writer)
+    os.killpg(writer.process.pid, signal.SIGCONT)
+    writing.check()
+
+
+@pytest.mark.parametrize("harm", ["damaged", "missing"])
+def test_a_committed_piece_that_is_harmed_is_made_again(writing, harm):
+    writing.start_and_hold()
+    for node in writing.nodes:
+        node.kill()
+    assert writing.is_absent() and writing.staged(window=5)
+    for piece in writing.staged(window=5):
+        if writing.s3:
+            writing.s3.put(piece, writing.s3.get(piece)[::-1]) if harm == "damaged" else writing.s3.request("DELETE", piece)
+        else:
+            piece.write_bytes(piece.read_bytes()[::-1]) if harm == "damaged" else piece.unlink()
+    writing.release()
+    writing.start().check()
+    assert any("running the job again" in node.stderr for node in writing.nodes)
+
+
+def test_failing_requests_cost_only_time(jobs, s3):
+    s3.faults(slow_down=0.05, reset=0.05, lose_reply=0.05, truncate=0.05)
+    Writing(jobs, s3).start().check()
+    assert s3.counts()["lose_reply"] > 0
+
+
+@pytest.mark.parametrize("target", ["/attempt-", "/table.parquet?"])
+def test_a_dead_writers_request_to_complete_an_upload_comes_too_late(jobs, s3, monkeypatch, target):
+    late, has_ended = [], threading.Event()
+
+    def hold_the_first(request):
+        if late or request.method != "POST" or "uploadId" not in request.target or target not in request.target:
+            return request.send()
+        late.append(request)
+        has_ended.wait()
+        return 504, {}, b""
+
+    with hooked(s3, monkeypatch, hold_the_first):
+        try:
+            writing = Writing(jobs, s3).start()
+            wait_until(lambda: late, "the request")
+            (writer := writing.writer()).kill()
+            writing.check(without=writer)
+        finally:
+            has_ended.set()
+    s3.request("DELETE", writing.path)  # or the server would take the request for a repetition of the successor's
+    assert late[0].send()[0] == 404 and writing.is_absent()
