@@ -190,4 +190,5 @@ def test_one_year_is_read_alone(run, tmp_path):
     days = (np.datetime64("2019-12-30") + np.arange(4)).repeat(70_000)
     run(job_for(path := tmp_path / "table.parquet", {"date": days}, [70_000] * 4, {"date": "datetime64[D]"}))
     is_wanted = pa.dataset.field("date") >= datetime.datetime(2020, 1, 1)
-    assert [len(file.split_by_row_group(is_wanted)) for file in pa.dataset.dataset(path).get_fragments()] == [0, 0, 1, 1]
+    files = pa.dataset.dataset(path).get_fragments()
+    assert [len(file.split_by_row_group(is_wanted)) for file in files] == [0, 0, 1, 1]

@@ -22,6 +22,8 @@ COUNTS = [100_000, 3, 500, *[170_000, 90_000] * 9, *[0] * 300, 70_000]  # 18 MB,
 JOB = f"""
 import json, operator, os, pathlib, secrets, sys, time, numpy as np, blockwork as bw
 
+COUNTS = {COUNTS}
+
 def roll(_, block):
     if block.window >= 20 and os.path.exists("hold"):  # a worker that never returned would hold up earlier windows
         time.sleep(0.3)
@@ -30,15 +32,15 @@ def roll(_, block):
 def report(result):
     pathlib.Path("report").write_text(json.dumps(result.get(seeds)))
 
-job = bw.Job(blocks={len(COUNTS)}, windows=bw.Windows())
+job = bw.Job(blocks=len(COUNTS), windows=bw.Windows())
 job.self_contained()
 job.load(lambda: 0, rereadable=True)
 with job.slide():
     job.each(roll)
 job.join_windows(lambda seed: seed, list)
-seeds = job.scan_windows(list, [], operator.add)
+seeds = job.scan_windows(lambda seed, block: seed[:COUNTS[block.window]], [], operator.add)
 job.write_windows(bw.Table(sys.argv[1], {{"noise": "f8"}}),
-                  lambda seed, block: {{"noise": np.random.default_rng(seed[0]).normal(size={COUNTS}[block.window])}})
+                  lambda seed, block: {{"noise": np.random.default_rng(seed[0]).normal(size=COUNTS[block.window])}})
 job.run(report, commit="every")
 """
 
@@ -55,8 +57,9 @@ class Writing:
 
     def start(self):
         options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret secret --ledger ledger --"
-        self.nodes = [self.jobs.spawn([*self.shim.prefix, BLOCKWORK, *words(f"node --name {name} --store {name}", options),
-                                       sys.executable, "job.py", self.path], self.jobs.folder / name) for name in "abc"]
+        program = [*words(options), sys.executable, "job.py", self.path]
+        self.nodes = [self.jobs.spawn([*self.shim.prefix, BLOCKWORK, "node", "--name", name, "--store", name, *program],
+                                      self.jobs.folder / name) for name in "abc"]
         return self
 
     def start_and_hold(self):
@@ -82,12 +85,14 @@ class Writing:
         assert {node.wait() for node in self.nodes if node is not without} == {0}, [one.stderr for one in self.nodes]
         seeds = json.loads((self.jobs.folder / "report").read_text())
         files = [io.BytesIO(self.s3.get(self.path))] if self.s3 else sorted(self.path.glob("part-*"))
-        noise = [np.random.default_rng(seed).normal(size=count) for seed, count in zip(seeds, COUNTS, strict=True)]
+        noise = [np.random.default_rng(seed).normal(size=count)
+                 for seed, count in zip(seeds, filter(None, COUNTS), strict=True)]
         assert np.array_equal(pd.read_parquet(files[0] if self.s3 else self.path).noise, np.concatenate(noise))
         assert [footer.row_group(i).num_rows for footer in map(pq.read_metadata, files)
                 for i in range(footer.num_row_groups)] == [100_000, 503, *COUNTS[3:21], 70_000]
         if without is None:
-            assert (self.s3.list() + self.s3.open_uploads() == [self.path]) if self.s3 else not leftovers(self.jobs.folder)
+            assert not self.s3 or self.s3.list() + self.s3.open_uploads() == [self.path]
+            assert not leftovers(self.jobs.folder)
 
 
 @pytest.fixture(params=["folder", "bucket"])
@@ -128,13 +133,24 @@ def test_a_committed_piece_that_is_harmed_is_made_again(writing, harm):
         node.kill()
     assert writing.is_absent() and writing.staged(window=5)
     for piece in writing.staged(window=5):
-        if writing.s3:
-            writing.s3.put(piece, writing.s3.get(piece)[::-1]) if harm == "damaged" else writing.s3.request("DELETE", piece)
+        if s3 := writing.s3:
+            s3.put(piece, s3.get(piece)[::-1]) if harm == "damaged" else s3.request("DELETE", piece)
         else:
             piece.write_bytes(piece.read_bytes()[::-1]) if harm == "damaged" else piece.unlink()
     writing.release()
     writing.start().check()
     assert any("running the job again" in node.stderr for node in writing.nodes)
+
+
+def test_a_store_whose_etags_are_no_hashes_gets_its_parts_from_the_writer(jobs, s3, monkeypatch):
+    def as_if_encrypted(request):
+        status, headers, body = request.send()
+        if request.method == "HEAD" and "/pieces-" in request.target:
+            headers = {name: f'"{"a" * 32}"' if name.lower() == "etag" else value for name, value in headers.items()}
+        return status, headers, body
+
+    with hooked(s3, monkeypatch, as_if_encrypted):
+        Writing(jobs, s3).start().check()
 
 
 def test_failing_requests_cost_only_time(jobs, s3):

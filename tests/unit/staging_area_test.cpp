@@ -334,6 +334,39 @@ TEST(StagingOfAFile, NorIsOneThatWasCutShortOrWrittenThroughAnOpenDescriptor) {
   }
 }
 
+std::uint64_t bytes_read() {
+  std::string name;
+  std::uint64_t count = 0;
+  std::ifstream("/proc/self/io") >> name >> count;
+  return count;
+}
+
+TEST(StagingOfAFile, NetcdfIsReadBackOnce) {
+  const storage_rig::Scratch dir;
+  const Launcher launcher(dir / "out.nc");
+  launcher.output().on_run(RunId(1), {});  // so that no piece is read from the folder
+  const std::vector<Bytes> chunk = launcher.emit();
+  const auto writer = launcher.write({});
+  for (int i = 0; i < 70; ++i) {  // so that the index of the chunks has two levels
+    for (const Bytes& piece : chunk) writer->write(piece);
+  }
+  writer->write(chunk.front());
+  const std::uint64_t before = bytes_read();
+  writer->publish();
+  EXPECT_LT(bytes_read() - before, fs::file_size(dir / "out.nc") * 11 / 10);
+  launcher.clean_up();
+  Launcher(dir / "out.nc").run();  // which verifies the seal
+}
+
+TEST(StagingOfAStore, TheWriterReadsNoChunkThatIsAsItsMakerLeftIt) {
+  const storage_rig::Scratch dir;
+  const Launcher launcher(dir / "out.zarr");
+  const std::vector<Bytes> log = launcher.emit();
+  const std::uint64_t before = bytes_read();
+  launcher.write(log)->publish();
+  EXPECT_LT(bytes_read() - before, fs::file_size(dir / "out.zarr/noise/c.0") / 10);
+}
+
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {
   const Launcher launcher(path);
   EXPECT_FALSE(launcher.output().is_published(launcher.output().summary()));

@@ -12,7 +12,7 @@
 namespace bw {
 namespace {
 
-constexpr std::array rows_of_windows{40'000, 3, 0, 2'000'000, 1, 40'000, 131'072};
+constexpr std::array rows_of_windows{40'000, 3, 0, 2'100'000, 1, 40'000, 131'072};
 constexpr int all_rows = std::accumulate(rows_of_windows.begin(), rows_of_windows.end(), 0);
 
 void write_rising_numbers(const std::string& path) {
@@ -56,6 +56,14 @@ TEST(UnnumberedRows, ComeOutInOrderInAFolder) {
   const storage_rig::Scratch dir;
   expect_rising_numbers((dir / "out").parent_path(),
                         [](const std::string& path) { return read_file(path).value(); });
+}
+
+TEST(UnnumberedRows, OfACsvAreJoinedByTheStore) {
+  const storage_rig::ObjectStore store;
+  if (!store.is_running()) GTEST_SKIP() << "the S3 server needs Go";
+  write_rising_numbers("s3://bucket/out.csv");
+  EXPECT_LT(store.faults().at("bytes_down"),
+            objects::Client().head("s3://bucket/out.csv").value().bytes / 4);
 }
 
 TEST(UnnumberedRows, ComeOutInOrderInABucket) {

@@ -29,7 +29,7 @@ std::optional<Part> BucketJoiner::join(std::span<const Slice> slices) try {
   }
   if (parts.size() > 1) keep_last(joined);
   const auto [whole, md5] = upload(parts);
-  remove_all(scratch);
+  for (const std::string& url : scratch) client_.remove(url);
   if (md5 == Hash()) return std::nullopt;
   return Part{{}, whole.url.substr(area_.size()), 0, static_cast<std::uint64_t>(joined), md5};
 } catch (const objects::Changed&) {
@@ -38,24 +38,20 @@ std::optional<Part> BucketJoiner::join(std::span<const Slice> slices) try {
 
 std::optional<std::vector<BucketJoiner::Source>> BucketJoiner::sources_of(
     std::span<const Slice> slices) const {
-  std::vector<std::string> urls;
-  for (const Slice& slice : slices) {
-    if (!slice.part.file.empty()) urls.push_back(area_ + slice.part.file);
-  }
-  const std::vector<objects::Object> staged = client_.head_all(urls);
-  if (staged.size() != urls.size()) return std::nullopt;
   std::vector<Source> sources;
-  for (auto object = staged.begin(); const auto& [part, offset, size] : slices) {
+  for (const auto& [part, offset, size] : slices) {
     if (part.file.empty()) {
       if (sources.empty() || sources.back().bytes.empty()) sources.emplace_back();
       sources.back().size =
           std::ssize(sources.back().bytes += part.bytes.text().substr(offset, size));
       continue;
     }
-    if (md5_in_etag(object->etag) != part.hash || std::cmp_not_equal(object->bytes, part.size))
+    const std::optional<objects::Object> object = client_.head(area_ + part.file);
+    if (!object || md5_in_etag(object->etag) != part.hash ||
+        std::cmp_not_equal(object->bytes, part.size))
       return std::nullopt;
     sources.push_back(
-        {*object++, static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size)});
+        {*object, static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size)});
   }
   return sources;
 }

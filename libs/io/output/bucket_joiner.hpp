@@ -18,7 +18,8 @@ class BucketJoiner {
   BucketJoiner(const Destination& destination, std::string area, std::string attempt)
       : destination_(destination), area_(std::move(area)), attempt_(std::move(attempt)) {}
 
-  // Gives nothing unless the store's ETags confirm every staged part. Threads may call it at once.
+  // Gives nothing unless the store's ETags confirm every staged part. Threads may call it at once,
+  // and each needs one connection.
   std::optional<Part> join(std::span<const Slice> slices);
 
  private:

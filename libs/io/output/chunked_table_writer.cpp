@@ -17,7 +17,7 @@ class ChunkedTableWriter final : public DraftWriter {
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
-    if (const auto chunk = from_bytes<TableHeader>(piece.header)) {
+    if (const auto chunk = from_bytes<TableHeader>(piece.header).chunk) {
       if (pool_.threads() == 1) read_rows();  // so that catch_up() cannot change the chunks' order
       count(chunk->index * chunk_rows_, (chunk->index + 1) * chunk_rows_);
       return begun(chunk_rows_).take(*chunk, piece.parts, pool_);

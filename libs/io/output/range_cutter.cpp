@@ -18,8 +18,8 @@ void RangeCutter::append(const Part& part) {
 
 void RangeCutter::catch_up() {
   for (Slice& slice : slices_) slice.part = {read_part(destination_, slice.part)};
-  senders_.wait_for_all();
   askers_.wait_for_all();
+  senders_.wait_for_all();
 }
 
 void RangeCutter::finish() {
@@ -33,21 +33,25 @@ void RangeCutter::put_range() {
   constexpr std::size_t max_slices = 16;
   std::uint64_t staged_bytes = 0;
   for (const Slice& slice : slices_) staged_bytes += slice.part.file.empty() ? 0 : slice.size;
-  const bool asks = std::exchange(bytes_, 0) == Draft::range_bytes &&
-                    2 * staged_bytes > Draft::range_bytes && slices_.size() <= max_slices;
-  (asks ? askers_ : senders_)
-      .add([this, asks, index = ranges_++, slices = std::exchange(slices_, {})] {
-        if (!asks || !draft_.join_range(index, slices)) draft_.put_range(index, {read(slices)});
-      });
+  const bool is_full = std::exchange(bytes_, 0) == Draft::range_bytes;
+  if (!is_full || 2 * staged_bytes <= Draft::range_bytes || slices_.size() > max_slices) {
+    return fetch_and_send(ranges_++, std::exchange(slices_, {}));
+  }
+  askers_.add([this, index = ranges_++, slices = std::exchange(slices_, {})] {
+    if (!draft_.join_range(index, slices)) fetch_and_send(index, slices);
+  });
 }
 
-Bytes RangeCutter::read(std::span<const Slice> slices) const {
-  constexpr std::size_t threads = 8;
-  std::vector<Bytes> all(slices.size());
-  in_parallel(all.size(), threads, [&](std::size_t i) {
-    all[i] = read_part(destination_, slices[i].part).slice(slices[i].offset, slices[i].size);
+void RangeCutter::fetch_and_send(std::int64_t index, std::vector<Slice> slices) {
+  const std::lock_guard lock(mutex_);
+  senders_.add([this, index, slices = std::move(slices)] {
+    constexpr std::size_t threads = 8;
+    std::vector<Bytes> all(slices.size());
+    in_parallel(all.size(), threads, [&](std::size_t i) {
+      all[i] = read_part(destination_, slices[i].part).slice(slices[i].offset, slices[i].size);
+    });
+    draft_.put_range(index, {Bytes::joined(std::exchange(all, {}))});
   });
-  return Bytes::joined(all);
 }
 
 }  // namespace bw::io

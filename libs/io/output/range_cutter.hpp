@@ -2,6 +2,8 @@
 
 // Makes a single file in an object store from parts of any sizes, whose makers know no offsets.
 
+#include <mutex>
+
 #include "base/task_pool.hpp"
 #include "io/output/destination.hpp"
 
@@ -18,16 +20,19 @@ class RangeCutter {
   void finish();
 
  private:
+  static constexpr int ranges_in_memory = 6;
+
   void put_range();
-  Bytes read(std::span<const Slice> slices) const;
+  void fetch_and_send(std::int64_t index, std::vector<Slice> slices);
 
   const Destination& destination_;
   Draft& draft_;
   std::int64_t ranges_ = 0;    // that have been put
   std::vector<Slice> slices_;  // of the next
   std::uint64_t bytes_ = 0;    // in those
-  TaskPool senders_{4};        // each holds a range in memory
-  TaskPool askers_{destination_.area().threads()};
+  std::mutex mutex_;           // is held to add to `senders_`
+  TaskPool senders_{ranges_in_memory};
+  TaskPool askers_{128};  // each only waits for the store, dozens of times in a row
 };
 
 }  // namespace bw::io

@@ -3,15 +3,8 @@
 #include <numeric>
 
 namespace bw::io {
-namespace {
 
-PackedRows rows_in(const Bytes& piece) {
-  return std::get<PackedRows>(from_bytes<LooseRows>(open_piece(piece).parts.at(0).bytes));
-}
-
-}  // namespace
-
-std::int64_t RowRouter::count_rows(const Bytes& piece) const { return rows_in(piece).count; }
+std::int64_t RowRouter::count_rows(const Bytes& piece) const { return count_rows_in(piece); }
 
 void RowRouter::send(std::span<const Bytes> pieces, const Place& place, std::uint32_t block_count,
                      RoutedOutbox<Bytes>& outbox, const EmitPiece& emit) const {
@@ -21,11 +14,12 @@ void RowRouter::send(std::span<const Bytes> pieces, const Place& place, std::uin
   std::int64_t own_end = own_begin;
   std::map<std::int64_t, std::vector<RowSlice>> chunks;
   for (const Bytes& piece : pieces) {
-    const PackedRows rows = rows_in(piece);
-    for (RowSlice& slice : slices_of(rows, own_end, chunk_rows_)) {
-      chunks[slice.chunk].push_back(std::move(slice));
+    for (const PackedRows& rows : rows_in(piece)) {
+      for (RowSlice& slice : slices_of(rows, own_end, chunk_rows_)) {
+        chunks[slice.chunk].push_back(std::move(slice));
+      }
+      own_end += rows.count;
     }
-    own_end += rows.count;
   }
   for (const auto& [chunk, slices] : chunks) {
     const std::int64_t begin = chunk * chunk_rows_;

@@ -4,6 +4,8 @@
 
 #include <blockwork/errors.hpp>
 
+#include "objects/url.hpp"
+
 namespace bw {
 namespace io {
 
@@ -49,7 +51,9 @@ void TableBase::for_each_batch(Values values, std::size_t count, std::size_t max
 
 std::shared_ptr<TableFile> TableFile::make(const std::string& path, std::string dimension,
                                            Attributes attributes) {
-  if (io::format_of(path) == io::Format::csv) return io::make_csv_table(path);
+  if (io::format_of(path) == io::Format::csv) {
+    return objects::is_s3(path) ? io::make_bucket_csv(path) : io::make_csv_table(path);
+  }
   if (io::format_of(path) == io::Format::parquet) {
     return io::make_parquet_table(path, std::move(attributes));
   }

@@ -38,6 +38,7 @@ class TableBase : public StagedOutput<TableFile> {
 };
 
 std::shared_ptr<TableFile> make_csv_table(const std::string& path);
+std::shared_ptr<TableFile> make_bucket_csv(const std::string& path);
 std::shared_ptr<TableFile> make_parquet_table(const std::string& path, Attributes attributes);
 std::shared_ptr<TableFile> make_array_table(const std::string& path, std::string dimension,
                                             Attributes attributes);

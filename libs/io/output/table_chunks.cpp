@@ -1,5 +1,10 @@
 #include "io/output/table_chunks.hpp"
 
+#include <numeric>
+
+#include "io/output/compression.hpp"
+#include "io/output/packed_text.hpp"
+
 namespace bw::io {
 
 Bytes piece_of(const LooseRows& rows) {
@@ -8,7 +13,35 @@ Bytes piece_of(const LooseRows& rows) {
 
 Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns) {
   const FinishedChunk chunk{whole_chunk.front().chunk, lines_that_begin_in(whole_chunk)};
-  return make_piece(to_bytes(TableHeader(chunk)), std::move(columns), Use::adopt);
+  return make_piece(to_bytes(TableHeader{chunk}), std::move(columns), Use::adopt);
+}
+
+std::int64_t count_rows_in(const Bytes& piece) {
+  const auto lines = from_bytes<TableHeader>(open_piece(piece).header).lines;
+  if (!lines) return rows_in(piece).front().count;
+  return static_cast<std::int64_t>(std::reduce(lines->text_bytes.begin(), lines->text_bytes.end()));
+}
+
+std::vector<PackedRows> rows_in(const Bytes& piece) {
+  const auto [header, parts] = open_piece(piece);
+  const auto lines = from_bytes<TableHeader>(header).lines;
+  if (!lines) return {std::get<PackedRows>(from_bytes<LooseRows>(parts.at(0).bytes))};
+  std::vector<PackedRows> rows;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    const Bytes text = text_of({&lines->text_bytes.at(i), 1}, {&parts[i], 1});
+    rows.push_back({std::ssize(text), {compress_text(text.text())}, i == 0 ? lines->count : 0});
+  }
+  return rows;
+}
+
+Bytes text_of(std::span<const std::uint64_t> text_bytes, std::span<const Part> packed_lines) {
+  const Bytes text(std::reduce(text_bytes.begin(), text_bytes.end()) + cell_chars);
+  std::size_t size = 0;
+  for (std::size_t i = 0; i < text_bytes.size(); size += text_bytes[i++]) {
+    print(unpack_lines(packed_lines[i].bytes, text_bytes[i]),
+          reinterpret_cast<char*>(text.data()) + size);
+  }
+  return text.slice(0, size);
 }
 
 std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,

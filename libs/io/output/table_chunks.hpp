@@ -36,11 +36,26 @@ struct FinishedChunk {
   std::int64_t lines = 0;  // of the PackedRows that begin in it
 };
 
-// If the header of a table's piece names a chunk, the parts are that chunk of every column.
-// Otherwise the one part is LooseRows.
-using TableHeader = std::optional<FinishedChunk>;
+// Lines of a CSV that follow those of the piece before.
+struct UnnumberedLines {
+  std::int64_t count = 0;
+  // What each part, which is PackedLines, comes to. It is empty if the one part is the text itself.
+  std::vector<std::uint64_t> text_bytes{};
+};
+
+// If it has neither of these, the piece's one part is LooseRows.
+struct TableHeader {
+  std::optional<FinishedChunk> chunk{};  // the parts are that chunk of every column
+  std::optional<UnnumberedLines> lines{};
+};
 Bytes piece_of(const LooseRows& rows);
 Bytes piece_of(std::span<const RowSlice> whole_chunk, std::vector<Bytes> columns);
+
+// These take a piece as TableFile::encode has made it.
+std::int64_t count_rows_in(const Bytes& piece);
+std::vector<PackedRows> rows_in(const Bytes& piece);
+
+Bytes text_of(std::span<const std::uint64_t> text_bytes, std::span<const Part> packed_lines);
 
 // A slice for each chunk that the rows reach into.
 std::vector<RowSlice> slices_of(const PackedRows& rows, std::int64_t first_row,
