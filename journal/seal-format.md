@@ -26,6 +26,9 @@ A single file has the label `SEAL-TIME`. That is the value of its extended attri
 `TIME` stands for the file's size and time, and only lets the machines pass a large output unread at the start.
 A store has its seal after the JSON of its root: a line feed, a blank or a tab for each of the 128 bits from the highest down, and another line feed. A tab is a one.
 
+A Parquet folder has only format 2. Each file's entry has its size, and zeros for its CRCs. One more entry, whose key is empty, has the size and the CRCs of all the files joined in the order of their keys.
+The folder holds an empty file `_seal-SEAL-CRCS`, which has no entry. `CRCS` are those two, in 32 hexadecimal digits, so files can be added at the end and sealed without reading the earlier ones.
+
 ## In a bucket
 There is only format 1. The value of an entry is made of the MD5s that the server's ETags confirm, and those are already computed where the pieces are made.
 A chunk's value is its MD5. A single file's is the MD5 of its parts' MD5s, and its seal is in the metadata `blockwork`. A store's seal has its second number shifted left by one bit, which says which kind of key its chunks have.

@@ -44,10 +44,6 @@ std::string Destination::name_of_area() const {
 }
 
 void Destination::refuse_if_in_store(const std::string& folder) const {
-  if (!is_in_bucket() && folder.ends_with(".parquet")) {
-    throw BadInput(
-        fmt::format("cannot write {}: it lies in a Parquet table; put it beside that", path_));
-  }
   if ((folder + "/").find(".zarr/") == std::string::npos) return;
   throw BadInput(
       fmt::format("cannot write {}: it lies in a Zarr store; put it beside that", path_));

@@ -242,12 +242,15 @@ class FolderArea final : public StagingArea {
       for (const auto& [name, contents] : files) {
         opened.emplace_back(destination_, root() / name, O_WRONLY | O_CREAT | O_EXCL)
             .write(0, contents.text());
+        if (modified_s == 0) continue;
         const std::array times{timespec{0, UTIME_OMIT}, timespec{modified_s, 0}};
         ::futimens(opened.back().fd(), times.data());  // if that fails, the writer reads the file
       }
       // A commit may follow, and then the block that made them never runs this step again.
       for (const OpenFile& file : opened) file.sync();
       sync_directory(destination_, folder);
+      for (std::size_t i = 0; modified_s != 0 && i < files.size(); ++i)
+        read_back(opened[i], files[i]);
     } catch (const JobFailed&) {
       for (const auto& [name, contents] : files) ::unlink((root() / name).c_str());
       folders_.erase(folder);
@@ -308,6 +311,14 @@ class FolderArea final : public StagingArea {
       if (errno != ENOENT && errno != ESTALE) return false;
     }
     return false;
+  }
+
+  void read_back(const OpenFile& opened, const File& file) const {
+    const auto& [name, contents] = file;
+    ::posix_fadvise(opened.fd(), 0, 0, POSIX_FADV_DONTNEED);  // so that the server is asked
+    if (load(name, 0, contents.size() + 1).text() != contents.text()) {
+      destination_.fail("a piece was damaged as it was stored");
+    }
   }
 
   // A worker never makes the area itself: if that is gone, the job is over.

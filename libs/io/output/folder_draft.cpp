@@ -58,6 +58,7 @@ class FolderDraft final : public Draft {
     if (!part.file.empty() &&
         (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
+      BW_REQUIRE(part.modified_s != 0);
       Linked linked{key, part, size_and_time(part.size, {part.modified_s, 0})};
       verify(linked);
       const std::lock_guard lock(mutex_);

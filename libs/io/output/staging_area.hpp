@@ -124,8 +124,8 @@ class StagingArea {
   virtual bool is_worth_copying(std::uint64_t bytes) const = 0;
 
   // Makes these files durable. A name is a folder, a slash and the file's own name, and is never
-  // used again. In a folder they get that time, so a writer can tell without reading a file that
-  // nobody has written to it since.
+  // used again. If `modified_s` is not 0, files in a folder are read back and get that time. A
+  // writer then need not read one that still has it.
   using File = std::pair<std::string, Bytes>;
   virtual void store(std::span<const File> files, std::int64_t modified_s) = 0;
 };

@@ -29,18 +29,25 @@ class GroupWriter : public DraftWriter {
       return put_finished(rows, piece.parts.at(0));
     }
     rows_in_group_ += rows.count;
-    const Bytes contents = read_part(destination_, piece.parts.at(0));
     if (form == Form::pages) {
       encode_values();
-      runs_.push_back({std::move(rows), contents});
+      unread_.emplace_back(runs_.size(), piece.parts.at(0));
+      runs_.push_back({std::move(rows), {}});
     } else {
-      const auto columns = from_bytes<std::vector<Bytes>>(contents);
+      const auto columns =
+          from_bytes<std::vector<Bytes>>(read_part(destination_, piece.parts.at(0)));
       for (std::size_t i = 0; i < values_.size(); ++i) values_[i] += columns.at(i).text();
     }
     if (rows_in_group_ >= limits_.in_joined_group) end_group();
   }
 
+  void catch_up() final {
+    read_runs();
+    wait_for_groups();
+  }
+
  protected:
+  virtual void wait_for_groups() = 0;  // until none that has been put needs its staged file
   virtual void put_finished(const RowsSummary& rows, const Part& part) = 0;  // see Form::group
   virtual void put_joined(EncodedRows group) = 0;
   virtual void put_end() = 0;
@@ -67,9 +74,18 @@ class GroupWriter : public DraftWriter {
     for (std::string& column : values_) column.clear();
   }
 
+  // Several staged pieces are read at once, since shared storage is slow to answer.
+  void read_runs() {
+    in_parallel(unread_.size(), destination_.area().threads(), [&](std::size_t i) {
+      runs_[unread_[i].first].pages = read_part(destination_, unread_[i].second);
+    });
+    unread_.clear();
+  }
+
   void end_group() {
     if (std::exchange(rows_in_group_, 0) == 0) return;
     encode_values();
+    read_runs();
     put_joined(join_into_group(schema_, std::exchange(runs_, {})));
   }
 
@@ -80,6 +96,7 @@ class GroupWriter : public DraftWriter {
   std::vector<EncodedRows> runs_;
   std::vector<std::string> values_{schema_.size()};
   std::size_t rows_in_group_ = 0;
+  std::vector<std::pair<std::size_t, Part>> unread_;  // the pages of the runs with these indices
 };
 
 // In a file system each group is a file, so one that a worker has staged needs only a link.
@@ -87,9 +104,9 @@ class FolderWriter final : public GroupWriter {
  public:
   using GroupWriter::GroupWriter;
 
-  void catch_up() override { pool_.wait_for_all(); }
-
  private:
+  void wait_for_groups() override { pool_.wait_for_all(); }
+
   // Only the first file has the table's attributes, since they may list thousands of inputs.
   void put_finished(const RowsSummary& rows, const Part& file) override {
     if (files_ > 0) return put(file);
@@ -124,9 +141,9 @@ class BucketWriter final : public GroupWriter {
     file_.append({Bytes::copy_of(magic)});
   }
 
-  void catch_up() override { file_.catch_up(); }
-
  private:
+  void wait_for_groups() override { file_.catch_up(); }
+
   void put_finished(const RowsSummary& rows, const Part& pages) override {
     footer_.add(rows);
     file_.append(pages);
