@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/threads.hpp"
 #include "io/output/draft_writer.hpp"
 #include "io/output/parquet/footer.hpp"
 #include "io/output/range_cutter.hpp"
