@@ -4,7 +4,9 @@
 
 #include <zlib.h>
 
+#include <algorithm>
 #include <optional>
+#include <algorithm>
 #include <random>
 #include <vector>
 
@@ -77,6 +79,20 @@ inline Buffer mixed_data(std::size_t size, std::uint32_t seed) {
       const std::size_t distance = std::min<std::size_t>(up_to_bits(15), data.size());
       for (std::size_t n = up_to_bits(9); n > 0; --n) data.push_back(data[data.size() - distance]);
     }
+  }
+  data.resize(size);
+  return data;
+}
+
+// Like the low bytes of floats, with some land: nearly every literal gets a word of 8 bits.
+inline Buffer even_noise(std::size_t size, std::uint32_t seed) {
+  std::mt19937 random(seed);
+  Buffer data;
+  while (data.size() < size) {
+    for (int i = 0; i < 1024; ++i) data.push_back(static_cast<std::byte>(i));
+    std::shuffle(data.end() - 1024, data.end(), random);
+    const std::size_t distance = 1 + random() % (random() % 2 == 0 ? 40 : 1000);
+    for (auto n = 100 + random() % 300; n > 0; --n) data.push_back(data[data.size() - distance]);
   }
   data.resize(size);
   return data;

@@ -25,6 +25,8 @@ class Attempts {
 
  private:
   bool is_running() const { return transfer_.state == Transfer::State::running; }
+  bool has_room_in_store();
+  void leave_store(bool is_told_to_slow_down);
   void begin(Transfers& transfers, Time now);
   bool take_body(std::string_view bytes);
   bool is_right_range() const;
@@ -42,6 +44,7 @@ class Attempts {
   const Patience& patience_;
   std::string kind_;  // Requests of one kind are each other's peers.
   std::shared_ptr<const Access> access_;
+  std::shared_ptr<const Access> redirected_;  // for the next attempt alone
   Transfer transfer_;
 
   std::deque<std::span<std::byte>> unfilled_;
@@ -52,6 +55,7 @@ class Attempts {
   bool has_stopped_body_ = false;
   bool is_too_long_ = false;
   bool is_answered_ = false;
+  bool is_counted_in_flight_ = false;
   std::int64_t unframed_bytes_ = -1;  // of the last body that ended with its connection
 
   Time began_at_{};
@@ -64,6 +68,7 @@ class Attempts {
   int failures_ = 0;
   int straggles_ = 0;
   int lessons_ = 0;
+  int redirects_ = 0;
 };
 
 }  // namespace bw::objects

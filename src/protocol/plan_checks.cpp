@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <blockwork/sliding.hpp>
 #include <numeric>
+
+#include "protocol/output_log.hpp"
 
 namespace bw {
 namespace {
@@ -41,11 +44,6 @@ void check_sliding_axis(const detail::Plan& plan) {
         "{}: give axis {} one block, or use each_window()",
         grid.windows->axis, axis));
   }
-  if (plan.slide->seam_of && grid.periodic[grid.windows->axis]) {
-    throw BadInput(
-        "the first window is not joined to the last, so their axis cannot be periodic: use "
-        "each_window()");
-  }
   if (plan.order.size() > plan.decomposition.block_count()) {
     throw BadInput(fmt::format(
         "a job that slides takes its windows in turn: declare the order of one window's {} blocks",
@@ -67,6 +65,7 @@ void check_slide(const detail::Plan& plan) {
   if (plan.has_windows()) {
     throw BadInput("the steps inside slide() are those of one window: leave out each_window()");
   }
+  static_assert(detail::gathered_output == OutputPiece::gathered_list);
   if (plan.gather) throw BadInput("a job that slides cannot gather: use write_table()");
   if (!std::ranges::is_sorted(slide.hints.cuts) || slide.hints.machines_per_window == 0) {
     throw BadInput("in the hints of slide(), cuts must rise, and machines_per_window is from 1 up");

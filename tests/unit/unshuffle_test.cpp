@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "unit/guarded_buffer.hpp"
 #include "unit/instruction_sets.hpp"
 
 namespace bw::io {
@@ -21,8 +22,8 @@ std::vector<std::byte> by_definition(const std::vector<std::byte>& in, std::size
 
 TEST(Unshuffle, FollowsTheDefinitionInPlaceAndWithASecondBuffer) {
   std::mt19937 random(1);
-  std::vector<std::size_t> sizes{0, 1, 7, 16'383, 16'384, 16'385, 65'536, 131'072, 1 << 20};
-  while (sizes.size() < 30) sizes.push_back(random() % 400'000);
+  std::vector<std::size_t> sizes{0, 1, 7, 65'535, 65'536, 65'537, 262'144, 524'288, 1 << 20};
+  while (sizes.size() < 30) sizes.push_back(random() % 1'600'000);
   for (const std::size_t size : sizes) {
     std::vector<std::byte> shuffled(size);
     for (std::byte& one : shuffled) one = static_cast<std::byte>(random());
@@ -37,6 +38,22 @@ TEST(Unshuffle, FollowsTheDefinitionInPlaceAndWithASecondBuffer) {
         EXPECT_TRUE(bytes == expected) << size << " bytes in elements of " << element_bytes;
       });
     }
+  }
+}
+
+TEST(Unshuffle, FollowsTheDefinitionWhereItWritesPastTheCache) {
+  std::mt19937 random(2);
+  std::vector<std::byte> shuffled((1 << 20) + 72);
+  for (std::byte& one : shuffled) one = static_cast<std::byte>(random());
+  const GuardedBuffer pages(2 << 20);
+  const std::span aligned = pages.last(2 << 20).first(shuffled.size());
+  for (const std::size_t element_bytes : {2, 4, 8}) {
+    const std::vector<std::byte> expected = by_definition(shuffled, element_bytes);
+    for_each_instruction_set([&] {
+      std::ranges::fill(aligned, std::byte());
+      unshuffle(shuffled, element_bytes, aligned);
+      EXPECT_TRUE(std::ranges::equal(aligned, expected)) << element_bytes;
+    });
   }
 }
 

@@ -19,154 +19,193 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE Floats along(Rows rows, std::int64_t i) {
-  const Floats center = hn::Load(floats, rows.center + i);
-  return east_of(center, rows.center + i) - west_of(center, rows.center + i);
-}
+// Gives the differences of one component for one vector after another.
+class Differences {
+ public:
+  HWY_INLINE explicit Differences(Rows rows)
+      : rows_(rows),
+        center_(hn::Load(floats, rows.center - vector_lanes)),
+        after_(hn::Load(floats, rows.center)) {}
 
-HWY_INLINE Floats across(Rows rows, std::int64_t i) {
-  return hn::Load(floats, rows.north + i) - hn::Load(floats, rows.south + i);
-}
+  HWY_INLINE Floats move_to(std::int64_t i) {
+    before_ = center_;
+    center_ = after_;
+    after_ = hn::Load(floats, rows_.center + i + vector_lanes);
+    return center_;
+  }
 
-// Which cells of the sea have a W, when `count` cells of the row are left.
-HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats /*w*/, std::int64_t /*count*/, Mask is_sea) {
-  return is_sea;
-}
-HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count, Mask is_sea) {
-  const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
-  return hn::And(hn::And(is_sea, is_inside), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
-}
+  // An unaligned vector of AVX-512 always spans two cache lines, which costs more than a shift.
+  HWY_INLINE Floats along([[maybe_unused]] std::int64_t i) const {
+#if HWY_TARGET == HWY_AVX3
+    return east_of(center_, after_) - west_of(center_, before_);
+#else
+    return hn::LoadU(floats, rows_.center + i + 1) - hn::LoadU(floats, rows_.center + i - 1);
+#endif
+  }
 
-// The groups of a piece of a row that have sea. Their W is in RowOutput::w.
-struct SeaGroups {
-  static constexpr std::int64_t most = 64;
+  HWY_INLINE Floats across(std::int64_t i) const {
+    return hn::Load(floats, rows_.north + i) - hn::Load(floats, rows_.south + i);
+  }
 
-  alignas(64) std::array<float, most * lanes> vorticity;
-  std::array<std::uint16_t, most> candidates;
-  std::int64_t count = 0;
+ private:
+  Rows rows_;
+  Floats before_{};
+  Floats center_;
+  Floats after_;
 };
 
-// Computes W and the vorticity of one group, and returns the bits of its candidates.
-template <class Grid>
-HWY_INLINE std::uint32_t scan_group(Rows u, Rows v, Grid grid, std::int64_t first, std::int64_t end,
-                                    float ceiling, float* ws, float* vorticities) {
-  std::uint32_t bits = 0;
-  for (int lane = 0; lane < lanes; lane += vector_lanes) {
-    const std::int64_t i = first + lane;
-    const Mask is_sea = is_defined(hn::Load(floats, u.center + i));
-    const Gradient du = grid.gradient(along(u, i), across(u, i), i);
-    const Gradient dv = grid.gradient(along(v, i), across(v, i), i);
-    const Floats normal_strain = du.x - dv.y;
-    const Floats shear_strain = dv.x + du.y;
-    const Floats vorticity = dv.x - du.y;
-    Floats w =
-        (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-    w = undefined_unless(has_w(grid, w, end - i, is_sea), w);
-    hn::Store(w, floats, ws + lane);
-    hn::Store(vorticity, floats, vorticities + lane);
-    bits |= bits_of(hn::Lt(w, hn::Set(floats, ceiling))) << lane;
-  }
-  return bits;
+// Which cells of the sea have a W, when `count` cells of the row are left.
+HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats w, std::int64_t /*count*/) {
+  return is_defined(w);
+}
+HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count) {
+  const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
+  return hn::And(is_inside, hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
 }
 
-// This is a loop of its own, which is quicker than one long chain from the loads to the stores.
-HWY_INLINE void keep_candidates(const SeaGroups& sea, RowOutput& out) {
-  std::int64_t kept = 0;
-  for (std::int64_t group = 0; group < sea.count; ++group) {
+// Stores W and the vorticity of the vector of cells from `i` on. Returns the bits of its
+// candidates.
+template <class Grid>
+HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid& grid,
+                                     std::int64_t i, std::int64_t count, float ceiling, float* ws,
+                                     float* vorticities, Ints& defined) {
+  const Floats no_w = hn::Set(floats, -0.0F);
+  const Mask is_sea = is_defined(u.move_to(i));
+  v.move_to(i);
+  if (hn::AllFalse(floats, is_sea)) {
+    hn::Store(no_w, floats, ws + i);
+    return 0;
+  }
+  grid.expect_next_row(i);
+  const Gradient du = grid.gradient(u.along(i), u.across(i), i);
+  const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
+  const Floats normal_strain = du.x - dv.y;
+  const Floats shear_strain = dv.x + du.y;
+  const Floats vorticity = dv.x - du.y;
+  const Floats w =
+      (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
+  const Mask is_valid = hn::And(is_sea, has_w(grid, w, count - i));
+  const Floats valid_w = hn::IfThenElse(is_valid, w, no_w);
+  hn::Store(valid_w, floats, ws + i);
+  hn::Store(vorticity, floats, vorticities + i);
+  defined = hn::IfThenElse(hn::RebindMask(ints, is_valid), defined + hn::Set(ints, 1), defined);
+  return bits_of(hn::Lt(valid_w, hn::Set(floats, ceiling)));
+}
+
+// Copies the candidates of the groups up to `end`, and moves the cursor past them. This is a loop
+// of its own, which is quicker than one long chain from the loads to the stores.
+HWY_INLINE void keep_candidates(const float* ws, const float* vorticities, CandidateGroup* end,
+                                CandidateCursor& candidates) {
+  const CandidateCursor out = candidates;
+  constexpr std::int64_t values_ahead = 256;
+  float* w = out.w;
+  float* vorticity = out.vorticity;
+  __builtin_prefetch(end + values_ahead / 8, 1);
+  __builtin_prefetch(end + values_ahead / 8 + 8, 1);
+  for (const CandidateGroup group : std::span(out.group, end)) {
+    __builtin_prefetch(w + values_ahead, 1);
+    __builtin_prefetch(vorticity + values_ahead, 1);
+#pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
-      const std::int64_t i = group * lanes + lane;
-      const std::uint32_t bits = sea.candidates[group] >> lane & ((1U << vector_lanes) - 1);
+      const std::size_t i = group.place - out.row_place + lane;
+      const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
       const Compressor compress(bits);
-      const Floats w = compress(hn::Load(floats, out.w + i));
-      const Floats vorticity = compress(hn::Load(floats, &sea.vorticity[i]));
-      hn::StoreU(w, floats, out.candidate_w + kept);
-      hn::StoreU(vorticity, floats, out.candidate_vorticity + kept);
-      kept += std::popcount(bits);
+      const Pair<Floats> kept{compress(hn::Load(floats, ws + i)),
+                              compress(hn::Load(floats, vorticities + i))};
+      hn::StoreU(kept.first, floats, w);
+      hn::StoreU(kept.second, floats, vorticity);
+      w += std::popcount(bits);
+      vorticity += std::popcount(bits);
     }
   }
-  out = {out.w + sea.count * lanes, out.mask, out.candidate_w + kept,
-         out.candidate_vorticity + kept};
+  candidates = {out.row_place, end, w, vorticity};
 }
 
 template <class Grid>
-HWY_INLINE void scan_row(Rows u, Rows v, Grid grid, std::int64_t count, float ceiling,
-                         RowOutput& output) {
-  RowOutput out = output;
-  for (std::int64_t first = 0; first < count;) {
-    SeaGroups sea;
-    std::int64_t groups = 0;
-    for (const std::int64_t end = std::min(count, first + SeaGroups::most * lanes); first < end;
-         first += lanes) {
-      Mask any_sea = hn::FirstN(floats, 0);
-      for (int lane = 0; lane < lanes; lane += vector_lanes)
-        any_sea = hn::Or(any_sea, is_defined(hn::Load(floats, u.center + first + lane)));
-      if (hn::AllFalse(floats, any_sea)) {
-        *out.mask++ = 0;
-        continue;
-      }
-      *out.mask++ = sea.candidates[groups] =
-          scan_group(u, v, grid, first, count, ceiling, out.w + groups * lanes,
-                     &sea.vorticity[groups * lanes]);
-      ++groups;
-    }
-    sea.count = groups;
-    keep_candidates(sea, out);
+HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t count, float ceiling,
+                         PendingW& pending, CandidateCursor& candidates) {
+  float* const ws = pending.values + pending.count;
+  float* const vorticities = pending.vorticity;
+  const std::uint32_t row_place = candidates.row_place;
+  CandidateGroup* group = candidates.group;
+  Ints defined = hn::Zero(ints);
+#pragma GCC unroll 3
+  for (std::int64_t first = 0; first < count; first += lanes) {
+    std::uint32_t bits = 0;
+#pragma GCC unroll 2
+    for (int lane = 0; lane < lanes; lane += vector_lanes)
+      bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined)
+              << lane;
+    *group = {static_cast<std::uint32_t>(row_place + first), bits};
+    group += bits != 0 ? 1 : 0;
   }
-  output = out;
+  keep_candidates(ws, vorticities, group, candidates);
+  pending.defined += hn::GetLane(hn::SumOfLanes(ints, defined));
+  pending.count += round_up(count, lanes);
 }
 
 void rectilinear_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
-                     float ceiling, RowOutput& out) {
-  scan_row(u, v, Rectilinear{metric}, count, ceiling, out);
+                     float ceiling, PendingW& pending, CandidateCursor& candidates) {
+  scan_row(Differences(u), Differences(v), Rectilinear{metric}, count, ceiling, pending,
+           candidates);
 }
 
 void curvilinear_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
-                     std::int64_t count, float ceiling, RowOutput& out) {
-  scan_row(u, v, Curvilinear{metrics.gradient}, count, ceiling, out);
+                     std::int64_t count, float ceiling, PendingW& pending,
+                     CandidateCursor& candidates) {
+  scan_row(Differences(u), Differences(v), Curvilinear{metrics.gradient, metrics.row_bytes}, count,
+           ceiling, pending, candidates);
 }
 
-constexpr hn::CappedTag<double, lanes> doubles;
-constexpr int double_lanes = hn::MaxLanes(doubles);
-using Doubles = hn::Vec<decltype(doubles)>;
-using LaneSums = std::array<Doubles, lanes / double_lanes>;
+// This many values in turn have sums of their own, so that the order of additions is the same at
+// every width of vector.
+constexpr int sum_lanes = 2 * lanes;
+using LaneSums = Registers<Doubles, sum_lanes / double_lanes>;
 
-HWY_INLINE double total_of(const LaneSums& sums) {
-  std::array<double, lanes> values;
-  for (std::size_t k = 0; k < sums.size(); ++k) {
-    hn::StoreU(sums[k], doubles, &values[k * double_lanes]);
-  }
-#pragma GCC unroll 4
-  for (int half = lanes / 2; half > 0; half /= 2) {
-    for (int lane = 0; lane < half; ++lane) values[lane] += values[lane + half];
-  }
+HWY_INLINE double total_of(LaneSums& sums) {
+#pragma GCC unroll 32
+  for (int k = sum_lanes / double_lanes - 1; k > 0; --k)
+    sums[k - std::bit_floor(static_cast<unsigned>(k))] += sums[k];
+  std::array<double, double_lanes> values;
+  hn::StoreU(sums[0], doubles, values.data());
+#pragma GCC unroll 8
+  for (unsigned k = double_lanes - 1; k > 0; --k) values[k - std::bit_floor(k)] += values[k];
   return values[0];
 }
 
-// The sums are of deviations from `origin`, which is near the mean, so that they do not cancel.
-// Each of `lanes` columns has sums of its own, so that the order of additions is the same at every
-// width of vector.
-Moments moments_around(float origin, const float* w, std::int64_t count) {
+// The sum of the values' deviations from `origin`, and of their squares. Without an origin, the
+// cells that have no W add nothing, and the squares are exact, so fusing them changes no bit.
+template <bool HasOrigin>
+HWY_INLINE std::pair<double, double> sums_of(const PendingW& pending, double origin) {
   constexpr hn::Rebind<float, decltype(doubles)> narrow;
-  LaneSums sums{};
-  for (Doubles& sum : sums) sum = hn::Zero(doubles);  // On NEON, braces leave a vector unset.
-  LaneSums squares = sums;
-  std::int64_t defined = 0;
-  for (std::int64_t first = 0; first < count; first += lanes) {
+  constexpr hn::RebindToSigned<decltype(doubles)> bits;
+  LaneSums sums(hn::Zero(doubles));
+  LaneSums squares(hn::Zero(doubles));
+  for (const float* w = pending.values; w < pending.values + pending.count; w += sum_lanes) {
 #pragma GCC unroll 16
-    for (std::size_t k = 0; k < sums.size(); ++k) {
-      const Doubles value = hn::PromoteTo(doubles, hn::LoadU(narrow, w + first + k * double_lanes));
-      const auto has_value = hn::Eq(value, value);
-      const Doubles deviation = hn::IfThenElseZero(has_value, value - hn::Set(doubles, origin));
-      defined += hn::CountTrue(doubles, has_value);
-      sums[k] += deviation;
-      squares[k] += deviation * deviation;
+    for (int k = 0; k < sum_lanes / double_lanes; ++k) {
+      Doubles value = hn::PromoteTo(doubles, hn::Load(narrow, w + k * double_lanes));
+      if (HasOrigin) {
+        const auto is_missing = hn::Eq(hn::BitCast(bits, value), hn::Set(bits, INT64_MIN));
+        value = hn::IfThenZeroElse(hn::RebindMask(doubles, is_missing),
+                                   value - hn::Set(doubles, origin));
+      }
+      sums[k] += value;
+      squares[k] = HasOrigin ? squares[k] + value * value : hn::MulAdd(value, value, squares[k]);
     }
   }
-  if (defined == 0) return {};
-  const double sum = total_of(sums);
-  const double mean = sum / static_cast<double>(defined);
-  const double spread = total_of(squares) - sum * mean;
-  return {static_cast<double>(defined), origin + mean, spread < 0 ? 0 : spread};
+  return {total_of(sums), total_of(squares)};
+}
+
+// The mean of W is usually far less than its deviation. Where it is not, plain sums would cancel,
+// so they are made again around that mean.
+Moments moments_of(const PendingW& pending) {
+  const auto count = static_cast<double>(pending.defined);
+  const auto [sum, squares] = sums_of<false>(pending, 0);
+  const double mean = sum / count;
+  if (!(sum * mean > squares / 2)) return {count, mean, squares - sum * mean};
+  const auto [rest, spread] = sums_of<true>(pending, mean);
+  return {count, mean + rest / count, std::max(spread - rest * (rest / count), 0.0)};
 }
 
 }  // namespace
@@ -177,23 +216,20 @@ HWY_AFTER_NAMESPACE();
 namespace census {
 
 void okubo_weiss_row(const Rows& u, const Rows& v, const RowMetric& metric, std::int64_t count,
-                     float ceiling, RowOutput& out) {
-  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, out);
+                     float ceiling, PendingW& pending, CandidateCursor& candidates) {
+  CENSUS_DISPATCH(rectilinear_row)(u, v, metric, count, ceiling, pending, candidates);
 }
 
 void okubo_weiss_row(const Rows& u, const Rows& v, const bw::CurvilinearGrid::Metrics& metrics,
-                     std::int64_t count, float ceiling, RowOutput& out) {
-  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, out);
+                     std::int64_t count, float ceiling, PendingW& pending,
+                     CandidateCursor& candidates) {
+  CENSUS_DISPATCH(curvilinear_row)(u, v, metrics, count, ceiling, pending, candidates);
 }
 
-void add_moments(const float* w, std::int64_t count, Moments& moments) {
-  auto origin = static_cast<float>(moments.mean);
-  if (moments.count == 0) {
-    const float* first = std::find_if(w, w + count, [](float value) { return !std::isnan(value); });
-    if (first == w + count) return;
-    origin = *first;
-  }
-  moments.add(CENSUS_DISPATCH(moments_around)(origin, w, count));
+void add_moments(PendingW& pending, Moments& moments) {
+  std::fill_n(pending.values + pending.count, lanes, -0.0F);
+  if (pending.defined > 0) moments.add(CENSUS_DISPATCH(moments_of)(pending));
+  pending.count = pending.defined = 0;
 }
 
 }  // namespace census

@@ -17,7 +17,7 @@ namespace {
 constexpr double machine_bytes = 20 << 20;
 constexpr double worker_bytes = 3 << 20;
 constexpr double coordinate_bytes_per_column = 16;  // of a curvilinear grid
-constexpr double candidate_bytes_per_cell = 1.2;    // of a batch
+constexpr double candidate_bytes_per_cell = 1.4;    // of a batch
 constexpr double run_bytes_per_cell = 0.8;          // of a window
 // Uncompressed input is read in bands of rows, of which each worker has a few in hand.
 constexpr double band_bytes_per_worker = 4 << 20;
@@ -72,8 +72,7 @@ double MemoryModel::window_cells(const Portion& portion) const {
 }
 
 MemoryNeeds MemoryModel::needs_of(const Portion& portion) const {
-  const Components<Encoding>& encodings = source_.encodings(0);
-  const auto stored = static_cast<double>(encodings[0].cell_bytes() + encodings[1].cell_bytes());
+  const auto stored = static_cast<double>(source_.stored_cell_bytes());
   const double floats = 2 * sizeof(float);
   const double ghosts = Stages::ghost_share(cells_, grid_.blocks, stages_.ghost_width);
   const auto columns = static_cast<double>(cells_[y_axis] * cells_[x_axis]);

@@ -41,11 +41,12 @@ bool may_follow(State before, State after) {
 
 // Whether the entry holds what its state promises, and nothing that would leak. A claimed chunk's
 // buffers are allocated only after the claim, and the text of an error only after the failure.
+// Stored bytes may have been left in the page cache.
 bool holds_the_right_buffers(const ChunkTable::Entry& entry) {
   const State state = entry.state();
   const bool is_on_disk = entry.place_on_disk().chunk_bytes > 0;
   if (is_claimed(state)) return !is_on_disk;
-  return entry.stored.empty() == (state != State::stored) &&
+  return (entry.stored.empty() || state == State::stored) &&
          entry.cells.empty() == (state != State::stored && state != State::ready) &&
          is_on_disk == (state == State::spilled);
 }
@@ -105,6 +106,7 @@ void ChunkTable::set_state(Entry& entry, State state) {
 }
 
 std::size_t ChunkTable::max_bytes(Priority priority) const {
+  if (priority == Priority::distant) return arena_.capacity() / 8 * 5;
   return arena_.capacity() - (priority == Priority::ahead ? arena_.capacity() / 8 : 0);
 }
 
@@ -130,7 +132,7 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
 }
 
 ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
-  if (!can_spill()) return nullptr;
+  if (!can_spill() || priority == Priority::distant) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
     if (priority < Priority::now && !entry->is_long_lived_) continue;

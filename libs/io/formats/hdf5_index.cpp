@@ -1,9 +1,11 @@
 #include "io/formats/hdf5_index.hpp"
 
 #include <algorithm>
+#include <blockwork/serialize.hpp>
 #include <deque>
 
 #include "io/index_cache.hpp"
+#include "io/machine_memo.hpp"
 
 namespace bw::io {
 namespace {
@@ -148,6 +150,27 @@ Hdf5Index find_hdf5_index(const InputFile& file, std::int64_t base, std::uint64_
   return Hdf5BTree{base, fields.address()};
 }
 
+Hdf5Chunks list_hdf5_chunks(const InputFile& file, const Hdf5BTree& tree,
+                            const Coords& chunk_shape) {
+  Hdf5Chunks chunks;
+  for (std::vector unseen{read_node(file, tree, chunk_shape, tree.root)}; !unseen.empty();) {
+    const Node node = std::move(unseen.back());
+    unseen.pop_back();
+    for (const Node::Child& child : node.children) {
+      if (node.level == 0) {
+        chunks[child.first] = {{},
+                               tree.base + static_cast<std::int64_t>(child.address),
+                               child.bytes,
+                               child.skipped_codecs};
+        continue;
+      }
+      unseen.push_back(read_node(file, tree, chunk_shape, child.address));
+      if (unseen.back().level != node.level - 1) damaged_index(file);
+    }
+  }
+  return chunks;
+}
+
 ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf5BTree& tree,
                                 const Coords& chunk_shape, const Coords& position,
                                 std::uint64_t array) {
@@ -158,8 +181,11 @@ ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf
   }
   std::optional<std::uint64_t> expected_level;
   for (std::uint64_t address = tree.root;;) {
-    const std::shared_ptr<const Node> node =
-        nodes.get(array, address, [&] { return read_node(*file, tree, chunk_shape, address); });
+    const auto read = [&] { return to_bytes(read_node(*file, tree, chunk_shape, address)); };
+    const std::shared_ptr<const Node> node = nodes.get(array, address, [&] {
+      return from_bytes<Node>(
+          file->is_on_shared_file_system() ? once_on_machine(array, address, read) : read());
+    });
     if (expected_level && node->level != *expected_level) damaged_index(*file);
     const auto after = std::ranges::upper_bound(node->children, first, {}, &Node::Child::first);
     if (after == node->children.begin()) return {};
