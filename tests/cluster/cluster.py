@@ -175,6 +175,11 @@ class Cluster:
         coordinator = self.coordinator()
         return next(machine for machine in self if machine is not coordinator)
 
+    def holders(self, usual):
+        """Two machines that alone hold a part of the last commit: see Drill.holders."""
+        names = self.load.holders(lambda: self.events("commit"), [machine.name for machine in usual])
+        return [self.machines[name] for name in names]
+
     def allow(self, sends):
         for machine in self:
             machine.shim.allow(sends)

@@ -7,7 +7,7 @@ pytest.register_assert_rewrite("harness", "cluster", "loads")
 
 from cluster import Cluster  # noqa: E402
 from harness import BLOCKWORK, Jobs, blockwork, words  # noqa: E402
-from loads import Census, Drill  # noqa: E402
+from loads import Census, Drill, shared_census  # noqa: E402
 from namespaces import why_unavailable  # noqa: E402
 from object_store import ObjectStore, why_no_server  # noqa: E402
 
@@ -63,7 +63,7 @@ def drill(jobs):
 
 @pytest.fixture(params=["drill", "census"])
 def load(jobs, request):
-    return {"drill": Drill, "census": Census}[request.param](jobs.folder)
+    return {"drill": Drill, "census": Census, "shared-census": shared_census}[request.param](jobs.folder)
 
 
 @pytest.fixture

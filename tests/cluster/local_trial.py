@@ -19,7 +19,7 @@ class LocalTrial:
     def run(self):
         choice = self.random.choice
         if self.random.random() < 0.3:
-            load = Census(self.jobs.folder, self.random.randrange(1000), size="4,8,256,512")
+            load = Census(self.jobs.folder, self.random.randrange(1000), size="16,2,256,512")
         else:
             load = Drill(self.jobs.folder, f"--rounds {choice([20, 200])} --passes 50 "
                          f"--merge-every {choice([1, 10])} --hot {choice(['none', 'fixed'])}")

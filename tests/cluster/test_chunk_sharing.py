@@ -186,7 +186,7 @@ def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(
     assert counts["chunks_inflated"] <= 2 * count_chunks(DEEP_SHAPE, DEEP) + counts["fetches_abandoned"]
 
 
-@pytest.mark.parametrize("fault", ["--kill m0@9", "--freeze m1@30", "--kill m2@70"])
+@pytest.mark.parametrize("fault", ["--kill m0@9", "--freeze m1@14", "--kill m2@20"])
 def test_a_machine_dies_while_its_chunks_are_on_the_disk_or_being_decoded(jobs, fault):
     path, options, expected = census_of_deep_chunks(jobs)
     catalog = jobs.folder / "catalog.csv"

@@ -46,18 +46,20 @@ def test_a_machine_returns_with_a_bad_disk_and_is_made_a_holder_again(cluster, l
 
 
 def test_a_pause_names_the_blocks_and_ends_when_a_copy_returns(cluster, load):
-    m0, m1, _ = cluster.build(load).start()
-    cluster.wait_for_commit()
-    status = lose_all_but(cluster, m0)
+    cluster.build(load).start().wait_for_commit()
+    holders = cluster.holders(usual=[*cluster][1:])
+    survivor, = set(cluster) - set(holders)
+    status = lose_all_but(cluster, survivor)
     cluster.release()
-    wait_until(lambda: "blockwork restart" in m0.node.stderr, "the advice")
-    text = m0.command("status").stdout
-    assert "held by m1, m2" in m0.node.stderr and "held by m1, m2" in text
+    wait_until(lambda: "blockwork restart" in survivor.node.stderr, "the advice")
+    text = survivor.command("status").stdout
+    held_by = "held by {}, {}".format(*holders)
+    assert held_by in survivor.node.stderr and held_by in text
     for first, last in status["missing_blocks"]:
         ids = f"{first}-{last}" if last > first else f"{first}"
-        assert f"blocks {ids} lie in cells [" in m0.node.stderr and ids in text
-    assert not m0.has_ended() and m0.node.stdout == ""
-    m1.start()
+        assert f"blocks {ids} lie in cells [" in survivor.node.stderr and ids in text
+    assert not survivor.has_ended() and survivor.node.stdout == ""
+    holders[0].start()
     assert cluster.finish()["missing_blocks"] == []
 
 

@@ -16,6 +16,7 @@ class Paced:
 
     def __init__(self, jobs, load, moment, options=""):
         self.jobs, self.load, self.shim = jobs, load, Shim.create(jobs.folder / "dials")
+        self.shim.paces_results = getattr(load, "paces_results", False)
         dir = jobs.folder / "job"
         commits = "--commit 100000" if moment == "end" else load.commits
         self.job = jobs.spawn([*self.shim.prefix, *load.command,
@@ -79,14 +80,15 @@ def test_a_node_dies_before_the_job_has_members(jobs, drill, victim):
 
 def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
     paced = Paced(jobs, load, "middle")
-    m0, _, m2, _ = paced.status["machines"]
-    stop(m0)
-    stop(m2)
+    names = load.holders(paced.job.events, usual=["m0", "m2"])
+    first, second = (machine for machine in paced.status["machines"] if machine["name"] in names)
+    stop(first)
+    stop(second)
     status = paced.job.wait_for(lambda status: status["missing_blocks"])
-    assert status["state"] == "paused" and status["missing_held_by"] == ["m0", "m2"]
-    assert [machine["alive"] for machine in status["machines"]] == [False, True] * 2
+    assert status["state"] == "paused" and status["missing_held_by"] == names
+    assert [machine["name"] for machine in status["machines"] if not machine["alive"]] == names
     paced.release()
-    go_on(m2)
+    go_on(second)
     paced.finish()
 
 

@@ -36,6 +36,7 @@ def test_two_halves_do_not_evict_each_other_for_ever(cluster, load, tcp_only):
     assert alive(cluster.finish()) in [["m0", "m1"], ["m2", "m3"]]
 
 
+@pytest.mark.parametrize("load", ["drill", "shared-census"], indirect=True)
 @pytest.mark.parametrize("how", [{}, {"one_way": True}, {"verdict": "reject with tcp reset"}],
                          ids=["two-way", "one-way", "reset"])
 def test_only_the_workers_of_two_machines_are_partitioned(cluster, load, how):
@@ -46,10 +47,11 @@ def test_only_the_workers_of_two_machines_are_partitioned(cluster, load, how):
     assert any("cut off" in note["detail"] for note in cluster.events("replay", "rollback"))
 
 
-def test_a_partition_is_noticed_by_envelopes_that_were_queued_before_it(cluster, load):
+@pytest.mark.parametrize("load, commits", [("drill", 2), ("shared-census", 1)], indirect=["load"])
+def test_a_partition_is_noticed_by_envelopes_that_were_queued_before_it(cluster, load, commits):
     m0, m1, m2 = cluster.build(load).start()
-    cluster.wait_for_commit()
-    cluster.wait_for_commit()
+    for _ in range(commits):
+        cluster.wait_for_commit()
     time.sleep(1)  # for every connection to be seen idle, while envelopes wait in their workers
     cluster.network.partition([m0.host], [m1.host, m2.host], workers_only=True)
     assert cluster.finish()["recoveries"] > 0
@@ -80,7 +82,7 @@ def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_rea
     machines = list(cluster.build(load, machines=4).start())
     cluster.wait_for_commit()
     first = cluster.coordinator()
-    holders = machines[1 - machines.index(first) % 2::2]  # copies go halfway round the members
+    holders = cluster.holders(usual=machines[1 - machines.index(first) % 2::2])  # copies go halfway round the members
     cluster.network.partition([first.host], [holder.host for holder in holders])
     assert cluster.finish()["coordinator"] != first.name
     assert cluster.events("pause")
@@ -155,8 +157,9 @@ def assert_no_answer_from(machines):
 
 def test_the_larger_side_never_reports_without_the_ledger(cluster, load):
     cluster.build(load).start().wait_for_commit()
-    alone = cluster.follower()
-    majority = [machine for machine in cluster if machine is not alone]
+    follower = cluster.follower()
+    majority = cluster.holders(usual=[machine for machine in cluster if machine is not follower])
+    alone, = set(cluster) - set(majority)
     heal = cluster.network.partition([m.host for m in majority], [alone.host, *cluster.etcd.hosts])
     cluster.release()
     status = cluster.wait_for(lambda s: s["coordinator"] == alone.name and

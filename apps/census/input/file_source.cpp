@@ -63,27 +63,6 @@ class FileSource : public Source {
     }
   }
 
-  std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land) override {
-    if (!model_.has_stored_rows) return {};
-    const bw::Coords cells = model_.axes.shape();
-    const bw::Box snapshot{{0, 0, 0, 0}, {1, cells[depth_axis], 1, 1}};
-    const bool by_size = u().slice(snapshot).is_compressed();
-    if (!by_size && (v().slice(snapshot).is_compressed() || is_remote())) return {};
-    // Some models have a row or a column of faces fewer than of cells.
-    const std::int64_t rows = std::min(cells[y_axis], v().shape()[y_axis]);
-    const std::int64_t columns = std::min(cells[x_axis], u().shape()[x_axis]);
-    const bool has_zeros =
-        zero_is_land || model_.zero_is_land || model_.stagger != bw::Stagger::none;
-    std::vector<float> sea;
-    for (const auto [level, row] : lines) {
-      const std::int64_t j = std::min(row, rows - 1);
-      const bw::Box line{{0, level, j, 0}, {1, level + 1, j + 1, columns}};
-      by_size ? add_stored_sizes(line, sea) : add_sea(line, has_zeros, sea);
-      sea.insert(sea.end(), cells[x_axis] - columns, 0);
-    }
-    return sea;
-  }
-
  private:
   // Each block asks in its own time, which would cut a store's ranges short. So the first block to
   // ask for some levels does so for all.
@@ -110,24 +89,6 @@ class FileSource : public Source {
       box.upper[axis] = std::min(box.upper[axis] + margin_, axes().shape()[axis]);
     }
     return box;
-  }
-
-  // Land takes next to no room once it is compressed, and a chunk's size is known without reading
-  // it.
-  void add_stored_sizes(const bw::Box& line, std::vector<float>& sea) const {
-    const std::int64_t step = u().chunk_shape()[x_axis];
-    for (bw::Coords cell = line.lower; cell[x_axis] < line.upper[x_axis]; cell[x_axis] += step) {
-      sea.insert(sea.end(), std::min(step, line.upper[x_axis] - cell[x_axis]),
-                 static_cast<float>(u().stored_bytes_per_cell(cell)));
-    }
-  }
-
-  void add_sea(const bw::Box& line, bool zero_is_land, std::vector<float>& sea) const {
-    const bw::Array<float> east = u().sample(line);
-    const bw::Array<float> north = v().sample(line);
-    for (std::size_t i = 0; i < east.values().size(); ++i) {
-      sea.push_back(is_sea(east.values()[i], north.values()[i], zero_is_land) ? 1 : 0);
-    }
   }
 
   ModelGrid model_;

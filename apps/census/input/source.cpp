@@ -47,19 +47,6 @@ std::vector<std::int64_t> Source::chunk_starts() const {
   return starts;
 }
 
-std::vector<float> Source::guess_sea(std::span<const Line> lines, bool zero_is_land) {
-  const std::int64_t columns = axes().shape()[x_axis];
-  std::vector<float> u(columns);
-  std::vector<float> v(columns);
-  std::vector<float> sea;
-  for (const auto [level, row] : lines) {
-    const bw::Box box{{0, level, row, 0}, {1, level + 1, row + 1, columns}};
-    unpack_rect(*open(box, 0), level, Rect::of(box), zero_is_land, {u.data(), v.data()});
-    for (const float east : u) sea.push_back(std::isnan(east) ? 0 : 1);
-  }
-  return sea;
-}
-
 void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero_is_land,
                  const Components<float*>& out) {
   constexpr std::int64_t rows_at_once = 8;  // as many as the generator makes in any case

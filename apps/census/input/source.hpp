@@ -43,12 +43,6 @@ struct Rect {
   bool operator==(const Rect&) const = default;
 };
 
-// A whole row of one level.
-struct Line {
-  std::int64_t level = 0;
-  std::int64_t row = 0;
-};
-
 // The floats of a rectangle, wherever they happen to lie.
 struct Plane {
   const std::byte* first = nullptr;
@@ -165,10 +159,6 @@ class Source {
   virtual void release(const bw::Box& /*box*/) {}
   // A hint that a block has read the last of its levels.
   virtual void finish(const bw::Box& /*bounds*/) {}
-
-  // A cheap guess at how much sea there is, in any unit, in each column of each of these rows of
-  // the first snapshot. Empty if there is no cheap way.
-  virtual std::vector<float> guess_sea(std::span<const Line> lines, bool zero_is_land);
 };
 
 // Reads a rectangle into floats, in C order, with both components undefined on land.

@@ -23,6 +23,13 @@ Seconds time_unsaved(const ClusterSnapshot& cluster, const CheckpointHistory& hi
   return std::min(usual, (history.run_time - history.failures.back()) / commits_between_failures);
 }
 
+std::string describe(const Commit& commit, const View& view) {
+  std::string text = fmt::format("round {}", commit.round.value);
+  for (const char* before = ", with its output on"; const MachineId holder : commit.output.holders)
+    text += fmt::format("{} {}", std::exchange(before, " and"), view.member(holder).node.name);
+  return text;
+}
+
 }  // namespace
 
 void PrefixCommitter::on_record(const Record& before, const Record& after) {
@@ -70,7 +77,7 @@ std::optional<Record> PrefixCommitter::advance(const ClusterSnapshot& cluster, b
     return std::nullopt;
   if (cluster.has_outputs() && !output_.cover(commit, cluster, needed)) return std::nullopt;
 
-  cluster.note_if_recorded(Event::commit, fmt::format("round {}", commit.round.value));
+  cluster.note_if_recorded(Event::commit, describe(commit, cluster.view));
   Record next = cluster.record;
   next.generation = next.generation + 1;
   next.commit = std::make_shared<Commit>(std::move(commit));
