@@ -52,7 +52,7 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
         job = jobs.spawn(host.inside(build, *node, *etcd.node_options(), "--", *command), home, cwd=home)
         launchers[job.process.pid] = number
     began = time.time()
-    processor_seconds, exits, samples = {}, [], []
+    processor_seconds, peak_mb, exits, samples = {}, {}, [], []
     while len(exits) < len(hosts) - sum("--freeze" in word for word in options.job_options):
         pid, status, usage = os.wait4(-1, os.WNOHANG)
         if pid == 0:
@@ -60,6 +60,7 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
             time.sleep(0.1)
             continue
         processor_seconds[launchers[pid]] = usage.ru_utime + usage.ru_stime
+        peak_mb[launchers[pid]] = usage.ru_maxrss // 1000
         exits.append(status)
     ended = time.time()
 
@@ -75,6 +76,7 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
                for event in ["start", "result-made", "ended", "delivered"]},
             "gone": round(ended - began, 2), "failed": sum(status != 0 for status in exits),
             "writer_seconds": round(processor_seconds[writer], 2),
+            "writer_peak_mb": peak_mb[writer],
             "median_seconds": round(sorted(processor_seconds.values())[len(hosts) // 2], 2),
             "writer_mb_by_second": list({int(at): counts[writer] // 10**6 for at, counts in samples}.values()),
             "writer_mb": received_bytes(hosts[writer]) // 10**6, "next_mb": received[-1] // 10**6,
