@@ -46,7 +46,7 @@ depends on no more machines than before, and either holder can still write it al
 | stripes: MB that the busiest machine but the writer receives, of 410, among 56 | 420 | 82, mostly the first 64 |
 | the writer stores nothing: seconds of its launcher and node, for 1.5 GB of CSV on 16 machines. The census had also begun to slide | 3.4 | 2.7 |
 | every 8th segment names the 8 before it, and so on: round trips in which a new replica learns 11,688 segments | 11,688 | at most 30 |
-| the log grows past an open checkpoint: MB that reached the writer during a first commit of 5 to 8 s, with cold paths | 8 | about 20 and 40, in two runs; the analysis had no more |
+| the log grows past an open checkpoint: MB that reached the writer during a first commit of 5 to 8 s, with cold paths | about 5 | about 25 and 40, in two runs |
 
 With links of 200 Mbit/s, the writer received 22 to 25 MB of a possible 25 in each second once rows were waiting beyond the first 64 MB. During those it got about half of that,
 while the analysis was often not ahead of it and three replicas drew on the same holders.
