@@ -27,7 +27,8 @@ Result await(auto start) {
   return promise->get_future().get();
 }
 
-void time(std::string_view name, std::size_t repeats, const storage::Task& body, const storage::Task& before = {}) {
+void time(std::string_view name, std::size_t repeats, const storage::Task& body,
+          const storage::Task& before = {}) {
   std::vector<double> ms;
   while (ms.size() < repeats) {
     if (before) before();

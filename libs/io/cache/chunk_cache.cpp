@@ -13,6 +13,7 @@
 #include "base/require.hpp"
 #include "base/threads.hpp"
 #include "io/file_index.hpp"
+#include "io/machine_memo.hpp"
 
 namespace bw::io {
 namespace {
@@ -57,6 +58,24 @@ bool is_bad_input(const std::exception_ptr& error) try {
   return dynamic_cast<const BadInput*>(&thrown) != nullptr;
 }
 
+// Calls `locate` with the place of each chunk. Those that may need a request for that get a thread
+// for each index, or page of one, that they are likely to be in.
+void locate_side_by_side(std::span<const Chunk> chunks, const auto& locate) {
+  constexpr std::int64_t chunks_of_a_page = 32;
+  std::map<std::pair<std::int64_t, std::int64_t>, std::vector<std::size_t>> by_page;
+  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    const Chunk& chunk = chunks[i];
+    by_page[{is_slow ? chunk.array->object_of(chunk.index) : 0,
+             is_slow ? chunk.index / chunks_of_a_page : 0}]
+        .push_back(i);
+  }
+  in_parallel(by_page.size(), by_page.size(), [&](std::size_t page) {
+    std::ranges::for_each(std::next(by_page.begin(), static_cast<std::ptrdiff_t>(page))->second,
+                          locate);
+  });
+}
+
 Cells load_privately(const Chunk& chunk, ByteRange range) {
   const auto bytes = std::make_shared<Bytes>(chunk.decoded_bytes());
   chunk.load({bytes->data(), bytes->size()});
@@ -66,25 +85,23 @@ Cells load_privately(const Chunk& chunk, ByteRange range) {
 }  // namespace
 
 struct ChunkCache::Shared {
-  // The first process to come makes it. The memory's first word says how far that has got.
   static Shared& in(Buffer memory, std::size_t disk_bytes) {
-    enum Stage : int { zeros, being_made, made };
-    constexpr std::size_t offset = 64;
-    static_assert(offset + sizeof(Shared) <= overhead_bytes - ChunkTable::index_bytes);
-    const std::atomic_ref stage(*reinterpret_cast<int*>(memory.data()));
-    if (int expected = zeros; stage.compare_exchange_strong(expected, being_made)) {
+    static_assert(offset_of_shared + sizeof(Shared) <= machine_memo_offset);
+    static_assert(machine_memo_offset + machine_memo_bytes <=
+                  overhead_bytes - ChunkTable::index_bytes);
+    return shared_in<Shared>(memory.data(), [&](void* at) {
       const Buffer index = memory.first(overhead_bytes).last(ChunkTable::index_bytes);
-      new (&memory[offset]) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
-      stage = made;
-    }
-    while (stage != made) std::this_thread::yield();
-    return *std::launder(reinterpret_cast<Shared*>(&memory[offset]));
+      new (at) Shared{.table = {index, memory.subspan(overhead_bytes), disk_bytes}};
+    });
   }
 
   SharedMonitor monitor{};
   ChunkTable table;
   std::atomic<std::uint64_t> read_steps = 0;
   std::atomic<std::uint32_t> trims = 0;
+  // Of the compressed chunks that were read ahead. They begin with a guess.
+  std::atomic<std::int64_t> stored_bytes = 1 << 20;
+  std::atomic<std::int64_t> decoded_bytes = 2 << 20;
   std::int64_t first_bytes = 0;  // that were decoded
   std::int64_t repeated_bytes = 0;
   bool has_warned = false;
@@ -103,10 +120,11 @@ struct ChunkCache::Read {
   bool is_direct() const { return location.bytes == 0; }  // also if it was never written
   Buffer buffer() const { return is_plain ? entry->cells.first(location.bytes) : entry->stored; }
 
-  bool follows(const Read& before) const {
+  bool follows(const Read& before, std::int64_t bytes_since_gap) const {
     const std::int64_t gap = location.offset - before.location.offset - before.location.bytes;
     return location.file->path() == before.location.file->path() && gap >= 0 &&
-           gap <= std::min(max_gap_bytes, location.bytes / min_bytes_per_gap_byte);
+           gap <=
+               std::min(max_gap_bytes, (location.bytes + bytes_since_gap) / min_bytes_per_gap_byte);
   }
 };
 
@@ -122,6 +140,11 @@ ChunkCache::State ChunkCache::state(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry == nullptr ? State::absent : entry->state();
+}
+
+bool ChunkCache::has_met(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  return shared_.table.find(key_of(chunk)) != nullptr;
 }
 
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
@@ -393,15 +416,15 @@ ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
   return *entry;
 }
 
-std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexcept {
+std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
+                                            Priority priority) noexcept {
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());
-  const bool is_slow = !chunks.empty() && chunks[0].array->asks_store_to_locate();
-  in_parallel(chunks.size(), is_slow ? chunks.size() : 1, [&](std::size_t i) {
+  locate_side_by_side(chunks, [&](std::size_t i) {
     Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
     try {
-      if (!locate_and_allocate(read)) {
+      if (!locate_and_allocate(read, priority)) {
         next[i] = Next::defer;
       } else if (read.is_in_page_cache) {
         finish_group({&read, 1}, {});
@@ -427,7 +450,12 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
   for (std::span<const Read> rest = reads; !rest.empty();
        rest = rest.subspan(groups.back().size())) {
     std::size_t count = 1;
-    while (count < rest.size() && rest[count].follows(rest[count - 1])) ++count;
+    for (std::int64_t since_gap = rest[0].location.bytes;
+         count < rest.size() && rest[count].follows(rest[count - 1], since_gap); ++count) {
+      const ChunkLocation& before = rest[count - 1].location;
+      if (rest[count].location.offset > before.offset + before.bytes) since_gap = 0;
+      since_gap += rest[count].location.bytes;
+    }
     groups.push_back(rest.first(count));
   }
   read_groups(groups);
@@ -438,11 +466,11 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks) noexc
 // fill the memory and leave none in which to decode them. If there is no room, the chunk is
 // deferred. The cells come first, since finding the size of the stored bytes may open a file. Those
 // may then use the reserve.
-bool ChunkCache::locate_and_allocate(Read& read) {
+bool ChunkCache::locate_and_allocate(Read& read, Priority priority) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
-  entry.cells = allocate(lock, read.chunk->decoded_bytes(), Priority::ahead);
+  entry.cells = allocate(lock, read.chunk->decoded_bytes(), priority);
   if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
     lock.unlock();
     read.location = read.chunk->array->locate(read.chunk->index);
@@ -450,7 +478,8 @@ bool ChunkCache::locate_and_allocate(Read& read) {
     if (read.is_in_page_cache) return true;
     lock.lock();
     entry.skipped_codecs = read.location.skipped_codecs;
-    if (!read.is_direct()) entry.stored = allocate(lock, read.location.bytes, Priority::reserve);
+    if (!read.is_direct())
+      entry.stored = allocate(lock, read.location.bytes, std::max(priority, Priority::reserve));
   } else if (!entry.cells.empty() && read.chunk->array->is_remote()) {
     lock.unlock();  // Its request is to go out along with the others.
     read.location = read.chunk->array->locate_cells(read.chunk->index);
@@ -493,16 +522,15 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
   }
   std::vector<std::span<const Read>> singles;  // to find which chunks of a bad group are bad
   Clock::time_point start = Clock::now();
-  InputFile::read_all(ranges, [&](std::size_t i, bool is_last, const std::exception_ptr& error) {
-    ++shared_.read_steps;
-    if (!is_last) return;
+  const auto on_end = [&](std::size_t i, const std::exception_ptr& error) {
     const Clock::time_point before = std::exchange(start, Clock::now());
     if (!error) return finish_group(groups[i], start - before);
     for (const Read& read : groups[i]) {
       groups[i].size() > 1 && is_bad_input(error) ? void(singles.emplace_back(&read, 1))
                                                   : fail(*read.entry, error);
     }
-  });
+  };
+  InputFile::read_all(ranges, on_end, [&] { ++shared_.read_steps; });
   if (!singles.empty()) read_groups(singles);
 }
 
@@ -510,9 +538,17 @@ void ChunkCache::finish_group(std::span<const Read> group, std::chrono::nanoseco
   const Lock lock(shared_.monitor);
   for (const Read& read : group) {
     read.entry->cost = cost / group.size();
+    if (read.entry->is_compressed) {
+      shared_.stored_bytes += read.location.bytes;
+      shared_.decoded_bytes += read.chunk->decoded_bytes();
+    }
     settle(*read.entry, read.is_plain ? State::ready : State::stored);
   }
   shared_.monitor.announce_arrivals(static_cast<int>(group.size()));
+}
+
+double ChunkCache::stored_share() const {
+  return static_cast<double>(shared_.stored_bytes) / static_cast<double>(shared_.decoded_bytes);
 }
 
 std::uint64_t ChunkCache::progress() const { return version() + shared_.read_steps; }

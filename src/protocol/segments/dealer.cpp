@@ -15,6 +15,14 @@ auto first_unlisted(const ClusterSnapshot& cluster, MachineId machine,
   return std::ranges::upper_bound(accepted, listed, {}, &AttemptReport::end);
 }
 
+std::int64_t end_of_reported_attempts(const ClusterSnapshot& cluster) {
+  std::int64_t end = 0;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    for (const AttemptReport& report : heartbeat.slide.attempts) end = std::max(end, report.end);
+  }
+  return end;
+}
+
 }  // namespace
 
 Dealer::Dealer(Host& host, const Record& record, ReplicaPlanner& replicas,
@@ -30,7 +38,6 @@ void Dealer::on_record(const Record& before, const Record& after) {
   if (!before.view || before.generation == after.generation) return;
   table_.on_record(before, after);
   committer_.on_record(before, after);
-  std::erase_if(helped_with_, [&](auto& entry) { return entry.second < committed_windows(after); });
   deals_.clear();
   rests_until_ = {};
   has_lost_its_seam_ = false;
@@ -46,6 +53,7 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
   if (!cluster.view.started() || record.start_over || record.outcome || cluster.now < rests_until_)
     return;
   if (!knows_all_attempts_) {
+    ever_dealt_ = std::max(ever_dealt_, end_of_reported_attempts(cluster));
     if (!cluster.total) return measure(cluster);
     table_.adopt(cluster);
     knows_all_attempts_ = true;
@@ -56,7 +64,12 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
 
   Hands hands(cluster, table_, burdens);
   blocks_moved_ += deal_lost_segments(cluster, table_, hands) * cluster.block_count();
+  const std::int64_t first_new = table_.end();
   deal_new_segments(cluster, table_, hands);
+  // After a rollback, or under a new coordinator, those may have been dealt before.
+  blocks_moved_ +=
+      (std::clamp(ever_dealt_, first_new, table_.end()) - first_new) * cluster.block_count();
+  ever_dealt_ = std::max(ever_dealt_, table_.end());
   deal_duplicates(cluster, table_, hands, host_);
   write_deals(cluster, hands);
   measure(cluster);
@@ -92,8 +105,7 @@ void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
   if (checkpoint) deals[checkpoint->saver.value].save_at = checkpoint->end;
   if (checkpoint || table_.frontier() == total) {
     const std::int64_t end = checkpoint ? checkpoint->end : total;
-    for (const MachineId machine : readers_before(end, cluster))
-      deals[machine.value].check_through = end;
+    for (const MachineId machine : readers_before(end)) deals[machine.value].check_through = end;
   }
 
   // A reply is sent at once if its deal is another object than before.
@@ -138,9 +150,8 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
   for (const auto& [first, segment] : table_.open()) {
     for (const SegmentTable::Attempt& attempt : segment.attempts) {
       DealtAttempt dealt{attempt.report.id, first, segment.end, attempt.team};
-      for (const MachineId helper : attempt.helpers()) {
-        deals[helper.value].attempts.push_back(dealt);
-        helped_with_[helper] = std::max(helped_with_[helper], first);
+      for (const auto& [helper, incarnation] : attempt.report.helpers) {
+        if (!attempt.is_computed()) deals[helper.value].attempts.push_back(dealt);
       }
       dealt.predecessor = predecessor;
       if (index == 0) dealt.must_take = table_.edge();
@@ -154,13 +165,13 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
 }
 
 // Each machine may have its own copy of the input.
-std::set<MachineId> Dealer::readers_before(std::int64_t end, const ClusterSnapshot& cluster) const {
+std::set<MachineId> Dealer::readers_before(std::int64_t end) const {
   std::set<MachineId> readers;
   for (const auto& [machine, accepted] : table_.accepted()) {
-    if (accepted.front().first < end) readers.insert(machine);
-  }
-  for (const auto& [machine, window] : helped_with_) {
-    if (cluster.view.member(machine).alive && cluster.may_work(machine)) readers.insert(machine);
+    for (auto one = accepted.begin(); one != accepted.end() && one->first < end; ++one) {
+      readers.insert(readers.end(), machine);
+      for (const auto& [helper, incarnation] : one->helpers) readers.insert(helper);
+    }
   }
   return readers;
 }
@@ -182,9 +193,12 @@ std::shared_ptr<const Deal> Dealer::deal_of(MachineId machine) const {
   return machine.value < deals_.size() ? deals_[machine.value] : nullptr;
 }
 
+Round Dealer::round_to_commit() const {
+  return is_checkpoint_open() ? Round(committer_.checkpoint()->end) : every_round;
+}
+
 Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
-  const auto& checkpoint = committer_.checkpoint();
-  std::int64_t end = checkpoint ? checkpoint->end : table_.frontier();
+  std::int64_t end = table_.frontier();
   for (const auto& [machine, accepted] : table_.accepted()) {
     const auto unlisted = first_unlisted(cluster, machine, accepted);
     if (unlisted != accepted.end()) end = std::min(end, unlisted->first);
@@ -199,8 +213,7 @@ std::optional<Record> Dealer::commit(const ClusterSnapshot& cluster) {
     const Heartbeat* heartbeat = cluster.current_heartbeat(cluster.view.member(machine));
     return heartbeat != nullptr && heartbeat->slide.checked_through == end;
   };
-  return committer_.advance(cluster,
-                            std::ranges::all_of(readers_before(end, cluster), has_checked));
+  return committer_.advance(cluster, std::ranges::all_of(readers_before(end), has_checked));
 }
 
 }  // namespace bw
