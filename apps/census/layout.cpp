@@ -11,15 +11,11 @@
 namespace census {
 namespace {
 
-std::int64_t tune(const char* name, std::int64_t usual) {
-  return std::getenv(name) ? std::atoll(std::getenv(name)) : usual;
-}
-
 // A window is one snapshot, unless that would be too little work for the tasks that it takes.
-const std::int64_t min_window_cells = 1LL << tune("T_WINDOW", 21);
+constexpr std::int64_t min_window_cells = 1 << 21;
 
-const std::int64_t batch_cells_per_worker = 1LL << tune("T_BATCH", 21);
-const std::int64_t deep_batch_cells_per_worker = 1LL << tune("T_DEEP", 25);
+constexpr std::int64_t batch_cells_per_worker = 1 << 21;
+constexpr std::int64_t deep_batch_cells_per_worker = 1 << 25;
 // Over a network, every round that crosses machines takes milliseconds.
 constexpr std::int64_t batch_cells_across_machines = 1 << 25;
 

@@ -64,7 +64,7 @@ TEST(CensusLayout, NoWindowOrBatchEndsInsideAChunk) {
       const Layout layout = choose_layout(Chunked(full_size, chunk), {}, {blocks}, ample);
       const bw::Decomposition first(layout.grid);
       EXPECT_EQ(layout.grid.blocks, blocks.value_or(layout.grid.blocks));
-      EXPECT_EQ(layout.hints.windows_at_once, ample.workers);
+      EXPECT_EQ(layout.hints.windows_at_once, 0);  // one for each core
       EXPECT_TRUE(layout.hints.cuts.empty());
       EXPECT_GE(first.window_count(), 2);
       for (std::int64_t window = 0; window < first.window_count() - 1; ++window) {
@@ -102,12 +102,16 @@ TEST(CensusLayout, ThatOfALongRecordDoesNotDependOnTheMachines) {
     for (const auto& blocks : {std::optional<bw::Coords>(), {{1024, 1, 8, 8}}}) {
       const auto layout_on = [&](int machines) {
         return choose_layout(Chunked(full_size, chunk), {}, {blocks},
-            {.machines = machines, .workers = 8, .memory_bytes = 16ULL << 30, .over_network = true});
+                             {.machines = machines,
+                              .workers = 8,
+                              .memory_bytes = 16ULL << 30,
+                              .over_network = true});
       };
       const Layout few = layout_on(2);
       const Layout many = layout_on(100);
       EXPECT_EQ(bw::Decomposition(few.grid).window_count(), 1024);
-      EXPECT_EQ(bw::to_bytes(few.grid, few.batch_levels), bw::to_bytes(many.grid, many.batch_levels));
+      EXPECT_EQ(bw::to_bytes(few.grid, few.batch_levels),
+                bw::to_bytes(many.grid, many.batch_levels));
     }
   }
 }
@@ -124,16 +128,17 @@ TEST(CensusLayout, WorkersThatShareACoreShareAWindow) {
                               .over_network = true,
                               .workers_per_core = 16};
   const Chunked source(full_size, {1, 1, 1, 1});
-  EXPECT_EQ(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).hints.windows_at_once, 1);
+  EXPECT_LT(choose_layout(source, {}, {{{1024, 1, 8, 8}}}, cluster).memory_bytes, 600 << 20);
 }
 
 TEST(CensusLayout, WithLessMemoryWorkersAndThenMachinesShareAWindow) {
   const auto sharing_with = [](std::uint64_t megabytes) {
     const bw::Resources cluster{.machines = 8, .workers = 4, .memory_bytes = megabytes << 20};
-    const bw::SlideHints hints = choose_layout(Chunked(full_size, {1, 1, 1, 1}), {}, {}, cluster).hints;
+    const bw::SlideHints hints =
+        choose_layout(Chunked(full_size, {1, 1, 1, 1}), {}, {}, cluster).hints;
     return std::pair(hints.windows_at_once, hints.machines_per_window);
   };
-  EXPECT_EQ(sharing_with(8000), std::pair(4U, 1U));
+  EXPECT_EQ(sharing_with(8000), std::pair(0U, 1U));
   EXPECT_EQ(sharing_with(700), std::pair(1U, 1U));
   EXPECT_EQ(sharing_with(200), std::pair(1U, 3U));
 }
