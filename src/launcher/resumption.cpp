@@ -11,6 +11,7 @@
 #include "launcher/status.hpp"
 #include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
+#include "protocol/window_schedules.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/store/run_mark.hpp"
 #include "storage/store/save_marks.hpp"
@@ -226,7 +227,7 @@ void turn_to_second_plan(PreparedJob& job) {
     clear_outcome(record, /*drops_commit=*/true);
     record.has_second_plan = true;
     // The second plan may have other blocks.
-    record.schedules.clear();
+    record.schedules = window_schedules(job.setup.plan, job.setup.settings.schedule);
     record.commit = nullptr;
     View view = *record.view;
     view.placement = {};
