@@ -98,7 +98,14 @@ class Chooser {
     return {.cuts = cuts(),
             .windows_at_once =
                 static_cast<std::uint32_t>(portion.windows < cores_ ? portion.windows : 0),
-            .machines_per_window = static_cast<std::uint32_t>(portion.machines)};
+            .machines_per_window = static_cast<std::uint32_t>(portion.machines),
+            .windows_ahead = source_.is_remote() ? windows_ahead_of_a_store(portion) : 0};
+  }
+
+  // Short windows have fewer batches than must be on their way.
+  std::uint32_t windows_ahead_of_a_store(const Portion& portion) const {
+    const std::int64_t levels = longest_between(edges_along(grid_, depth_axis));
+    return memory_.batches_ahead(portion) / divide_up(levels, portion.levels);
   }
 
   // The windows that begin with a chunk, unless all do.

@@ -31,6 +31,9 @@ struct SlideHints {
   std::uint32_t windows_at_once = 0;
   // The fewest machines that together have room for the blocks of one window.
   std::uint32_t machines_per_window = 1;
+  // How many windows a machine should be dealt, and look ahead to, before they begin. 0 for as many
+  // as it computes at once.
+  std::uint32_t windows_ahead = 0;
 };
 
 namespace detail {

@@ -53,7 +53,7 @@ struct CheckInput {
   std::int64_t end = 0;
 };
 struct LookAhead {
-  std::int64_t window = 0;
+  std::vector<std::int64_t> windows;
 };
 // Drops the task with this id, unless it is done. Its pieces and results may still arrive.
 struct Cancel {

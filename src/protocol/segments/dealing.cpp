@@ -27,8 +27,9 @@ std::int64_t windows_in_segment_time(const ClusterSnapshot& cluster, const Hand&
 // A machine has a window for each lane, and enough more to last until it is next heard and
 // answered.
 std::int64_t wanted_in_hand(const ClusterSnapshot& cluster, const Hand& hand) {
-  return hand.lanes + std::clamp(2 * windows_in_segment_time(cluster, hand), hand.lanes,
-                                 2 * max_segment_windows * hand.lanes);
+  const std::int64_t queued = std::max<std::int64_t>(2 * windows_in_segment_time(cluster, hand),
+                                                     cluster.plan.slide->hints.windows_ahead);
+  return hand.lanes + std::clamp(queued, hand.lanes, 2 * max_segment_windows * hand.lanes);
 }
 
 class NewSegments {

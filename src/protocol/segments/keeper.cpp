@@ -202,22 +202,22 @@ void Keeper::start_computing() {
 
 void Keeper::look_ahead() {
   if (!context_.plan.slide->look_ahead || looking_ || !runner_.can_run()) return;
-  const std::int64_t lanes = count_lanes(context_.plan, runner_.cores());
+  const std::int64_t most = std::max<std::int64_t>(count_lanes(context_.plan, runner_.cores()),
+                                                   context_.plan.slide->hints.windows_ahead);
   std::vector<std::int64_t> next;
   for (const auto& [first, work] : open_) {
     // Each machine of a team would read the whole window.
     if (!work.attempt.dealt().team.empty()) continue;
     for (std::int64_t window = work.attempt.next_queued();
-         window < work.attempt.dealt().end && std::ssize(next) < lanes; ++window)
+         window < work.attempt.dealt().end && std::ssize(next) < most; ++window)
       next.push_back(window);
   }
   std::erase_if(looked_at_, [&](auto window) { return !std::ranges::binary_search(next, window); });
-  for (const std::int64_t window : next) {
-    if (!looked_at_.insert(window).second) continue;
-    looking_ = runner_.run(task::LookAhead{window},
-                           [this](const TaskRunner::Made&) { looking_ = nullptr; });
-    return;
-  }
+  // One task has them all, since workers that wait for their input are seldom free for another.
+  std::erase_if(next, [&](auto window) { return !looked_at_.insert(window).second; });
+  if (next.empty()) return;
+  looking_ = runner_.run(task::LookAhead{std::move(next)},
+                         [this](const TaskRunner::Made&) { looking_ = nullptr; });
 }
 
 // A value belongs to the segment that ends where it does, or to the one that begins there.

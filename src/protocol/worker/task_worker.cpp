@@ -46,6 +46,8 @@ void TaskWorker::on_task(Task task) {
       env_.host.tell_node(TaskDone{task.id});  // It shows that this worker is free, and not hung.
     } else if constexpr (std::is_same_v<What, task::CheckInput>) {
       small_tasks_.emplace(what.first, task);
+    } else if constexpr (std::is_same_v<What, task::LookAhead>) {
+      small_tasks_.emplace(what.windows.at(0), task);
     } else {
       small_tasks_.emplace(what.window, task);
     }
@@ -136,8 +138,9 @@ std::vector<Bytes> TaskWorker::run(const task::CheckInput& /*check*/) {
 
 std::vector<Bytes> TaskWorker::run(const task::LookAhead& ahead) {
   env_.host.enter_step(CallSite::loading);
-  if (slide_.look_ahead)
-    slide_.look_ahead(env_.plan.decomposition.in_window(ahead.window).window_bounds());
+  if (!slide_.look_ahead) return {};
+  for (const std::int64_t window : ahead.windows)
+    slide_.look_ahead(env_.plan.decomposition.in_window(window).window_bounds());
   return {};
 }
 
