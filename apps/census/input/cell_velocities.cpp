@@ -26,20 +26,6 @@ HWY_INLINE Floats flow_through(Floats face) {
 #endif
 }
 
-// The eastern neighbors of `cells`, given the vector after them.
-HWY_INLINE Floats shifted_west([[maybe_unused]] Floats cells, Floats after) {
-#if HWY_TARGET == HWY_AVX3
-  return {_mm512_castsi512_ps(
-      _mm512_alignr_epi32(_mm512_castps_si512(after.raw), _mm512_castps_si512(cells.raw), 1))};
-#elif HWY_TARGET == HWY_AVX2
-  return hn::CombineShiftRightBytes<4>(floats, hn::ConcatLowerUpper(floats, after, cells), cells);
-#elif HWY_TARGET == HWY_SCALAR
-  return after;
-#else
-  return hn::CombineShiftRightBytes<4>(floats, after, cells);
-#endif
-}
-
 // With a stagger, this is bw::cell_velocity on vectors.
 template <bool Staggered, bool Turned>
 HWY_INLINE void convert_row(const StoredVelocities stored, std::int64_t columns, float* east,
@@ -53,7 +39,7 @@ HWY_INLINE void convert_row(const StoredVelocities stored, std::int64_t columns,
     if constexpr (Staggered) {
       const Floats w = next;
       next = flow_through(hn::Load(floats, stored.u + i + vector_lanes) * u_scale);
-      const Floats e = shifted_west(w, next);
+      const Floats e = east_of(w, next);
       const Floats s = flow_through(v);
       const Floats n = flow_through(hn::Load(floats, stored.v[1] + i) * v_scale);
       const auto any_flow = hn::BitCast(ints, hn::Or(hn::Or3(w, e, s), n));
