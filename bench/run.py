@@ -18,10 +18,12 @@ import drill
 import eddies
 import grids
 import labelling
+import long_records
 import memory
 import objects
 import output
 import reading
+import sliding
 import slow_machine
 import wheel_speed
 from harness import ROOT, SCRATCH
@@ -41,10 +43,12 @@ BENCHMARKS = {
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "s3-census": objects.census, "s3-mean": objects.mean,
+    "records": long_records.layouts, "records-start": long_records.start, "records-sharing": long_records.sharing,
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
+    "sliding": sliding.compare,
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),

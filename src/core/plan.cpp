@@ -1,4 +1,5 @@
 #include <blockwork/detail/callbacks.hpp>
+#include <blockwork/sliding.hpp>
 
 namespace bw::detail {
 namespace {
@@ -25,8 +26,7 @@ std::uint32_t next_serial() {
 }
 
 void Plan::check_may_load() const {
-  if (load || std::ranges::any_of(steps, is_open<Loop>) ||
-      std::ranges::any_of(steps, is_open<When>)) {
+  if (load || has_open_scope(*this)) {
     throw BadInput(
         "a job loads once, before its first step, and not in a loop or a condition: read more "
         "input in each(), or make a new job");
@@ -91,8 +91,14 @@ std::uint32_t Plan::open_every(std::int64_t period) {
 void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
 
 Site Plan::next_site() const {
-  return {static_cast<std::uint32_t>(steps.size()),
-          static_cast<std::uint32_t>(std::ranges::count_if(steps, is_open<Loop>))};
+  // The windows of a job that slides count as its outermost loop.
+  const auto loops = std::ranges::count_if(steps, is_open<Loop>) + (slide ? 1 : 0);
+  return {static_cast<std::uint32_t>(steps.size()), static_cast<std::uint32_t>(loops)};
+}
+
+bool has_open_scope(const Plan& plan) {
+  return std::ranges::any_of(plan.steps, is_open<Loop>) ||
+         std::ranges::any_of(plan.steps, is_open<When>);
 }
 
 void Plan::check_once_in_each_window(std::string_view what) const {
@@ -107,7 +113,7 @@ void Plan::check_once_in_each_window(std::string_view what) const {
 }
 
 std::string Plan::name_of_step(std::uint32_t index) const {
-  if (index >= steps.size()) return "gather";
+  if (index >= steps.size()) return slide ? "join" : "gather";
   if (step_names.contains(index)) return step_names.at(index);
   const Step& step = steps[index];
   if (const auto* work = std::get_if<Work>(&step)) return work->reads ? "read" : "each";

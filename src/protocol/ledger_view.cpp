@@ -4,6 +4,7 @@
 
 #include "base/require.hpp"
 #include "protocol/invariants.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw {
 
@@ -20,6 +21,10 @@ void LedgerView::learn(Record record, Notes notes) {
         {OutcomeKind::bad_input,
          "the ledger belongs to a job with another program, plan, input or secret"});
   }
+  if (record.has_second_plan && !context_.settings.has_second_plan)
+    return context_.host.refuse({OutcomeKind::bad_input, refusal_of_first_plan()});
+  // This node was started after the ledger had turned to the second plan, so that is an old record.
+  if (record.has_second_plan != context_.settings.has_second_plan) return;
   const std::optional<RunId> own = record_.view ? record_.run : context_.host.stored_run();
   if (own && record.run != own) return refuse_other_run();
   if (marker_.is_ahead_of(record) || (record_.view && !can_follow(record, record_)))
@@ -161,7 +166,7 @@ std::shared_ptr<LedgerView::Proposal> LedgerView::remember_proposal(Bytes record
 
 void LedgerView::propose(Record next, Notes notes) {
   BW_REQUIRE(can_propose());
-  require_valid_successor(record_, next, context_.block_count());
+  require_valid_successor(record_, next, context_.block_count(), context_.plan.slide.has_value());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
   if (next.counters.commits != record_.counters.commits || next.is_done())

@@ -28,6 +28,7 @@ inline ChunkKey key_of(const Chunk& chunk) {
 class ChunkCache {
  public:
   using State = ChunkTable::State;
+  using Priority = ChunkTable::Priority;
   using FindArray = std::shared_ptr<const StoredArray> (*)(std::uint64_t id);  // or null
 
   // The memory must be this much larger than the budget, for the ChunkTable's own containers. Few
@@ -41,6 +42,7 @@ class ChunkCache {
   std::size_t budget_bytes() const;
   std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
   State state(const Chunk& chunk);
+  bool has_met(const Chunk& chunk);  // whether a block has wanted it, as far as it remembers
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
@@ -50,6 +52,7 @@ class ChunkCache {
   void release(const Chunk& chunk, std::int64_t cells, Demand demand);
   void on_epoch(std::uint32_t epoch);  // cheap if it is not new
   void reach_window(std::int64_t window);
+  void slide_to(std::optional<std::int64_t> window);  // for one thread; cheap if it is not new
 
   // Returns that range of the chunk's bytes, and reads and decodes it as far as need be. It returns
   // null if the caller has to wait: the chunk is queued, another thread is at it, or room is being
@@ -63,7 +66,9 @@ class ChunkCache {
   // read_claimed(), which joins neighbors in a file into one read. Its errors go to those who wait
   // for the chunks. It returns those for which there was no room, which are now deferred.
   bool claim_for_reading(const Chunk& chunk);
-  std::vector<Chunk> read_claimed(std::span<const Chunk> chunks) noexcept;
+  std::vector<Chunk> read_claimed(std::span<const Chunk> chunks, Priority priority) noexcept;
+  // The stored size of the machine's compressed chunks so far, over their decoded size.
+  double stored_share() const;
   // Tells those who wait for these chunks to read them themselves.
   void defer(std::span<const Chunk> chunks);
 
@@ -91,7 +96,6 @@ class ChunkCache {
 
  private:
   using Entry = ChunkTable::Entry;
-  using Priority = ChunkTable::Priority;
   using Lock = std::unique_lock<SharedMonitor>;
   struct Shared;
   struct Read;
@@ -106,7 +110,7 @@ class ChunkCache {
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
-  bool locate_and_allocate(Read& read);
+  bool locate_and_allocate(Read& read, Priority priority);
   void load_directly(const Read& read);
   void read_groups(std::span<const std::span<const Read>> groups);
   void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);
@@ -116,6 +120,7 @@ class ChunkCache {
   FindArray find_array_;
   HugePageMapper huge_pages_;
   std::atomic<std::uint32_t> epoch_ = 0;
+  std::optional<std::int64_t> window_;
   bool is_abandoned_ = false;
 };
 

@@ -106,6 +106,7 @@ void ChunkTable::set_state(Entry& entry, State state) {
 }
 
 std::size_t ChunkTable::max_bytes(Priority priority) const {
+  if (priority == Priority::distant) return arena_.capacity() / 8 * 5;
   return arena_.capacity() - (priority == Priority::ahead ? arena_.capacity() / 8 : 0);
 }
 
@@ -131,7 +132,7 @@ Buffer ChunkTable::allocate(std::size_t bytes, Priority priority) {
 }
 
 ChunkTable::Entry* ChunkTable::begin_spill(Priority priority) {
-  if (!can_spill()) return nullptr;
+  if (!can_spill() || priority == Priority::distant) return nullptr;
   for (Entry* entry : wanted_ | std::views::take(max_searched_chunks)) {
     if (entry->state_ != State::ready || !entry->is_compressed) continue;
     if (priority < Priority::now && !entry->is_long_lived_) continue;
@@ -217,13 +218,18 @@ void ChunkTable::release(Entry& entry, std::int64_t cells, Demand demand) {
 }
 
 void ChunkTable::on_epoch(std::uint32_t epoch) {
-  if (epoch > epoch_) windows_.clear();
+  if (epoch > epoch_ && !slides_) windows_.clear();
   epoch_ = std::max(epoch_, epoch);
 }
 
 void ChunkTable::reach_window(int worker, std::int64_t window) {
   window_ = windows_[worker] = window;
   for (const auto& [other, its_window] : windows_) window_ = std::min(window_, its_window);
+}
+
+void ChunkTable::slide_to(int worker, std::optional<std::int64_t> window) {
+  slides_ = true;
+  window ? reach_window(worker, *window) : void(windows_.erase(worker));
 }
 
 void ChunkTable::trim() {
