@@ -57,14 +57,15 @@ class Trial:
     def run_census(self, program: str, *options: str) -> float:
         with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
             catalog = Path(folder) / "catalog.csv"
-            seconds, _ = run_job(["census", f"s3://bucket/{self.record.name}", "--smooth", "8", *options, "-o", catalog],
-                                 program=program)
+            seconds, _ = run_job(["census", f"s3://bucket/{self.record.name}", "--smooth", "8", *options,
+                                  "-o", catalog], program=program)
             self.catalogs.add(hashlib.sha256(catalog.read_bytes()).hexdigest())
         expect(len(self.catalogs) == 1, f"the catalogs of {self.record.name} differ")
         return seconds
 
     def census(self, contender: str) -> float:
-        return self.logged(contender, self.run_census(PROGRAMS[contender], "--memory", "4G"))
+        memory = "400M" if self.record.name == "long.zarr" else "4G"  # One layer of its chunks has 403 MB.
+        return self.logged(contender, self.run_census(PROGRAMS[contender], "--memory", memory))
 
     def four_at_once(self) -> float:
         """The time of the slowest. A job's share of the store would take four times the floor."""

@@ -65,8 +65,9 @@ def daily_files(name: str, shape: tuple[int, ...], file_format: str, scale: floa
         written.append((path, path.stat().st_size, path.read_bytes()))
     number = struct.Struct("<d" if file_format.startswith("NETCDF4") else ">d")
     places = [(path, size, contents.index(number.pack(MARK))) for path, size, contents in written]
-    return Record(f"{name}/day_*.nc", {f"{name}/day_{day:06}.nc": Object(path, size, ((at, number.pack(24 * day + 12)),))
-                                       for day, (path, size, at) in zip(range(days), itertools.cycle(places))})
+    return Record(f"{name}/day_*.nc", {
+        f"{name}/day_{day:06}.nc": Object(path, size, ((at, number.pack(24 * day + 12)),))
+        for day, (path, size, at) in zip(range(days), itertools.cycle(places))})
 
 
 def write_shard(path: Path, cells: np.ndarray, chunk: tuple[int, ...]) -> None:

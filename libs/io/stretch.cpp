@@ -45,6 +45,12 @@ std::optional<Records> Records::of(const DataFile& file) {
     return variable.dimensions.size() > 2 && file.is_time(variable.dimensions[0]);
   });
   if (field == variables.end()) return std::nullopt;
+  // Maps with a time axis, as WRF has them, have no digest by which files could be compared.
+  const auto is_dated_map = [&](const VariableInfo& variable) {
+    return variable.shape.size() == 3 && has_axis(variable, field->dimensions[0]) &&
+           (angle_of(variable) || is_auxiliary_coordinate(file.index(), variable));
+  };
+  if (std::ranges::any_of(variables, is_dated_map)) return std::nullopt;
   const VariableInfo* time = time_coordinate(variables, field->dimensions[0]);
   if (time == nullptr) return std::nullopt;
   Records records{field->dimensions[0],

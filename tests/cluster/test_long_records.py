@@ -146,8 +146,8 @@ def overwrite(file):
 
 
 @pytest.mark.parametrize("day", [0, DAYS[-2]])
-@pytest.mark.parametrize("change", [lambda file: file.chmod(0o400), lambda file: os.link(file, f"{file}.bak"), overwrite],
-                         ids=["chmod", "link", "write"])
+@pytest.mark.parametrize("change", [lambda file: file.chmod(0o400), lambda file: os.link(file, f"{file}.bak"),
+                                    overwrite], ids=["chmod", "link", "write"])
 def test_only_a_change_of_contents_ends_the_census(jobs, change, day):
     expected = catalog_of(jobs.folder, DAYS)
     files = record(jobs.folder)
