@@ -65,9 +65,10 @@ bool ReadAhead::is_at_hand(const Chunk& chunk) {
   last_located_array_ = chunk.array->id();
   const std::uint64_t name = chunk.array->id() + chunk.index + chunk.range_offset;
   std::atomic<std::uint64_t>& lately = lately_cached_[name % lately_cached_.size()];
-  if (lately != name && !(was_last_cached_ = is_cached(chunk))) return false;
-  lately = name;
-  return true;
+  if (lately == name) return true;
+  const bool is_there = was_last_cached_ = is_cached(chunk);
+  if (is_there) lately = name;
+  return is_there;
 }
 
 bool ReadAhead::start_thread() {

@@ -70,7 +70,8 @@ std::vector<int> decode_weights(BitReader in) {
   decline_unless(!stream.empty() && stream.back() != std::byte());
   std::int64_t left = 8 * (std::ssize(stream) - 1) + width_of(static_cast<int>(stream.back())) - 1;
   const auto take = [&](int bits) {
-    if ((left -= bits) < 0) return 0;
+    left -= bits;
+    if (left < 0) return 0;
     BitReader reader(stream);
     reader.skip(left);
     return static_cast<int>(reader.take(bits));
