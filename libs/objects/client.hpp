@@ -84,6 +84,9 @@ class Client {
 
   // Asks about many at once, and gives those that exist, in the same order.
   std::vector<Object> head_all(std::span<const std::string> urls) const;
+  // For each path, what a listing shows of it. It lists only where many are objects in one folder
+  // of S3, and the keys allow that. So one for which it gives nothing may yet exist.
+  std::vector<std::optional<Object>> find_listed(std::span<const std::string> urls) const;
 
   // Throws Changed if the object has another ETag, or is gone.
   void read(const Read& read) const;
@@ -115,6 +118,7 @@ class Client {
   // A try whose reply was lost leaves an upload behind, which list_uploads() shows.
   Upload begin_upload(const std::string& url, const Headers& of_the_object = {}) const;
   Part put_part(const Upload& upload, int number, std::string_view bytes) const;
+  // Where the store cannot copy parts, as Google's cannot, the bytes pass through this machine.
   Part copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
                  std::int64_t bytes) const;
   // Makes the object from these parts, in rising order, and returns its ETag. It also succeeds if

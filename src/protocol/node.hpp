@@ -4,12 +4,13 @@
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
-#include "protocol/node/output_replica.hpp"
+#include "protocol/node/output_replicas.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
 #include "protocol/node/worker_watch.hpp"
 #include "protocol/relay.hpp"
+#include "protocol/segments/keeper.hpp"
 
 namespace bw {
 
@@ -41,6 +42,7 @@ class Node {
 
  private:
   void on_record(const Record& before);
+  void on_message_after_end(const NodeMessage& message);
   void on_reply(HeartbeatReply reply);
   void on_tcp_probe(const TcpProbe& message);
   void on_blob(const BlobGiven& given);
@@ -61,13 +63,15 @@ class Node {
   PieceList pieces_{context_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
-  OutputReplica output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  std::optional<Keeper> keeper_;  // in a job that slides
   std::optional<Coordinator> coordinator_;
 
   std::shared_ptr<const WorkerGroup> worker_group_;
   bool admitted_ = false;
   Epoch workers_epoch_;             // the last epoch that the workers were told of
   std::vector<Progress> progress_;  // by slot
+  Generation rolled_back_in_;
   std::vector<Crash> crashes_;
   // When one of this machine's workers lost its connection to another of them.
   std::optional<Time> workers_split_at_;
@@ -84,6 +88,7 @@ class Node {
   Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
   Heartbeat sent_;    // the last heartbeat
   Time sent_at_{};
+  bool is_published_ = false;
 };
 
 }  // namespace bw

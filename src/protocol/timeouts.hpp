@@ -141,6 +141,22 @@ struct Timeouts {
   // After SIGTERM a node asks for a commit, and stays this long to help with it.
   static constexpr Duration grace_to_save = 20s;
 
+  // ---- Jobs that slide
+
+  // A segment keeps a machine busy for about this long, so each costs the coordinator little.
+  constexpr Duration segment() const {
+    return std::max<Duration>(250ms, 2 * heartbeat_per_machine * machines);
+  }
+  // `--commit auto` leaves accepted windows unsaved for this long: 50 times what a commit costs.
+  static constexpr Duration prefix_unsaved(std::size_t machines) {
+    return std::min<Duration>(50 * commit_cost(machines), 3s);
+  }
+  // What it is taken to cost to give a task to a worker, and to set other machines to work.
+  static constexpr Duration min_task = 50us;
+  static constexpr Duration team_cost = 100ms;
+  // The dealer's decisions take time for each open segment, so with very many it makes fewer.
+  static constexpr Duration rest_per_open_segment = 10us;
+
   // ---- Replicas and the output
 
   // A request for blobs is repeated to the next source after this long, plus time for its bytes.
@@ -155,6 +171,8 @@ struct Timeouts {
   static constexpr Duration last_try_for_result_replica = 2s;
   // A replica of the output asks again for a machine's list of pieces after this long.
   static constexpr Duration piece_list_timeout = 1s;
+  // The writer asks a stripe's other holder for a piece that has not come in this time.
+  static constexpr Duration slow_piece = 250ms;
 
   // ---- Disks
 
@@ -243,6 +261,12 @@ struct Timeouts {
   static constexpr Duration role_stall_timeout = 10s;
   // The other machines give up on a job's publication once no holder has been alive for this long.
   static constexpr Duration holders_timeout = 2 * role_stall_timeout;
+  // A publisher gives up once no holder of a stripe has sent the next piece for this long.
+  constexpr Duration stripe_holders_timeout() const {
+    return std::max(holders_timeout, 2 * first_contact());
+  }
+  // How long a launcher lets its node take to pass on the word that the result is published.
+  static constexpr Duration pass_on_publication = 250ms;
   // How often each of this many launchers asks whether the holder has finished.
   static constexpr Duration role_poll(int machines) { return 20ms + machines * 2ms; }
   // An older result of bw::share_work may be from before the files were changed, and is not used.

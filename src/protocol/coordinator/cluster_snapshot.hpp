@@ -36,6 +36,8 @@ struct ClusterSnapshot {
   std::size_t replicas_needed(std::size_t targets) const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
+  // Whether some node has asked for one last commit.
+  bool is_about_to_stop() const;
 
   // Describes the record that this decision proposes. It is logged only if the ledger takes that.
   void note_if_recorded(Event event, std::string detail) const {
@@ -45,7 +47,10 @@ struct ClusterSnapshot {
   bool may_work(MachineId machine) const {
     return may_work_for(record.launch, view.member(machine).worker_group.ticket);
   }
-  bool has_outputs() const { return !plan.outputs.empty(); }
+  // What the windows of a job that slides gather is made as it goes, so commits must cover it too.
+  bool has_outputs() const {
+    return !plan.outputs.empty() || (plan.slide && !plan.gathered_lists.empty());
+  }
   std::uint32_t block_count() const { return plan.decomposition.block_count(); }
   BlockRanges every_block() const { return {{BlockId(), BlockId(block_count())}}; }
 

@@ -3,6 +3,7 @@
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/coordinator/standstill.hpp"
+#include "protocol/segments/dealer.hpp"
 
 namespace bw {
 
@@ -13,13 +14,14 @@ class StatusPublisher {
   // What the other policies know that the status shows.
   struct Situation {
     const BlockRanges& missing;
-    bool is_output_missing = false;
+    std::vector<LogId> missing_logs{};
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;
     bool awaits_second_store = false;
     bool awaits_word = false;
     Standstill::Demands demands{};
+    const Dealer* dealer = nullptr;
   };
 
   StatusPublisher(NodeHost& host, const Record& record);

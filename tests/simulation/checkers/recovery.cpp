@@ -2,6 +2,7 @@
 // and the fast path leaves the survivors' blocks alone.
 
 #include "checkers/checker.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw::sim {
 namespace {
@@ -23,7 +24,7 @@ class Recoveries : public Checker {
       expect(may_roll_back(*before), "a rollback where a replay would do");
       return;
     }
-    if (view.epoch == old.epoch) return;
+    if (view.epoch == old.epoch || truth_.job.plan.slide) return;
     for (const Placement::Range& range : old.placement.ranges) {
       if (!view.find_alive(old.member(range.worker.machine).worker_group.incarnation)) continue;
       for (BlockId block = range.blocks.first; block < range.blocks.end; block = block + 1) {
@@ -39,6 +40,7 @@ class Recoveries : public Checker {
   }
 
   void on_event(std::string_view event, Machine* machine) override {
+    if (!first_struck_) first_struck_ = truth_.faults.last_struck();
     if (event == "call:throw") throwers_.insert(machine->index);
     if (event != "envelope-differs" && event != "envelope-unexpected" && event != "value-differs")
       return;
@@ -78,14 +80,20 @@ class Recoveries : public Checker {
     const auto survives = [&](const Placement::Range& range) {
       return !is_victim(old.member(range.worker.machine));
     };
+    const auto may_go_on = [&](const Member& member) {
+      return member.alive && !is_victim(member) &&
+             may_work_for(before.launch, member.worker_group.ticket);
+    };
     const bool replay_is_suspect = before.replayed && truth_.scenario.job.flaw != Flaw::none;
     return settings.recovery == Recovery::rollback || replay_is_suspect ||
            settings.log_budget_bytes < Settings().log_budget_bytes ||
-           std::ranges::none_of(old.placement.ranges, survives);
+           (truth_.job.plan.slide ? std::ranges::none_of(old.members, may_go_on)
+                                  : std::ranges::none_of(old.placement.ranges, survives));
   }
 
   // A block runs each callback once for each time that the placement has it restored.
   void on_call(const WorkerProcess& worker, const Call& call) override {
+    if (truth_.job.plan.slide) return on_call_in_window(worker, call);
     const BlockId block = call.block.id();
     const Placement::Range& range = worker.view()->placement.find(block);
     expect(worker.view()->member(range.worker.machine).worker_group.incarnation ==
@@ -100,6 +108,23 @@ class Recoveries : public Checker {
     expect(first_time || last->second < place, "{} runs block {} in round {} again", worker.name,
            block.value, call.block.round().value);
     last->second = place;
+  }
+
+  // A death, the coordinator's included, costs no window that another machine has finished.
+  void on_call_in_window(const WorkerProcess& worker, const Call& call) {
+    const std::pair key(worker.view()->rolled_back, call.block.window());
+    if (call.kind == Call::Kind::conclude && call.state == nullptr)
+      finished_.try_emplace(key, worker.machine.index, worker.busy_until());
+    const EventCounts& events = world_.events();
+    if (call.kind != Call::Kind::load || !finished_.contains(key) || !only_deaths() ||
+        truth_.scenario.job.flaw != Flaw::none || events.contains("duplicate") ||
+        events.contains("edge-differs"))
+      return;
+    // A team's window is lost with any of its machines until the dealer has heard of it.
+    const auto [machine, time] = finished_.at(key);
+    expect(truth_.faults.victims().contains(machine) ||
+               (first_struck_ && time + 500ms > *first_struck_),
+           "{} computes window {} again", worker.name, call.block.window());
   }
 
   // A machine on which a callback has thrown is evicted, to try the block on another.
@@ -123,6 +148,9 @@ class Recoveries : public Checker {
 
   std::optional<Time> started_at_;
   std::set<std::size_t> throwers_;
+  std::optional<Time> first_struck_;
+  // Where and when each window was first finished, since each rollback.
+  std::map<std::pair<Epoch, std::int64_t>, std::pair<std::size_t, Time>> finished_;
   std::map<std::pair<Epoch, BlockId>, Round> furthest_;  // by the epoch that restored the block
   using Place = std::tuple<Epoch, Round, Call::Kind>;
   std::map<std::pair<const WorkerProcess*, BlockId>, Place> last_call_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "jobs/model.hpp"
+#include "jobs/trail.hpp"
 #include "operator.hpp"
 #include "scenario.hpp"
 
@@ -34,12 +35,17 @@ class Truth : public Observer {
   // The manifest itself, and all that it names.
   std::vector<Hash> blobs_of(const Shard& shard) const;
 
-  // The commit's shards, and its output log as one more if that is not empty. No block can go on
-  // without the log, so it is given the id of the plan state.
+  // The commit's shards, and each of its output logs as one more. No block can go on
+  // without a log, so that is given the id of the plan state.
   std::vector<Shard> shards_of(const Commit& commit) const;
   std::optional<OutputLog> read_log(Hash head) const;  // nothing if a segment was never written
   // Whether the log with this head holds exactly what these phases emit, in order.
   bool is_log_of(Hash head, std::span<const Phase> phases) const;
+
+  // For a job that slides. The last two are of the record's answer, or else of its commit.
+  SavedEdge edge_of(const Commit& commit) const;
+  Trail trail_of(const Record& record) const;  // empty if its windows do not meet
+  bool has_output_of(const Record& record, std::span<const Phase> phases) const;
 
  private:
   void on_record(const Record* before, const Record& after) override;
