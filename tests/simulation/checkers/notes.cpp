@@ -10,11 +10,19 @@ class LoggedChanges : public Checker {
   explicit LoggedChanges(const Truth& truth) : Checker(truth, "notes") {}
 
  private:
+  std::string words_for_commit(const Record& record) const {
+    const std::uint64_t round = record.commit->round.value;
+    std::vector<std::string> names;
+    for (const MachineId holder : record.commit->output.holders)
+      names.push_back(record.view->member(holder).node.name);
+    if (!truth_.job.plan.slide || names.empty()) return fmt::format("round {}", round);
+    return fmt::format("round {}, with its output on {}", round, fmt::join(names, " and "));
+  }
+
   void on_record(const Record* before, const Record& after) override {
     if (before == nullptr) return;
     Unlogged& unlogged = unlogged_[after.view->coordinator.instance];
-    if (is_new_commit(before, after))
-      unlogged.commits.insert(fmt::format("round {}", after.commit->round.value));
+    if (is_new_commit(before, after)) unlogged.commits.insert(words_for_commit(after));
     if (after.view->epoch != before->view->epoch) ++unlogged.epochs;
     unlogged.schedules += after.schedules.size() - before->schedules.size();
   }
