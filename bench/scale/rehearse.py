@@ -52,7 +52,8 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
         job = jobs.spawn(host.inside(build, *node, *etcd.node_options(), "--", *command), home, cwd=home)
         launchers[job.process.pid] = number
     began = time.time()
-    processor_seconds, peak_mb, exits, samples = {}, {}, [], []
+    processor_seconds, peak_mb, samples = {}, {}, []
+    exits: list[int] = []
     while len(exits) < len(hosts) - sum("--freeze" in word for word in options.job_options):
         pid, status, usage = os.wait4(-1, os.WNOHANG)
         if pid == 0:
@@ -80,7 +81,8 @@ def run(options: argparse.Namespace, build: Path, jobs: Jobs, network: Network) 
             "median_seconds": round(sorted(processor_seconds.values())[len(hosts) // 2], 2),
             "writer_mb_by_second": list({int(at): counts[writer] // 10**6 for at, counts in samples}.values()),
             "writer_mb": received_bytes(hosts[writer]) // 10**6, "next_mb": received[-1] // 10**6,
-            **{event: sum(note["event"] == event for note in notes) for event in ["transfer-timeout", "replay", "commit"]},
+            **{event: sum(note["event"] == event for note in notes)
+               for event in ["transfer-timeout", "replay", "commit"]},
             "catalog": hashlib.file_digest(catalog.open("rb"), "sha256").hexdigest()[:16]}
 
 
