@@ -10,7 +10,9 @@ namespace {
 // The whole job is not committed, since its outcome takes the place of that.
 bool has_prefix_to_save(const ClusterSnapshot& cluster, const SegmentTable& table) {
   const SegmentTable::Attempt* last = table.last_accepted();
-  return last != nullptr && !last->report.is_trimmed && can_save(cluster) &&
+  if (last == nullptr || last->report.is_trimmed) return false;
+  const Heartbeat* saver = cluster.current_heartbeat(cluster.view.member(last->machine));
+  return (saver == nullptr || !saver->store_failing) && can_save(cluster) &&
          table.frontier() < cluster.plan.decomposition.window_count();
 }
 
