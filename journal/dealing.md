@@ -66,6 +66,9 @@ for its whole share takes 6.4 s, and behind a stuck worker that costs only one w
 **The lowest segment could wait for ever for a team.** It ignored the bound on memory, but still needed idle machines. A full machine with a queue never becomes idle. The
 simulator met this in 2 of 20,000 seeds. Such a machine now counts as free for the lowest segment.
 
+**A step that crashed in every window was not blamed on the job.** Failures were alike if they were in one round, and now each machine is in a round of its own. On 33 machines
+the record's list of 32 incidents never held two of one window. A job that slides now also fails once nearly all machines have failed in the same step.
+
 **A planted bug that accepted any seam was never caught by the checker of seams.** An attempt is finished only with a carry that ends in the seam that it took. So a wrong seam came
 with a wrong carry, and the checker of segments spoke first. The planted bug now removes both checks.
 

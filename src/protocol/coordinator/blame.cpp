@@ -59,14 +59,18 @@ bool fails_on_every_machine(const Incident& incident, const Health& health,
 
 // The few machines that are left would have to take the blocks of all the others to fail as well.
 // One that has been released does not count, since in a long round each may be unlucky in turn.
+// In a job that slides each machine is in a round of its own, so it is the step that they share.
 bool fails_on_nearly_all(const Incident& incident, const Health& health,
-                         std::span<const std::string> candidates) {
+                         std::span<const std::string> candidates, bool slides) {
   constexpr std::size_t machines_for_each_spared = 8;
   if (candidates.size() <= machines_for_each_spared) return false;
   std::size_t spared = 0;
   return std::ranges::all_of(candidates, [&](const std::string& machine) {
     const MachineHistory& history = health.of(machine);
-    if (!history.quarantined || !are_alike(incident, history.last)) ++spared;
+    const Incident& last = history.last;
+    const bool is_in_same_step = slides && !incident.is_kill() && last.kind == incident.kind &&
+                                 last.site->step == incident.site->step;
+    if (!history.quarantined || !(are_alike(incident, last) || is_in_same_step)) ++spared;
     return spared * machines_for_each_spared < candidates.size();
   });
 }
@@ -83,13 +87,13 @@ bool runs_out_of_memory_everywhere(const Health& health, std::span<const std::st
 }  // namespace
 
 bool is_fault_of_job(const Incident& incident, const Health& health,
-                     std::span<const std::string> candidates) {
+                     std::span<const std::string> candidates, bool slides) {
   BW_REQUIRE(health.of(incident.machine).failures > 0);
   if (incident.kind == Kind::out_of_memory && runs_out_of_memory_everywhere(health, candidates))
     return true;
   if (!incident.site || incident.kind == Kind::hung) return false;
   return fails_wherever_it_goes(incident, health, candidates.size()) ||
-         fails_on_nearly_all(incident, health, candidates) ||
+         fails_on_nearly_all(incident, health, candidates, slides) ||
          fails_on_every_machine(incident, health, candidates);
 }
 

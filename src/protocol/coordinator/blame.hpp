@@ -11,6 +11,6 @@ namespace bw {
 // Whether `incident`, which `health` includes, shows a fault of the job itself, so that it is no
 // use to try another machine. `candidates` are all the machines that could be given blocks.
 bool is_fault_of_job(const Incident& incident, const Health& health,
-                     std::span<const std::string> candidates);
+                     std::span<const std::string> candidates, bool slides = false);
 
 }  // namespace bw

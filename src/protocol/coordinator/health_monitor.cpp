@@ -103,7 +103,7 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
   Health health = cluster.record.health;
   for (const auto& [incident, failure] : found) {
     health.add(incident);
-    if (!is_fault_of_job(incident, health, candidates)) continue;
+    if (!is_fault_of_job(incident, health, candidates, cluster.plan.slide.has_value())) continue;
     Record next = cluster.record;
     next.outcome = Outcome{failure.kind, failure.reason};
     next.health = {};  // The machines were not to blame.

@@ -27,7 +27,7 @@ class LoggedChanges : public Checker {
     Unlogged& unlogged = unlogged_[node.info.instance];
     switch (event) {
       case Event::commit:
-        return take(!unlogged.commits.extract(detail).empty());
+        return take(!unlogged.commits.extract(detail.substr(0, detail.find(','))).empty());
       case Event::schedule:
         return take(unlogged.schedules-- > 0);
       case Event::start:

@@ -142,8 +142,10 @@ TEST(Sliding, AnotherMachineFinishesTheWindowsOfOneThatHangs) {
 
 TEST(Sliding, AStepThatFailsInEveryWindowSoonFailsTheJob) {
   Scenario scenario = long_record(64, 640, 1s);
-  scenario.job.flaw = Flaw::throws;
-  EXPECT_LT(Story(scenario).result.took, 6s);
+  for (const Flaw flaw : {Flaw::throws, Flaw::crashes_always}) {
+    scenario.job.flaw = flaw;
+    EXPECT_LT(Story(scenario).result.took, 6s);
+  }
 }
 
 TEST(Sliding, MachinesTakeWholeChunks) {
