@@ -2,6 +2,8 @@
 
 2027-01-08
 
+> **Continued.** [A later page](writing-in-parallel.md) has NetCDF read back once, and a staged chunk only by its maker.
+
 ## The problem, and how we knew
 On 256 machines the 5.7 GB catalog came 22 s or more after two machines had every row. [The fixes for edited outputs and damaged drafts](seals.md), and
 [that for crafted states](bugs/crafted-states-with-one-hash-replace-each-other.md), had been chosen without measuring. In a profile of the writer's machine at 7dd1fa42, SHA-256 cost about as much as Zstandard did, and the kernel more than either.
