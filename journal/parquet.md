@@ -19,8 +19,8 @@ These are for one snapshot of the 3 TB census, which has 32,000 rows of 114 byte
 
 | for each row | bytes | ns |
 | --- | --- | --- |
-| pyarrow, with dictionaries, as is its default | 48.8 | 526 |
-| pyarrow, plain | 42.3 | 288 |
+| pyarrow, with dictionaries, as is its default | 48.8 | 530 |
+| pyarrow, plain | 42.3 | 287 |
 | pyarrow, with deltas for integers and byte planes for real numbers | 38.7 | 153 |
 | ours, with those encodings, and Zstandard's blocks ending anywhere (three runs) | 35.7 | 171 to 185 |
 | **and each plane ends a block** | 33.8 | 169 to 184 |
@@ -55,4 +55,4 @@ So the calendar decides, and only Gregorian dates become timestamps.
 
 ## Wrong guesses
 - We expected a snapshot to come to over 2 MB, and two or three of them to fill a part of an upload. It has 1.1 MB.
-- Our first empty table lacked the four bytes at the start of the file. pyarrow read it, and only DuckDB objected.
+- Our first empty table lacked the four bytes at the start of the file. pyarrow read it all the same, but DuckDB objected.

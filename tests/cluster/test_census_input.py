@@ -37,7 +37,7 @@ def refused(tmp_path):
     ("census ocean.nc", "--output"),
     ("census -o c.csv", "--synthetic"),
     ("census ocean.nc --synthetic 1,1,9,9 -o c.csv", "either"),
-    ("census ocean.nc -o c.txt", ".csv, .nc or .zarr"),
+    ("census ocean.nc -o c.txt", ".csv, .parquet, .nc or .zarr"),
     ("census ocean.nc -o absent/c.csv", "cannot write absent/c.csv"),
     ("census ocean.nc -o /proc/c.csv", "cannot write"),
     ("census ocean.nc -o ./ocean.nc", "replace the input"),
