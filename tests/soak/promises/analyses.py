@@ -17,8 +17,9 @@ def make_input(folder, plan):
     """Writes two oceans of one shape, as old.nc and new.nc, and in the plan's format in old/ and new/."""
     import xarray
 
+    snapshots = plan["snapshots"]
     for seed, name in enumerate(["old", "new"], plan["seed"]):
-        subprocess.run([BLOCKWORK, "synth", "8,2,48,96", "--seed", str(seed), "-o", folder / f"{name}.nc"],
+        subprocess.run([BLOCKWORK, "synth", f"{snapshots},2,48,96", "--seed", str(seed), "-o", folder / f"{name}.nc"],
                        check=True, capture_output=True)
         (folder / name).mkdir()
         data = xarray.load_dataset(folder / f"{name}.nc", decode_times=False).drop_encoding()
@@ -27,8 +28,8 @@ def make_input(folder, plan):
             with warnings.catch_warnings(action="ignore"):
                 data.to_zarr(folder / name / "ocean.zarr", encoding={one: {"chunks": (1, 1, 24, 96)} for one in "uv"})
         elif plan["format"] == "series":
-            for first in range(0, 8, 2):
-                data.isel(time=slice(first, first + 2)).to_netcdf(folder / name / f"ocean{first}.nc")
+            for part, times in enumerate(np.split(np.arange(snapshots), 4)):
+                data.isel(time=times).to_netcdf(folder / name / f"ocean{part}.nc")
         else:
             deflated = {one: {"zlib": True, "chunksizes": (1, 1, 48, 96)} for one in "uv"}
             data.to_netcdf(folder / name / "ocean.nc", encoding=deflated if plan["format"] == "deflated" else {})
