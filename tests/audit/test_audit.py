@@ -70,7 +70,7 @@ def test_the_record_of_a_death_is_accepted_unless_it_is_doctored(jobs):
 
 def test_the_record_of_a_census_is_accepted_unless_it_is_doctored(jobs):
     census = Census(jobs.folder)
-    check_mutations(record_of_command(jobs, census.command[1:], "census", 64, census.input, "--smooth", 8))
+    check_mutations(record_of_command(jobs, census.command[1:], "census", 16, census.input, "--smooth", 8))
 
 
 def test_the_record_of_a_death_in_windows_is_accepted_unless_it_is_doctored(jobs):

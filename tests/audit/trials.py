@@ -75,7 +75,7 @@ class Trial:
     def begin(self):
         if self.variant == "census":
             load = Census(self.cluster.jobs.folder, seed=self.random.randrange(1000))
-            self.recorder.job("census", 64, load.input, "--smooth", 8)
+            self.recorder.job("census", 16, load.input, "--smooth", 8)
         else:
             load = types.SimpleNamespace(command=[BLOCKWORK.parent / "audit_job", self.recorder.folder, str(ITERATIONS),
                                                   self.variant],

@@ -70,7 +70,7 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
   blocks_moved_ +=
       (std::clamp(ever_dealt_, first_new, table_.end()) - first_new) * cluster.block_count();
   ever_dealt_ = std::max(ever_dealt_, table_.end());
-  deal_duplicates(cluster, table_, hands, host_);
+  blocks_moved_ += deal_duplicates(cluster, table_, hands, host_) * cluster.block_count();
   write_deals(cluster, hands);
   measure(cluster);
 

@@ -18,8 +18,8 @@ std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTab
 void deal_new_segments(const ClusterSnapshot& cluster, SegmentTable& table, Hands& hands);
 
 // Has the machines that are still idle make another attempt at a segment, alone or as a team, if
-// they would clearly be the first to finish it.
-void deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands,
-                     Host& host);
+// they would clearly be the first to finish it. Returns the number of those segments' windows.
+std::int64_t deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table,
+                             Hands& hands, Host& host);
 
 }  // namespace bw

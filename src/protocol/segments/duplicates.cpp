@@ -74,18 +74,19 @@ Seconds time_for(std::span<Hand* const> team, std::int64_t windows, std::int64_t
 
 }  // namespace
 
-void deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table, Hands& hands,
-                     Host& host) {
+std::int64_t deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table,
+                             Hands& hands, Host& host) {
   std::vector<Hand*> free;
   for (Hand& hand : hands.all()) {
     if (hand.idle_lanes() > 0) free.push_back(&hand);
   }
-  if (free.empty() || !hands.typical_window_time()) return;
+  if (free.empty() || !hands.typical_window_time()) return 0;
   std::ranges::stable_sort(free, {}, &Hand::turn);
 
   const std::vector<Laggard> laggards = find_laggards(cluster, table, hands);
   const std::int64_t idle = std::ranges::count_if(free, &Hand::is_idle);
   const std::int64_t least = cluster.plan.slide->hints.machines_per_window;
+  std::int64_t dealt = 0;
   for (const Laggard& laggard : laggards) {
     const std::int64_t windows = laggard.segment->end - laggard.first;
     const std::int64_t spare = std::min(idle / std::ssize(laggards), max_machines_in_a_team);
@@ -97,11 +98,13 @@ void deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable& table, 
       host.note(Event::duplicate, fmt::format("{} more machines try the segment from window {}",
                                               team.size(), laggard.first));
       hands.deal(laggard.first, laggard.segment->end, team);
+      dealt += windows;
     } else if (&laggard != laggards.data()) {
       continue;
     }
     std::erase_if(free, [](const Hand* one) { return one->idle_lanes() == 0 || !one->has_room(); });
   }
+  return dealt;
 }
 
 }  // namespace bw
