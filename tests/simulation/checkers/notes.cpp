@@ -35,7 +35,7 @@ class LoggedChanges : public Checker {
     Unlogged& unlogged = unlogged_[node.info.instance];
     switch (event) {
       case Event::commit:
-        return take(!unlogged.commits.extract(detail.substr(0, detail.find(','))).empty());
+        return take(!unlogged.commits.extract(detail).empty());
       case Event::schedule:
         return take(unlogged.schedules-- > 0);
       case Event::start:
