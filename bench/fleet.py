@@ -85,8 +85,8 @@ class Fleet:
 
     def status(self) -> dict[str, Any]:
         """Empty until the job has one."""
-        store = self.folder / f"m{min(self.living)}"
-        return json.loads(subprocess.run([self._program, "status", store, "--json"], capture_output=True).stdout or "{}")
+        command = [self._program, "status", f"{self.folder}/m{min(self.living)}", "--json"]
+        return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
 
     def finish(self) -> tuple[float, dict[str, Any], str]:
         """The seconds until all living nodes have exited, the outcome, and the catalog's digest."""

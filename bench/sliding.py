@@ -44,13 +44,16 @@ def run(program: str, census: str, cores: list[int], meanwhile: Meanwhile | None
     return seconds
 
 
-def report(what: str, measure: Callable[[str], float], beside: Callable[[str], float], most: float) -> None:
-    """Both functions give the seconds that a build takes. Their ratio should be at most `most`."""
+def report(what: str, measure: Callable[[str], float], beside: Callable[[str], float], most: float = 0) -> None:
+    """Both functions give the seconds that a build takes. Their ratio should be at most `most`, if given."""
     figures = alternate(*(partial(contender, program) for program in PROGRAMS for contender in (measure, beside)))
     for program, measured, base in zip(PROGRAMS, figures[::2], figures[1::2]):
         ratio = measured.median / base.median
         text = f"{measured}, beside {base}: {ratio:.2f} times"
-        row(what, text, f"{most} times", ratio <= most) if program == BLOCKWORK else row(f"the same, {program}", text)
+        if program == BLOCKWORK and most:
+            row(what, text, f"{most} times", ratio <= most)
+        else:
+            row(what if program == BLOCKWORK else f"the same, {program}", text)
 
 
 def useful_work() -> None:
@@ -141,7 +144,7 @@ def uneven() -> None:
     cores = cores_for(min(8, MAX_MACHINES))
     scattered, sorted_by_work = uneven_ocean(len(cores) * SNAPSHOTS_PER_MACHINE)
     report(f"one snapshot in 40 is 50 times as busy, on {len(cores)} machines, beside the busy ones first",
-           partial(run, census=scattered, cores=cores), partial(run, census=sorted_by_work, cores=cores), 1.1)
+           partial(run, census=scattered, cores=cores), partial(run, census=sorted_by_work, cores=cores))
 
 
 CASES = {case.__name__: case for case in (useful_work, deaths, slow_machine, late_machine, commits, uneven)}

@@ -15,7 +15,8 @@ def write_snapshot(path: Path, is_busy: bool) -> None:
     import netCDF4
 
     noise = np.random.default_rng(int(is_busy))
-    axes = {"time": ([0], "days since 2001-01-01"), "depth": (np.arange(SHAPE[1]), "m"),
+    axes: dict[str, tuple[np.ndarray, str]]
+    axes = {"time": (np.zeros(1), "days since 2001-01-01"), "depth": (np.arange(SHAPE[1]), "m"),
             "lat": (np.linspace(-70, 70, SHAPE[2]), "degrees_north"),
             "lon": (np.arange(SHAPE[3]) * 360 / SHAPE[3], "degrees_east")}
     with netCDF4.Dataset(path, "w") as file:

@@ -92,6 +92,15 @@ def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, divis
     assert any(note["event"] == "rollback" for note in job.events()) != is_replayed
 
 
+@pytest.mark.parametrize("fault", ["", "--kill m1@30"])
+def test_machines_share_a_snapshot_that_fits_on_none(jobs, fault):
+    ocean = "--synthetic 4,16,1200,1800 --blocks 4,1,6,3 --memory 55M"
+    expected = census(jobs, ocean, name="expected.csv", layout="--processes 1").read_bytes()
+    assert jobs.latest.outcome()["spilled_bytes"] > 0
+    assert census(jobs, ocean, fault, layout="--machines 3 --processes 1").read_bytes() == expected
+    assert jobs.latest.outcome()["blocks_moved"] > 0 if fault else "spilled_bytes" not in jobs.latest.outcome()
+
+
 @pytest.mark.sanitized  # as one that uses the shim, which must work under a sanitizer too
 def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
     """Or a loss of power could take back the rename, and leave an older catalog or none."""

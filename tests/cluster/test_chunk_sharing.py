@@ -158,11 +158,14 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     shape = (9, 4, 48, 64)
     path = swirls(shape, storage=dict(zlib=True, chunksizes=chunks)).write(jobs.folder / "ocean.nc")
     catalog = jobs.folder / "catalog.csv"
-    # Each machine that is dealt a window inflates its chunks, so those that a --window divides need one machine.
-    layout = "--processes 6" if chunks[0] > 1 and "--window" in options else "--machines 3 --processes 2"
-    job = jobs.start("census", path, options, layout, "--failure-timeout 60 -o", catalog)
-    assert job.outcome()["input"]["chunks_inflated"] == 2 * count_chunks(shape, chunks)
-    assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
+    once = 2 * count_chunks(shape, chunks)
+    # A chunk that --window divides is inflated by each machine that is dealt a part of it.
+    is_divided = chunks[0] > 1 and "--window" in options
+    for machines, most in [(1, once), (3, 3 * once)] if is_divided else [(3, once)]:
+        layout = f"--machines {machines} --processes {6 // machines}"
+        job = jobs.start("census", path, options, layout, "--failure-timeout 60 -o", catalog)
+        assert once <= job.outcome()["input"]["chunks_inflated"] <= most
+        assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
 
 
 DEEP_SHAPE, DEEP = (24, 2, 160, 256), (12, 1, 40, 64)

@@ -106,7 +106,7 @@ def test_a_census_has_a_bar_and_can_be_interrupted(notebook):
     notebook.start("""
         import blockwork as bw
         bw.census([], synthetic=(100_000, 4, 600, 900), output="eddies.csv", processes=2)""")
-    notebook.wait_for_bar(r"\d+/\d+ blocks.* left")
+    notebook.wait_for_bar(r"\d+/\d+ windows.* left")
     processes = notebook.process.children(recursive=True)
     notebook.manager.interrupt_kernel()
     assert notebook.errors() == ["KeyboardInterrupt"]
