@@ -1,5 +1,6 @@
 """Matches the dimensions of variables to the axes of a job's grid, by name."""
 
+import contextlib
 import datetime
 import posixpath
 from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
@@ -262,7 +263,8 @@ class Dimensions:
             raise BadInput("the job's variables have their dimensions or coordinates in different orders: name the "
                            "grid's axes, as in bw.Job(..., dims=('y', 'x'))")
         for variable in self._variables_on_grid(reachable):
-            self.match(variable)
+            with contextlib.suppress(ValueError):  # It is raised again if a callback does read this variable.
+                self.match(variable)
 
     def _variables_on_grid(self, reachable: Iterable[Any]) -> Iterable[Any]:
         for value in reachable:

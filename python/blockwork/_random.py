@@ -134,7 +134,7 @@ class _OneForEachBlock:
         is_long = block is not None and self._is_long
         for seeder in [self._seeders[block]] if is_long else self._seeders:
             seeder(seed)
-        if block is not None and lent.round() == 0:
+        if block is not None and lent.round() == 0 and not lent.window():  # a job that slides loads each window
             self._resetters[block]()
         count = len(self._generators)
         others = {(seed + i * count // _WATCHED_OF_OTHER_BLOCKS) % count for i in range(_WATCHED_OF_OTHER_BLOCKS)}

@@ -1,5 +1,6 @@
 """Jobs that slide, against the same work done on the whole array."""
 
+import contextlib
 import json
 import operator
 import os
@@ -79,6 +80,30 @@ def test_blocks_write_rows_in_the_order_of_windows_steps_and_blocks(run, tmp_pat
     job.write_windows(table, lambda joined, block: {"number": [13 * block.window + 12]})
     run(job)
     assert xr.load_dataset(tmp_path / name).number.values.tolist() == list(range(13 * 23))
+
+
+def test_a_generator_for_each_block_gives_each_window_other_numbers(run):
+    generators = np.random.default_rng(0).spawn(2)
+    job = bw.Job(blocks=(5, 2), windows=bw.Windows())
+    job.load(lambda block: generators[block.id].random(), rereadable=True)
+    with job.slide():
+        job.each(abs)
+    job.join_windows(abs, list)
+    drawn = job.scan_windows(list, [], operator.add)
+    assert len(set(run(job).get(drawn))) == 10
+
+
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_variable_that_runs_the_other_way_is_refused_only_if_it_is_read(run, reads):
+    north = SST.assign_coords(lat=np.arange(12))
+    south = north.sortby("lat", ascending=False)
+    job = sliding_job()
+    with job.slide():
+        job.each(lambda cells, block: block.read(north).sum() + (block.read(south) if reads else south).ndim)
+    job.join_windows(int, sum)
+    total = job.scan_windows(int, 0, operator.add)
+    with pytest.raises(bw.JobFailed, match="different orders") if reads else contextlib.nullcontext():
+        assert run(job).get(total) == SST.sum() + 3 * 6 * 23
 
 
 def test_seeds_differ_by_window_and_not_by_team(run):
