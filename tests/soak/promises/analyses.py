@@ -1,6 +1,8 @@
 """Files for the census and the library's calls, and what NumPy, SciPy and reference/census.py make of them."""
 
 import functools
+import os
+import re
 import subprocess
 import sys
 import warnings
@@ -17,8 +19,9 @@ def make_input(folder, plan):
     """Writes two oceans of one shape, as old.nc and new.nc, and in the plan's format in old/ and new/."""
     import xarray
 
+    snapshots = plan.get("snapshots", 8)
     for seed, name in enumerate(["old", "new"], plan["seed"]):
-        subprocess.run([BLOCKWORK, "synth", "8,2,48,96", "--seed", str(seed), "-o", folder / f"{name}.nc"],
+        subprocess.run([BLOCKWORK, "synth", f"{snapshots},2,48,96", "--seed", str(seed), "-o", folder / f"{name}.nc"],
                        check=True, capture_output=True)
         (folder / name).mkdir()
         data = xarray.load_dataset(folder / f"{name}.nc", decode_times=False).drop_encoding()
@@ -27,8 +30,9 @@ def make_input(folder, plan):
             with warnings.catch_warnings(action="ignore"):
                 data.to_zarr(folder / name / "ocean.zarr", encoding={one: {"chunks": (1, 1, 24, 96)} for one in "uv"})
         elif plan["format"] == "series":
-            for first in range(0, 8, 2):
-                data.isel(time=slice(first, first + 2)).to_netcdf(folder / name / f"ocean{first}.nc")
+            digits = len(str(snapshots))
+            for first in range(0, snapshots, 2):
+                data.isel(time=slice(first, first + 2)).to_netcdf(folder / name / f"ocean{first:0{digits}}.nc")
         else:
             deflated = {one: {"zlib": True, "chunksizes": (1, 1, 48, 96)} for one in "uv"}
             data.to_netcdf(folder / name / "ocean.nc", encoding=deflated if plan["format"] == "deflated" else {})
@@ -37,11 +41,14 @@ def make_input(folder, plan):
 
 
 def as_csv(path):
+    import pandas
     import xarray
 
     if path.suffix == ".csv":
         return path.read_text(errors="replace")
     try:
+        if path.suffix == ".parquet":
+            return pandas.read_parquet(path).to_csv(index=False)
         with warnings.catch_warnings(action="ignore"), xarray.open_dataset(
                 path, decode_times=False, engine="zarr" if path.suffix == ".zarr" else "netcdf4") as data:
             table = data.to_dataframe().reset_index()
@@ -86,9 +93,40 @@ def expected_calls(folder):
             "label": [first[1:], cells[1:]], "top": -np.sort(-u[~np.isnan(u)])[:20]}
 
 
+def labels_in(path):
+    import xarray
+
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return xarray.load_dataset(path, mask_and_scale=False, decode_times=False).to_dataarray().values
+    except Exception as error:
+        return f"unreadable: {error!r:.200}"
+
+
+def without_dates(catalog):
+    """Version 0.1.0 has no such column."""
+    return re.sub(r",(date|[\d-]+T[\d:]+)$", "", catalog, flags=re.MULTILINE)
+
+
+@functools.cache
+def undisturbed(folder, smooth):
+    """The catalog and the labels from one machine, of the build that BLOCKWORK_TRUTH names, or else of this one."""
+    subprocess.run([os.environ.get("BLOCKWORK_TRUTH", BLOCKWORK), "census", folder / "old.nc", f"--smooth={smooth}",
+                    "-o", folder / "true.csv", "--labels", folder / "true.nc", "--dir", folder / "true",
+                    "--processes=2"], check=True, capture_output=True)
+    return without_dates((folder / "true.csv").read_text()), labels_in(folder / "true.nc")
+
+
 def check(record):
     for event in record.of("output"):
-        if (ocean := ocean_of(record.folder, record.plan["smooth"], catalog_in(record.folder, event))) != "old":
+        if event["which"] == "field":
+            labels = event.get("content", labels_in(record.folder / "seen" / event["copy"]))
+            if not np.array_equal(labels, undisturbed(record.folder, record.plan["smooth"])[1]):
+                yield 93, f"the labels {event['place']} are not those of an undisturbed run: {str(labels):.200}"
+        elif record.plan.get("slides") and event["copy"].endswith(".csv") and without_dates(catalog_in(
+                record.folder, event)) != undisturbed(record.folder, record.plan["smooth"])[0]:
+            yield 93, f"the catalog {event['place']} has not the bytes of an undisturbed run"
+        elif (ocean := ocean_of(record.folder, record.plan["smooth"], catalog_in(record.folder, event))) != "old":
             yield 93, f"the catalog {event['place']} is {ocean}"
     for _, kind, value in record.calls:
         wanted = expected_calls(record.folder).get(kind)
@@ -97,8 +135,15 @@ def check(record):
 
 
 def drop_an_eddy(record):
-    event = record.of("output")[-1]
+    event = [event for event in record.of("output") if event["which"] == "table"][-1]
     event["content"] = "".join(catalog_in(record.folder, event).splitlines(True)[:-1])
+    return 93
+
+
+def relabel_a_cell(record):
+    event = [event for event in record.of("output") if event["which"] == "field"][-1]
+    event["content"] = labels_in(record.folder / "seen" / event["copy"])
+    event["content"].flat[-1] += 1
     return 93
 
 
@@ -114,5 +159,5 @@ def alter_result(kind):
     return doctor
 
 
-DOCTORS = {"a catalog lacks an eddy": drop_an_eddy} | {
+DOCTORS = {"a catalog lacks an eddy": drop_an_eddy, "a cell has another label": relabel_a_cell} | {
     f"bw.{kind} is off by one bit": alter_result(kind) for kind in PROMISE_OF if kind != "census"}
