@@ -19,7 +19,7 @@ def make_input(folder, plan):
     """Writes two oceans of one shape, as old.nc and new.nc, and in the plan's format in old/ and new/."""
     import xarray
 
-    snapshots = plan.get("snapshots", 8)
+    snapshots = plan["snapshots"]
     for seed, name in enumerate(["old", "new"], plan["seed"]):
         subprocess.run([BLOCKWORK, "synth", f"{snapshots},2,48,96", "--seed", str(seed), "-o", folder / f"{name}.nc"],
                        check=True, capture_output=True)
@@ -30,9 +30,9 @@ def make_input(folder, plan):
             with warnings.catch_warnings(action="ignore"):
                 data.to_zarr(folder / name / "ocean.zarr", encoding={one: {"chunks": (1, 1, 24, 96)} for one in "uv"})
         elif plan["format"] == "series":
-            digits = len(str(snapshots))
-            for first in range(0, snapshots, 2):
-                data.isel(time=slice(first, first + 2)).to_netcdf(folder / name / f"ocean{first:0{digits}}.nc")
+            files = plan.get("files", 4)
+            for part, times in enumerate(np.split(np.arange(snapshots), files)):
+                data.isel(time=times).to_netcdf(folder / name / f"ocean{part:0{len(str(files))}}.nc")
         else:
             deflated = {one: {"zlib": True, "chunksizes": (1, 1, 48, 96)} for one in "uv"}
             data.to_netcdf(folder / name / "ocean.nc", encoding=deflated if plan["format"] == "deflated" else {})
