@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "launcher/delivery.hpp"
+#include "launcher/gate.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/sequence_dir.hpp"
 #include "launcher/status.hpp"
@@ -219,11 +220,16 @@ void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_c
   ready_for_another_launch(job);
 }
 
-void turn_to_second_plan(PreparedJob& job) {
+void turn_to_second_plan(PreparedJob& job, bool is_touched) {
   LedgerClient ledger(job.setup.ledger);
   if (job.file.node) wait_for_an_answer(job, ledger);
   ledger.amend([&](Record& record) {
-    if (record.fingerprint != job.file.fingerprint || record.has_second_plan) return false;
+    if (record.fingerprint != job.file.fingerprint) return false;
+    // The fingerprint has the first version of the files, and a link may lead to that one again.
+    const bool is_in_doubt = is_touched || (record.touched_input && !is_said_to_be_unchanged());
+    const bool has_other_input = is_in_doubt && record.touched_input != job.setup.input;
+    if (record.has_second_plan && !has_other_input) return false;
+    if (has_other_input) record.touched_input = job.setup.input;
     clear_outcome(record, /*drops_commit=*/true);
     record.has_second_plan = true;
     // The second plan may have other blocks.

@@ -15,7 +15,9 @@ LedgerReading read_earlier_launches(const PreparedJob& job);
 // readies the job for one more launch by this process.
 void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_commit);
 // Likewise for a job that now has its second plan. All that the first has computed is dropped.
-void turn_to_second_plan(PreparedJob& job);
+// It does so again if the input `is_touched`, or is no longer the touched one that the plan has
+// read.
+void turn_to_second_plan(PreparedJob& job, bool is_touched);
 
 // Whether this machine saw the run before it ended with this record, now or in an earlier launch.
 bool took_part_in(const PreparedJob& job, const Record& record);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/detail/file_stamps.hpp>
+#include <map>
 
 #include "launcher/resumption.hpp"
 #include "objects/url.hpp"
@@ -59,15 +60,28 @@ bool may_have_touched_input(const PreparedJob& job, const BadInput& error) {
          std::ranges::all_of(input->inspected, is_local);
 }
 
+// A file that proves to have no records is no input of the second plan. Throws if it has changed.
+bool reads_only_fewer_files(const detail::Plan& second, const detail::Plan& first) {
+  if (!first.rereadable || !second.rereadable || !second.rereadable->files.empty()) return false;
+  detail::check_unchanged(*first.rereadable);
+  const std::map<std::string, FileStamp> known(first.rereadable->inspected.begin(),
+                                               first.rereadable->inspected.end());
+  return std::ranges::all_of(second.rereadable->inspected, [&](const auto& file) {
+    const auto found = known.find(file.first);
+    return found != known.end() && found->second == file.second;
+  });
+}
+
 std::optional<Result> run_with_plan(PreparedJob& job, const Finish& first_finish,
                                     const RunPrepared& run, const detail::Plan& plan,
-                                    const RunOptions& options, const Finish& finish) {
+                                    const RunOptions& options, const Finish& finish,
+                                    bool is_touched) {
   PreparedJob second = with_plan(job, plan);
   const std::shared_ptr<void> give_back(nullptr, [&](void*) {
     job.dir = std::move(second.dir);
     job.etcd = std::move(second.etcd);
   });
-  turn_to_second_plan(second);
+  turn_to_second_plan(second, is_touched);
   return run(second, options, [&](Result& result) {
     finish_first_plan(job.setup.plan, first_finish, plan, result);
     if (finish) finish(result);
@@ -112,10 +126,10 @@ std::optional<Result> run_either_plan(PreparedJob& job, const RunOptions& option
                                          detail::may_be_only_touched))
         throw BadInput(error);
       say("an input file has been touched, as by chmod or a new link; computing everything again");
-    } else if (!is_same) {
+    } else if (!is_same && !reads_only_fewer_files(plan, job.setup.plan)) {
       throw BadInput("an input file has changed since the job began; start a new job");
     }
-    return run_with_plan(job, finish, run, plan, own_options, own_finish);
+    return run_with_plan(job, finish, run, plan, own_options, own_finish, may_be_touched);
   });
 }
 

@@ -26,7 +26,7 @@ def write(path, times, names="uv", scale=None, since="days since 2000-01-01", we
             file.createVariable(axis, "f8", axis)[:] = values
             file[axis].units = unit
         file.createVariable("wet", "i1", ("y", "x"))[:] = COLUMNS > dry
-        days = netCDF4.date2num(netCDF4.num2date(times, since), "days since 2000-01-01")
+        days = netCDF4.date2num(netCDF4.num2date(times, since), "days since 2000-01-01") if len(times) else []
         x, y = np.broadcast_arrays(COLUMNS - 10 - np.floor(days)[:, None, None] % 3, ROWS - 7)
         for name in names:
             field = file.createVariable(name, "i2" if scale else "f4", ("time", "y", "x"), **storage)
@@ -95,7 +95,8 @@ def test_the_files_of_u_and_v_may_take_turns(tmp_path):
     check(tmp_path, DAYS, "day_*.nc")
 
 
-SURPRISES = {"other hour": [LATE + 0.5], "longer": [LATE + i / 4 for i in range(4)], "other format": [LATE]}
+SURPRISES = {"other hour": [LATE + 0.5], "longer": [LATE + i / 4 for i in range(4)], "other format": [LATE],
+             "no records": []}
 
 
 def surprising_record(folder, case):
@@ -181,3 +182,32 @@ def test_patterns_and_lists_that_name_nothing_are_refused(tmp_path, word, says):
     write(tmp_path / "a[1].nc", [0])
     done = run(tmp_path, word)
     assert done.returncode == (2 if says else 0) and (says or "") in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_a_resume_never_joins_two_versions_that_have_one_size_and_time(jobs, is_put_back):
+    for version, scale in [("old", 2.0 ** -8), ("new", 2.0 ** -3)]:
+        (jobs.folder / version).mkdir()
+        for file in record(jobs.folder / version, each=lambda day: dict(scale=scale)):
+            os.utime(file, (1e9, 1e9))
+    link = jobs.folder / "current"
+
+    def point_to(version):
+        link.with_name("next").symlink_to(version)
+        link.with_name("next").rename(link)
+
+    point_to("old")
+    job = jobs.start("census", link / "day_*.nc", "-o", output := jobs.folder / "c.csv",
+                     "--land-is-marked --processes 1 --window 16 --freeze m0@3")
+    wait_until(lambda: any("T (stopped)" in Path(f"/proc/{pid}/status").read_text() for pid in job.processes()),
+               "a machine to stop")
+    point_to("new")
+    send_signal(job.processes(), signal.SIGCONT)
+    assert job.wait() == 0 and "touched" in job.stderr, job.stderr
+    of_new = output.read_text()
+    output.unlink()
+    if is_put_back:
+        point_to("old")
+    assert jobs.resume(job).wait() == (0 if is_put_back else 2)
+    found = output.read_text() if is_put_back else of_new
+    assert run(jobs.folder, link / "day_*.nc").returncode == 0 and output.read_text() == found
