@@ -107,14 +107,19 @@ class _Column:
             given = given.to_numpy(f"datetime64[{given.dtype.unit}]")
         values = np.asarray(given)
         if all(isinstance(one, datetime.date) for one in values.flat):  # cftime's dates are not
-            values = values.astype("datetime64[us]")
+            # NumPy would drop the nanoseconds of pandas' dates, and does not know its NaT.
+            own = [one.to_datetime64() if hasattr(one, "to_datetime64") else np.datetime64(one) for one in values.flat]
+            values = np.array([self._in_own_unit(one) for one in own], self.dtype).reshape(values.shape)
         if values.dtype.kind != "M":
             raise ValueError(f"the column {self.name} holds dates, and not {values.dtype}; for those of another "
                              "calendar, declare numbers with `units`, or a list of words")
         if np.ma.isMaskedArray(given):
             values = np.where(np.ma.getmaskarray(given), np.array("NaT", values.dtype), values)
+        return self._in_own_unit(values)
+
+    def _in_own_unit(self, values: Any) -> Any:
         instants = values.astype(self.dtype)
-        if not np.array_equal(instants.astype(values.dtype), values, equal_nan=True):
+        if instants.astype(values.dtype).tobytes() != values.tobytes():
             raise ValueError(f"the column {self.name} holds {self.dtype}, which would change its values")
         return instants
 

@@ -147,7 +147,13 @@ def test_dates_come_in_any_form(run, tmp_path, name):
         np.testing.assert_array_equal(table[column], noon.ffill() if column == "objects" else noon)
 
 
-@pytest.mark.parametrize("values", [np.array([1], "datetime64[ns]"), [1], ["2020-02-30"]])
+def test_a_list_of_timestamps_keeps_its_nanoseconds(run, tmp_path):
+    dates = [pd.Timestamp("2020-01-01 00:00:00.000000123"), pd.NaT]
+    run(job_for(path := tmp_path / "table.parquet", {"date": dates}, [2], {"date": "datetime64[ns]"}), machines=1)
+    assert list(pd.read_parquet(path).date) == dates
+
+
+@pytest.mark.parametrize("values", [np.array([1], "datetime64[ns]"), [pd.Timestamp(1)], [1], ["2020-02-30"]])
 def test_what_a_column_of_dates_would_change_is_refused(run, tmp_path, values):
     with pytest.raises(Exception, match="the column date holds"):
         run(job_for(tmp_path / "table.parquet", {"date": values}, [1], {"date": "datetime64[s]"}), machines=1)
