@@ -33,6 +33,8 @@ That has not been measured on a store of several servers. With more than 16 piec
 A worker now reads back each file that will become a part of the output, past its page cache, and gives it a time in the past that the receipt records. The writer reads only a file that has another size or time.
 So damage that comes later and leaves both as they were is no longer found before publishing. The seal still has the maker's checksum, so the output then counts as edited.
 
+[An independent check](reviews/long-records-parquet-and-kernels.md) took this back for Zarr, whose promise had been released. It now holds only for Parquet, and Zarr costs what the column "before" says.
+
 For NetCDF, our own reader of HDF5's index gives the chunks' addresses. One pass then checks the chunks and gives the checksum for the seal. A variable with more than four axes is still read twice.
 
 | 512 MB, without a job; three runs by turns | before | now |

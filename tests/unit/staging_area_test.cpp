@@ -358,13 +358,17 @@ TEST(StagingOfAFile, NetcdfIsReadBackOnce) {
   Launcher(dir / "out.nc").run();  // which verifies the seal
 }
 
-TEST(StagingOfAStore, TheWriterReadsNoChunkThatIsAsItsMakerLeftIt) {
+TEST(StagingOfParquet, TheWriterReadsNoLaterFileThatIsAsItsMakerLeftIt) {
   const storage_rig::Scratch dir;
-  const Launcher launcher(dir / "out.zarr");
-  const std::vector<Bytes> log = launcher.emit();
+  const Launcher launcher(dir / "out.parquet");
+  const auto writer = launcher.write(launcher.emit());
+  writer->catch_up();
+  const std::vector<Bytes> later = launcher.emit();
   const std::uint64_t before = bytes_read();
-  launcher.write(log)->publish();
-  EXPECT_LT(bytes_read() - before, fs::file_size(dir / "out.zarr/noise/c.0") / 10);
+  for (const Bytes& piece : later) writer->write(piece);
+  writer->publish();  // which reads back the first file, since it has made that one
+  EXPECT_LT(bytes_read() - before,
+            fs::file_size(dir / "out.parquet/part-00000000.parquet") * 11 / 10);
 }
 
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {
@@ -379,10 +383,16 @@ TEST_P(Staging, ASummaryKnowsItsOwnFile) {
 }
 
 TEST_P(Staging, ADamagedOrMissingPieceIsNeverPublished) {
-  const std::function<void(const fs::path&)> harms[] = {
+  std::vector<std::function<void(const fs::path&)>> harms{
       [](const fs::path& file) { std::fstream(file).seekp(100) << "harm"; },
       [](const fs::path& file) { fs::resize_file(file, 100); },
       [](const fs::path& file) { fs::remove(file); }};
+  const auto without_a_trace = [](const fs::path& file) {
+    const fs::file_time_type time = fs::last_write_time(file);
+    std::fstream(file).seekp(100) << "harm";
+    fs::last_write_time(file, time);
+  };
+  harms.emplace_back(without_a_trace);  // Of Parquet, this is found only in the first file.
   for (const auto& harm : harms) {
     const Launcher launcher(path);
     const std::vector<Bytes> log = launcher.emit();

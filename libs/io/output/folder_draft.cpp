@@ -58,8 +58,8 @@ class FolderDraft final : public Draft {
     if (!part.file.empty() &&
         (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
-      BW_REQUIRE(part.modified_s != 0);
-      Linked linked{key, part, size_and_time(part.size, {part.modified_s, 0})};
+      Linked linked{key, part};
+      if (part.modified_s != 0) linked.verified = size_and_time(part.size, {part.modified_s, 0});
       verify(linked);
       const std::lock_guard lock(mutex_);
       return linked_.push_back(std::move(linked));
@@ -127,10 +127,10 @@ class FolderDraft final : public Draft {
   struct Linked {
     std::string key;
     Part part;
-    std::string verified;  // its size and time when its checksum was right
+    std::string verified{};  // its size and time when its checksum was right
   };
 
-  // Reads the file only if it has been written to since it was staged, or since the last call.
+  // Reads the file unless it still has the size and the time with which it was verified.
   void verify(Linked& linked) const {
     const fs::path place = output_ / linked.key;
     const std::string now = size_and_time(place);

@@ -109,8 +109,11 @@ Bytes PieceStager::stage(const Destination& destination, Bytes piece, const Piec
   if (logged.use == Use::copy && !area.is_worth_copying(piece.size())) return piece;
   if (folder_.empty()) folder_ = prefix_of_folders(destination.context().run) + random_word();
   Receipt& receipt = logged.receipt.emplace(Receipt{origin, folder_, pieces_++, {}});
-  // A later write must give the file another time, even where times are rounded to two seconds.
-  if (logged.use == Use::adopt) receipt.modified_s = std::time(nullptr) / 2 * 2 - 2;
+  // A later write must give the file another time, even where times are rounded to two seconds. The
+  // writer always reads a chunk of Zarr, which has no checksum for its readers as Parquet's pages
+  // do.
+  if (logged.use == Use::adopt && destination.format() == Format::parquet)
+    receipt.modified_s = std::time(nullptr) / 2 * 2 - 2;
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
   for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));
   if (logged.use == Use::copy) {
