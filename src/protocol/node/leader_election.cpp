@@ -131,8 +131,13 @@ void LeaderElection::watch_coordinator() {
   }
 }
 
-// Takeovers that follow each other show a status that is slow, and not one that has stopped.
+// Takeovers that follow each other show a status that is slow, and not one that has stopped. But a
+// coordinator that keeps restarting really does stop, and each of its lives would renew the wait.
 Duration LeaderElection::extra_patience() const {
+  const Record& record = ledger_.record();
+  if (record.health.of(record.view->coordinator.name).is_flapping() &&
+      !record.health.of(context_.self.name).is_flapping())
+    return {};
   const std::uint32_t doublings =
       std::clamp(takeovers_in_a_row_, free_takeovers, free_takeovers + max_doublings) -
       free_takeovers;
