@@ -3,6 +3,7 @@
 
 #include "checkers/checker.hpp"
 #include "jobs/watch.hpp"
+#include "protocol/launches.hpp"
 
 namespace bw::sim {
 namespace {
@@ -16,7 +17,7 @@ class Outcomes : public Checker {
     if (before != nullptr && before->outcome) {
       expect(to_bytes(before->outcome) == to_bytes(after.outcome), "the outcome was changed");
     } else if (after.outcome) {
-      check_outcome(*after.outcome, *after.view);
+      check_outcome(*after.outcome, after);
       expect(after.outcome->kind != OutcomeKind::done || !after.commit ||
                  after.outcome->round >= after.commit->round,
              "the job ends before its last commit");
@@ -30,23 +31,24 @@ class Outcomes : public Checker {
   }
 
   // Whether a failed callback could have been tried elsewhere. A machine that is partitioned from
-  // the job, or whose disk fails, does not count.
-  bool has_another_machine(const View& view) const {
+  // the job, or whose disk fails, does not count. Nor does one that may only hold replicas.
+  bool has_another_machine(const Record& record) const {
     const std::vector<std::string>& struck = truth_.faults.struck();
     const auto is_local = [](const std::string& kind) {
       return is_death(kind) || is_defect(kind) || kind == "worker-crash" || kind == "clock-jump" ||
              kind == "save-soon";
     };
     if (!std::ranges::all_of(struck, is_local)) return false;
-    return std::ranges::any_of(view.members, [&](const Member& member) {
+    return std::ranges::any_of(record.view->members, [&](const Member& member) {
       Machine& machine = world_.machine_named(member.node.name);
-      return !failed_on_.contains(&machine) && !truth_.faults.victims().contains(machine.index);
+      return !failed_on_.contains(&machine) && !truth_.faults.victims().contains(machine.index) &&
+             may_work_for(record.launch, member.worker_group.ticket);
     });
   }
 
-  void check_outcome(const Outcome& outcome, const View& view) {
+  void check_outcome(const Outcome& outcome, const Record& record) {
     if (outcome.kind != OutcomeKind::done && !failed_on_.empty()) {
-      expect(failed_on_.size() > 1 || !has_another_machine(view),
+      expect(failed_on_.size() > 1 || !has_another_machine(record),
              "the job is blamed for what failed on one machine: {}", outcome.reason);
       if (has_met_defect_) return;
     }
