@@ -237,6 +237,7 @@ void turn_to_second_plan(PreparedJob& job, bool is_touched) {
     record.commit = nullptr;
     View view = *record.view;
     view.placement = {};
+    view.members_before_wait.reset();
     record.view = std::make_shared<const View>(std::move(view));
     return true;
   });

@@ -67,7 +67,7 @@ bool places_each_block_on_a_live_worker(const View& view, std::uint32_t block_co
         range.worker.slot >= member.worker_group.ports.size())
       return false;
   }
-  return !view.started() || covered == BlockId(block_count);
+  return view.placement.ranges.empty() || covered == BlockId(block_count);
 }
 
 // A block that changes its worker, or whose worker is replaced, is marked to be restored.
@@ -92,6 +92,11 @@ bool places_blocks_only_in_the_launch(const Record& record) {
     return may_work_for(record.launch,
                         record.view->member(range.worker.machine).worker_group.ticket);
   });
+}
+
+bool waits_only_if_none_may_work(const Record& record) {
+  return !record.view->awaits_word() || !record.commit || record.start_over ||
+         count_able_to_work(record, *record.view) == 0;
 }
 
 bool keeps_no_work_of_another_launch(const Record& before, const Record& next) {
@@ -125,6 +130,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
     BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
     BW_REQUIRE(places_blocks_only_in_the_launch(next));
+    BW_REQUIRE(waits_only_if_none_may_work(next));
     BW_REQUIRE(restores_each_block_that_moves(*before.view, *next.view) || slides);
   }
 }

@@ -4,14 +4,18 @@
 
 namespace bw {
 
+std::uint64_t digest_of_members(const View& view) {
+  if (view.members_before_wait) return *view.members_before_wait;
+  std::vector<NodeInstanceId> members;
+  for (const Member& member : view.members) members.push_back(member.node.instance);
+  return digest_of(to_bytes(members));
+}
+
 // All who start before the work has a launch get the same ticket. Later ones share a ticket only if
 // no process was admitted between their starts, as when a stopped job is resumed on all machines.
 Ticket draw_ticket(const Record* record, int job) {
-  std::vector<NodeInstanceId> members;
   const bool has_begun = record != nullptr && record->launch;
-  if (has_begun) {
-    for (const Member& member : record->view->members) members.push_back(member.node.instance);
-  }
+  const std::uint64_t members = has_begun ? digest_of_members(*record->view) : 0;
   Ticket ticket{.fresh_starts = record != nullptr ? record->fresh_starts : 0};
   if (has_begun || job > 1) {
     const LaunchId earlier = has_begun ? *record->launch : first_launch;

@@ -9,6 +9,10 @@
 
 namespace bw {
 
+// It changes whenever a process is admitted, except while the job waits for the analyst's word. So
+// all who are started during that wait are of one launch, and can begin the job again together.
+std::uint64_t digest_of_members(const View& view);
+
 // The ticket of a process that is started while the ledger holds `record`, which is null if there
 // is none yet. `job` is that job's number in its program.
 Ticket draw_ticket(const Record* record, int job = 1);

@@ -53,6 +53,7 @@ void validate(const Record& record) {
   };
   check(record.view != nullptr && record.start_over <= as_new_job);
   const View& view = *record.view;
+  check(!view.awaits_word() || view.placement.ranges.empty());
   BlockId covered;
   for (const Placement::Range& run : view.placement.ranges) {
     check(run.blocks.first == covered && run.blocks.end > covered && run.since <= view.epoch);
@@ -64,7 +65,7 @@ void validate(const Record& record) {
   const auto check_shard = [&](const Shard& shard) {
     for (const MachineId holder : shard.holders) check(holder.value < view.members.size());
     for (const BlockRange& range : shard.blocks) {
-      check(range.first < range.end && range.end - 1 <= covered);
+      check(range.first < range.end && (range.end - 1 <= covered || view.awaits_word()));
     }
   };
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);

@@ -28,7 +28,7 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
   const std::optional<Heartbeat>& heartbeat = detector.of(member).heartbeat;
-  const bool is_current = member.alive && heartbeat &&
+  const bool is_current = member.alive && heartbeat && !view.awaits_word() &&
                           heartbeat->incarnation == member.worker_group.incarnation &&
                           heartbeat->progress.generation == record.generation;
   return is_current ? &*heartbeat : nullptr;

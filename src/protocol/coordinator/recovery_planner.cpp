@@ -32,7 +32,7 @@ BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& chang
     return !may_work_for(launch, cluster.view.member(range.worker.machine).worker_group.ticket);
   };
   const Placement& placement = cluster.view.placement;
-  return cluster.view.started() && std::ranges::none_of(placement.ranges, is_out_of_launch)
+  return !placement.ranges.empty() && std::ranges::none_of(placement.ranges, is_out_of_launch)
              ? change.lost_blocks(placement)
              : cluster.every_block();
 }
@@ -87,16 +87,38 @@ Event event_for(const ClusterSnapshot& cluster, Kind kind, bool loses_work) {
   return loses_work ? Event::replay : Event::epoch;
 }
 
+// No member may work, but the commit still needs two replicas, and only members are given any.
+// Holding them takes only a node, so new workers alone are no reason for an epoch.
+std::optional<Record> admit_holders(const ClusterSnapshot& cluster, EpochChange change) {
+  View& view = change.view;
+  const auto adds_no_node = [](const Member& was, const Member& is) {
+    return !is.alive || (was.alive && was.node.instance == is.node.instance);
+  };
+  if (std::ranges::equal(cluster.view.members, view.members, adds_no_node)) return std::nullopt;
+  view.epoch = view.epoch + 1;
+  view.members_before_wait = digest_of_members(cluster.view);
+
+  Record next = cluster.record;
+  next.generation = next.generation + 1;
+  next.outsiders.clear();
+  note_quarantines(cluster, change.health);
+  cluster.note_if_recorded(Event::epoch, change.why);
+  next.health = std::move(change.health);
+  next.view = std::make_shared<View>(std::move(view));
+  return next;
+}
+
 }  // namespace
 
 std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, EpochChange change,
                                             const Burdens& burdens) {
   const Record& record = cluster.record;
-  awaits_word_ = change.is_needed() && change.view.count_alive() > 0 && record.commit &&
-                 !record.start_over && count_able_to_work(record, change.view) == 0;
+  awaits_word_ = (change.is_needed() || cluster.view.awaits_word()) &&
+                 change.view.count_alive() > 0 && record.commit && !record.start_over &&
+                 count_able_to_work(record, change.view) == 0;
   if (awaits_word_) {
     missing_.clear();
-    return std::nullopt;
+    return admit_holders(cluster, std::move(change));
   }
   // A restore that is under way may lose its last source, without any need for a new epoch.
   const auto is_restoring = [](const Heartbeat& one) { return !one.needs.empty(); };

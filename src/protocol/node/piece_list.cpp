@@ -16,6 +16,7 @@ void PieceList::on_new_workers() {
 // Like an envelope, a piece stays valid in a new epoch unless its block has been restored.
 bool PieceList::is_current(const Entry& entry) const {
   const View& view = *record_.view;
+  if (view.awaits_word()) return false;
   return (context_.plan.slide ? view.epoch : view.placement.find(entry.block).since) <=
              entry.epoch &&
          (!record_.commit || entry.piece.place.round > record_.commit->round);

@@ -414,6 +414,29 @@ TEST(Story, LargeStatesWaitForTheDisk) {
   EXPECT_EQ(run_seeds(scenario, 3)["call:restore"], 3);
 }
 
+TEST(Story, ACoordinatorThatKeepsRestartingLosesTheRole) {
+  EXPECT_FALSE(run_seed(80562526449, /*tracing=*/false).violation.has_value());
+}
+
+TEST(Story, TheResultDoesNotWaitForAPausedMachineWithAFullDisk) {
+  EXPECT_FALSE(run_seed(75750002237, /*tracing=*/false).violation.has_value());
+}
+
+TEST(Story, AFailingCallbackIsNotTriedInAnotherLaunch) {
+  EXPECT_FALSE(run_seed(85000023356, /*tracing=*/false).violation.has_value());
+}
+
+TEST(Story, ACommitIsReplicatedWhileTheJobWaitsForTheWord) {
+  Scenario scenario = job_with_one_commit(2, 8);
+  scenario.hardware.draws_tickets = true;
+  scenario.faults = {{.kind = "empty-disk", .wait = 2s, .machine = 1, .lasts = 3s},
+                     {.kind = "fail-silent", .wait = 10ms, .machine = 0, .lasts = 2s}};
+  EventCounts reached = run_seeds(scenario, 10);
+  EXPECT_EQ(reached["check:replicas-after-calm"], 10);
+  EXPECT_EQ(reached["operator:unchanged"], 10);
+  EXPECT_FALSE(run_seed(95750000422, /*tracing=*/false).violation.has_value());
+}
+
 TEST(Story, AReplicaIsMadeAgainAfterTwoDiskFaults) {
   EXPECT_FALSE(run_seed(70777941, /*tracing=*/false).violation.has_value());
 }
