@@ -128,7 +128,11 @@ class Chooser {
       const auto turns = static_cast<double>(divide_up(windows, all / sharers));
       return turns / static_cast<double>(sharers) * (1 + cost_of_doubling * std::log2(sharers));
     };
-    const std::int64_t most = std::min(all, portion.rows * per_snapshot(grid_.blocks));
+    // In a large team, opening the connections takes longer than a small share of cells does.
+    constexpr std::int64_t small_team = 8;
+    const std::int64_t cells = portion.rows * portion.row_snapshots * per_snapshot(cells_);
+    const std::int64_t most = std::min({all, portion.rows * per_snapshot(grid_.blocks),
+                                        std::max(small_team, cells / min_window_cells)});
     std::pair best(time_with(portion.machines), portion.machines);
     for (std::int64_t sharers = portion.machines + 1; sharers <= most; ++sharers) {
       best = std::min(best, {time_with(sharers), sharers});

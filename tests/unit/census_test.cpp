@@ -121,6 +121,17 @@ TEST(CensusLayout, AWindowHasManySnapshotsIfTheyAreTiny) {
   EXPECT_LT(bw::Decomposition(choose_layout(source, {}, {}, ample).grid).window_count(), 1000);
 }
 
+TEST(CensusLayout, OnlyALargeWindowIsSharedByManyMachines) {
+  const auto team_for = [](const bw::Coords& cells) {
+    const bw::Resources cluster{
+        .machines = 256, .workers = 1, .memory_bytes = 3ULL << 30, .over_network = true};
+    return choose_layout(Chunked(cells, {1, 1, 1, 1}), {}, {{{4, 1, 8, 8}}}, cluster)
+        .hints.machines_per_window;
+  };
+  EXPECT_EQ(team_for({4, 2, 256, 512}), 8);
+  EXPECT_EQ(team_for({4, 42, 2400, 3600}), 64);
+}
+
 TEST(CensusLayout, WorkersThatShareACoreShareAWindow) {
   const bw::Resources cluster{.machines = 256,
                               .workers = 16,
