@@ -69,6 +69,12 @@ bool ClusterSnapshot::is_about_to_stop() const {
       [&](const Heartbeat& one) { return one.save_soon && one.version == record.version; });
 }
 
+bool ClusterSnapshot::seems_dead(const PeerState& peer) const {
+  return peer.suspected_since && now - std::max(peer.heard_at, *peer.suspected_since) >
+                                     detector.worst_congestion().scaled_for_congestion(
+                                         settings.timeouts.before_dealing_again());
+}
+
 bool ClusterSnapshot::is_commit_at_risk() const {
   return record.commit && std::ranges::any_of(record.commit->shards, [&](const Shard& shard) {
            return replicas.holders(shard.manifest).empty();

@@ -36,6 +36,8 @@ struct ClusterSnapshot {
   std::size_t replicas_needed(std::size_t targets) const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
+  // It has been suspected for long enough to prepare for its eviction.
+  bool seems_dead(const PeerState& peer) const;
   // Whether some node has asked for one last commit.
   bool is_about_to_stop() const;
 

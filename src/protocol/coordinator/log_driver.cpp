@@ -11,6 +11,8 @@ namespace {
 // A job of this many has a third replica, so that the death of one near the end does not leave the
 // job waiting while another fetches the whole output.
 constexpr std::size_t min_machines_for_a_spare = 16;
+// A job that slides is to go on through deaths that come faster than its output can be fetched.
+constexpr std::size_t min_sliding_machines_for_a_spare = 8;
 
 std::set<MachineId> partitioned_from_peers(const LogDriver::Choice& choice) {
   std::set<MachineId> partitioned;
@@ -27,6 +29,7 @@ void choose_best(const LogDriver::Choice& choice, std::size_t wanted, const auto
   std::vector<MachineId> candidates = choice.replicas.targets();
   if (choice.last_try)
     std::ranges::copy(choice.replicas.flapping(), std::back_inserter(candidates));
+  for (const MachineId machine : chosen) std::erase(candidates, machine);
   while (chosen.size() < wanted && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, drawbacks);
     chosen.push_back(*best);
@@ -49,7 +52,9 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
   const ClusterSnapshot& cluster = choice.cluster;
   const View& view = choice.view;
   const ReplicaMap& replicas = choice.replicas;
-  const std::size_t wanted = view.count_alive() >= min_machines_for_a_spare ? 3 : 2;
+  const std::size_t enough_for_a_spare =
+      cluster.plan.slide ? min_sliding_machines_for_a_spare : min_machines_for_a_spare;
+  const std::size_t wanted = view.count_alive() >= enough_for_a_spare ? 3 : 2;
   const std::set<MachineId> partitioned = partitioned_from_peers(choice);
   const Hash head = cluster.record.commit ? cluster.record.commit->output.manifest : Hash();
   const std::size_t stride = std::max<std::size_t>(1, view.members.size() / wanted);
@@ -80,6 +85,11 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
         machine == standby, (place + stride - 1) % stride, place);
   };
   choose_best(choice, wanted, drawbacks, chosen);
+  // The successor of one that seems dead begins at once, while there is a holder to fetch from.
+  if (head != Hash() && std::ranges::any_of(chosen, [&](MachineId one) {
+        return cluster.seems_dead(*replicas.peer(one));
+      }))
+    choose_best(choice, wanted + 1, drawbacks, chosen);
   return chosen;
 }
 

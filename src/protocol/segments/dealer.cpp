@@ -23,6 +23,20 @@ std::int64_t end_of_reported_attempts(const ClusterSnapshot& cluster) {
   return end;
 }
 
+// They are computed and joined. Their carries come only once they are open.
+void add_reserves(const SegmentTable& table, const Hands& hands, std::vector<Deal>& deals) {
+  for (const SegmentTable::Attempt* reserve : table.reserves()) {
+    const AttemptReport& report = reserve->report;
+    DealtAttempt dealt{.id = report.id, .first = report.first, .end = report.end};
+    if (const auto at = table.segments().find(report.first); at != table.segments().begin()) {
+      for (const SegmentTable::Attempt& before : std::prev(at)->second.attempts) {
+        if (!dealt.predecessor && hands.is_alive(before)) dealt.predecessor = before.machine;
+      }
+    }
+    deals[reserve->machine.value].attempts.push_back(std::move(dealt));
+  }
+}
+
 }  // namespace
 
 Dealer::Dealer(Host& host, const Record& record, ReplicaPlanner& replicas,
@@ -95,6 +109,7 @@ void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
         {.incarnation = member.worker_group.incarnation, .is_last = table_.frontier() == total});
   }
   add_accepted(cluster, deals);
+  add_reserves(table_, hands, deals);
   add_open(cluster, hands, deals);
   for (const Hand& hand : hands.all()) {
     const auto share = static_cast<std::int64_t>(std::ceil(hands.fair_share(hand)));

@@ -124,13 +124,26 @@ class NewSegments {
   Hands& hands_;
 };
 
+// The first window whose segment may need another attempt. A silent machine's accepted segments are
+// lost too if it is evicted, and the output could then not grow until they had been computed again.
+std::int64_t first_at_risk(const SegmentTable& table, const Hands& hands) {
+  std::int64_t first = table.frontier();
+  for (const auto& [machine, accepted] : table.accepted()) {
+    if (!hands.answers(machine)) first = std::min(first, accepted.front().first);
+  }
+  return first;
+}
+
 }  // namespace
 
 std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTable& table,
                                 Hands& hands) {
   const std::int64_t machines = machines_per_window(cluster, hands);
   std::int64_t dealt = 0;
-  for (const auto& [first, segment] : table.open()) {
+  const SegmentTable::Segments& segments = table.segments();
+  const auto lowest =
+      segments.lower_bound(machines > 1 ? table.frontier() : first_at_risk(table, hands));
+  for (const auto& [first, segment] : std::ranges::subrange(lowest, segments.end())) {
     const auto& attempts = segment.attempts;
     for (const SegmentTable::Attempt& attempt : attempts) {
       Hand* hand = hands.find(attempt.machine);

@@ -19,10 +19,7 @@ bool Hand::has_room() const {
 }
 
 Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens)
-    : cluster_(cluster),
-      table_(table),
-      patience_(cluster.detector.worst_congestion().scaled_for_congestion(
-          cluster.settings.timeouts.before_dealing_again())) {
+    : cluster_(cluster), table_(table) {
   std::vector<Seconds> times;
   for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, burdens)) {
     const Member& member = cluster.view.member(one.machine);
@@ -56,24 +53,29 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
     std::int64_t uncomputed = segment.end - first;
     for (const SegmentTable::Attempt& attempt : segment.attempts) {
       uncomputed = std::min(uncomputed, attempt.count_uncomputed());
-      for (const WorkerId worker : attempt.team) {
-        if (Hand* hand = find(worker.machine)) hand->is_in_team = true;
-      }
-      if (Hand* hand = find(attempt.machine)) {
-        hand->uncomputed += attempt.count_uncomputed();
-        ++hand->open;
-        if (attempt.report.stage == AttemptReport::Stage::begun) {
-          hand->free_in = std::min<Seconds>(hand->free_in,
-                                            abs(hand->turn() - (cluster.now - attempt.changed_at)));
-        }
-      }
+      count_in_hand(attempt);
     }
     left += uncomputed;
   }
+  for (const SegmentTable::Attempt* reserve : table.reserves()) count_in_hand(*reserve);
   for (Hand& hand : hands_) {
     if (hand.idle_lanes() > 0 || hand.free_in == Seconds::max()) hand.free_in = {};
   }
   if (rate > 0) seconds_left_ = static_cast<double>(left) / rate;
+}
+
+void Hands::count_in_hand(const SegmentTable::Attempt& attempt) {
+  for (const WorkerId worker : attempt.team) {
+    if (Hand* hand = find(worker.machine)) hand->is_in_team = true;
+  }
+  if (Hand* hand = find(attempt.machine)) {
+    hand->uncomputed += attempt.count_uncomputed();
+    ++hand->open;
+    if (attempt.report.stage == AttemptReport::Stage::begun) {
+      hand->free_in =
+          std::min<Seconds>(hand->free_in, abs(hand->turn() - (cluster_.now - attempt.changed_at)));
+    }
+  }
 }
 
 Hand* Hands::find(MachineId machine) {
@@ -101,9 +103,7 @@ double Hands::fair_share(const Hand& hand) const {
 // finished nothing later can be committed, and the next death would cost all the more.
 bool Hands::answers(MachineId machine) const {
   const PeerState* peer = cluster_.replicas.peer(machine);
-  return peer != nullptr &&
-         !(peer->suspected_since &&
-           cluster_.now - std::max(peer->heard_at, *peer->suspected_since) > patience_);
+  return peer != nullptr && !cluster_.seems_dead(*peer);
 }
 
 bool Hands::is_alive(const SegmentTable::Attempt& attempt) const {

@@ -40,6 +40,7 @@ class Hands {
   std::optional<Seconds> typical_window_time() const { return typical_; }
   // How many more windows it should be dealt, if all machines are to end together.
   double fair_share(const Hand& hand) const;
+  bool answers(MachineId machine) const;
   // Whether all of the attempt's machines answer.
   bool is_alive(const SegmentTable::Attempt& attempt) const;
 
@@ -48,11 +49,10 @@ class Hands {
   void deal(std::int64_t first, std::int64_t end, Hand* hand) { deal(first, end, {&hand, 1}); }
 
  private:
-  bool answers(MachineId machine) const;
+  void count_in_hand(const SegmentTable::Attempt& attempt);
 
   const ClusterSnapshot& cluster_;
   SegmentTable& table_;
-  Duration patience_;
   std::vector<Hand> hands_;  // by rising id
   std::optional<Seconds> typical_;
   double seconds_left_ = 0;  // of the job

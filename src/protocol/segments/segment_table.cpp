@@ -26,12 +26,14 @@ void SegmentTable::accept_anew(const Record& record) {
   edge_ = record.commit ? record.commit->edge : Edge();
   epoch_ = record.view->epoch;
   accepted_.clear();
+  with_reserves_.clear();
   absorbed_.clear();
 }
 
 void SegmentTable::on_record(const Record& before, const Record& after) {
   const std::int64_t committed = committed_windows(after);
   segments_.erase(segments_.begin(), segments_.lower_bound(committed));
+  with_reserves_.erase(with_reserves_.begin(), with_reserves_.lower_bound(committed));
   for (auto& [machine, attempts] : accepted_) {
     while (!attempts.empty() && attempts.front().first < committed) attempts.pop_front();
   }
@@ -89,11 +91,12 @@ void SegmentTable::absorb(const ClusterSnapshot& cluster) {
     if (std::exchange(absorbed_[machine], heartbeat.serial) == heartbeat.serial) continue;
     for (const AttemptReport& report : heartbeat.slide.attempts) {
       const auto segment = segments_.find(report.first);
-      if (segment == segments_.end() || report.first < frontier_) continue;
+      if (segment == segments_.end()) continue;
       std::vector<Attempt>& attempts = segment->second.attempts;
       const auto attempt =
           std::ranges::find(attempts, report.id, [](const Attempt& one) { return one.report.id; });
       if (attempt == attempts.end()) continue;
+      if (report.first < frontier_ && attempt == attempts.begin()) continue;
       BW_REQUIRE(attempt->machine == machine);
       if (std::exchange(attempt->report, report) != report) attempt->changed_at = cluster.now;
       attempt->is_reported = true;
@@ -111,8 +114,9 @@ void SegmentTable::add_segment(std::int64_t end) {
 void SegmentTable::add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team,
                                const ClusterSnapshot& cluster) {
   Segment& segment = segments_.at(first);
-  BW_REQUIRE(first >= frontier_ &&
+  BW_REQUIRE((first >= frontier_ || team.empty()) &&
              std::ranges::count(segment.attempts, machine, &Attempt::machine) == 0);
+  if (first < frontier_) with_reserves_.insert(first);
   const AttemptId id(std::uint64_t{epoch_.value} << 32 | ++attempts_dealt_);
   AttemptReport report{
       .id = id, .first = first, .end = segment.end, .helpers = helpers_in(team, cluster.view)};
@@ -134,6 +138,15 @@ bool SegmentTable::accept_next(const ClusterSnapshot& cluster) {
   frontier_ = segment->second.end;
   advanced_at_ = cluster.now;
   return true;
+}
+
+std::vector<const SegmentTable::Attempt*> SegmentTable::reserves() const {
+  std::vector<const Attempt*> found;
+  for (const std::int64_t first : with_reserves_) {
+    for (const Attempt& attempt : std::span(segments_.at(first).attempts).subspan(1))
+      found.push_back(&attempt);
+  }
+  return found;
 }
 
 bool SegmentTable::has_mismatch() const {

@@ -58,6 +58,10 @@ class SegmentTable {
   auto open() const {
     return std::ranges::subrange(segments_.lower_bound(frontier_), segments_.end());
   }
+  const Segments& segments() const { return segments_; }
+  // The further attempts at accepted segments, by rising window. They are made in case the machine
+  // of the accepted one is evicted, so they can count only in a later epoch.
+  std::vector<const Attempt*> reserves() const;
   // The accepted attempts of each machine, by rising window.
   const std::map<MachineId, std::deque<AttemptReport>>& accepted() const { return accepted_; }
   bool has_attempt_on(const std::vector<bool>& machines) const;
@@ -70,6 +74,7 @@ class SegmentTable {
   Time advanced_at_{};
   Edge edge_;
   std::map<MachineId, std::deque<AttemptReport>> accepted_;
+  std::set<std::int64_t> with_reserves_;         // segments
   std::map<MachineId, std::uint64_t> absorbed_;  // the serial of each machine's heartbeat
   Epoch epoch_;
   std::uint32_t attempts_dealt_ = 0;

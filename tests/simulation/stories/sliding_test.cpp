@@ -105,6 +105,40 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
   EXPECT_LT(Story(scenario).took(), 1.25 * usual);
 }
 
+// Each death strikes the writer, which has had the output for longest, soon after it got that role.
+TEST(Sliding, TheOutputOutlivesTheDeathsOfItsReplicasInTurn) {
+  Scenario scenario = long_record(12, 600, 200ms);
+  scenario.faults.assign(3, {.kind = "fail-silent",
+                             .wait = 1h,
+                             .trigger = "output-writer",
+                             .delay = 100ms,
+                             .aim = Aim::actor});
+  scenario.faults.front().delay = 5s;
+  Story story(scenario);
+  EXPECT_EQ(story.result.events["fault:fail-silent"], 3);
+  EXPECT_FALSE(story.result.events.contains("pause"));
+}
+
+TEST(Sliding, TheAcceptedWindowsOfASilentMachineAreBegunAgainBeforeItsEviction) {
+  struct Repeats : Observer {
+    void on_status(const CoordinatorStatus& status) override { accepted = status.round.value; }
+    void on_call(const WorkerProcess& worker, const Call& call) override {
+      if (call.kind == Call::Kind::load && std::cmp_less(call.block.window(), accepted) &&
+          worker.view()->count_alive() == 8)
+        ++loads;
+    }
+    std::uint64_t accepted = 0;
+    std::int64_t loads = 0;
+  } repeats;
+  Scenario scenario = long_record(8, 160, 500ms);
+  scenario.settings.commit_every = 1000;
+  scenario.faults = {{.kind = "fail-silent", .wait = 3s, .machine = 5}};
+  sim::Run run(scenario, false);
+  run.world().add_observer(repeats);
+  EXPECT_FALSE(run.finish().violation);
+  EXPECT_GE(repeats.loads, 4 * blocks_in_a_window);
+}
+
 TEST(Sliding, ANewMachineWorksWithinASecond) {
   Scenario scenario = long_record(5, 60, 1s);
   scenario.settings.machines = 4;
