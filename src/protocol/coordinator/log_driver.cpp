@@ -156,6 +156,12 @@ void LogDriver::find_committed(const ClusterSnapshot& cluster) {
     holders_.emplace(machine, peer->node.address);
     if (whole.empty()) damaged_holders_.push_back(machine);
   }
+  // A new replica that asked such a holder would lose a transfer's timeout, in each generation.
+  const auto seems_dead = [&](const auto& holder) {
+    return cluster.seems_dead(*cluster.replicas.peer(holder.first));
+  };
+  if (!is_missing_ && !std::ranges::all_of(holders_, seems_dead))
+    std::erase_if(holders_, seems_dead);
 }
 
 // The replica that has come furthest is named first, so one that is slow or dead delays nothing.

@@ -108,10 +108,11 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
 // Each death strikes the writer, which has had the output for longest, soon after it got that role.
 TEST(Sliding, TheOutputOutlivesTheDeathsOfItsReplicasInTurn) {
   Scenario scenario = long_record(12, 600, 200ms);
+  scenario.hardware.disk_latency = 20ms;
   scenario.faults.assign(3, {.kind = "fail-silent",
                              .wait = 1h,
                              .trigger = "output-writer",
-                             .delay = 100ms,
+                             .delay = 300ms,
                              .aim = Aim::actor});
   scenario.faults.front().delay = 5s;
   Story story(scenario);
