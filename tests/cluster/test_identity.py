@@ -239,6 +239,23 @@ def test_the_job_pauses_if_only_such_a_machine_is_left_and_goes_on_with_the_word
     assert b.wait() == 0 and "used" not in b.stdout, b.stderr
 
 
+def test_a_machine_that_comes_during_that_pause_is_given_the_commit(jobs, start_node):
+    a, b = with_a_returned_machine(jobs, start_node)
+    a.kill()
+    b.wait_for(lambda status: status["state"] == "paused")
+    earlier = len(b.events())
+    c = start_node("c", PROGRAM, machines=2)
+    wait_until(lambda: any(note["event"] == "repair" for note in b.events()[earlier:]), b.events)
+    committed = b.status()["committed_round"]
+    b.kill()
+    c.kill()
+    settle(jobs, "1 1 1 1 0 5")
+    c = jobs.resume(c, "--unchanged")
+    assert c.wait_for(lambda status: status["state"] == "running")["committed_round"] == committed
+    (jobs.folder / "go").touch()
+    assert used(c) == ["1", "5"]
+
+
 def test_a_machine_that_returns_with_the_word_takes_over(jobs, start_node):
     a, b = two_nodes(jobs, start_node)
     b.kill()
