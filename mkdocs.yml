@@ -81,8 +81,10 @@ nav:
           - docs/axes.md
           - docs/rechunk.md
           - Write tables and fields: docs/output.md
+          - docs/parquet.md
       - Write a job of your own:
           - docs/windows.md
+          - docs/sliding.md
           - Combine the blocks' results: docs/merges.md
           - docs/check.md
       - Run:

@@ -26,6 +26,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | --- | --- |
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
 | [after-the-watchers](after-the-watchers.md) | The 3 TB through a death on one host, and seven smaller loads, beside version 0.1.0. Most targets for speed are still missed. |
+| [sliding-on-256-machines](sliding-on-256-machines.md) | The sliding 3 TB census on 256 small machines, through three kinds of death. The writer is now the limit. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
 | [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
@@ -84,6 +85,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [slow-machines](slow-machines.md) | A slow machine is found in three iterations. If it is starved of processor time, its blocks are replayed elsewhere without waiting for it. |
 | [roles-count-as-work](roles-count-as-work.md) | A machine gets blocks by its measured speed, and none if its roles are heavy. A snapshot stays on one machine, and what is left over is shed thinly. |
 | [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
+| [dealing](dealing.md) | A long record is dealt out in segments to whoever is idle, and a commit is its finished prefix. The scan only predicts, and hashes decide. |
+| [sliding-workers](sliding-workers.md) | A worker runs one window as a small job of its own, and keeps nothing between tasks. |
 
 ## Processes, the network and security
 | page | decision |
@@ -114,6 +117,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 | [declared-input](declared-input.md) | Input is declared and compared whole, or read once. Nothing watches which files callbacks open. |
+| [inspecting-late](inspecting-late.md) | The files of a long record are inspected by the machines that read them, and a store is asked for long ranges. |
 | [describing-fields](describing-fields.md) | One description in C++ says what a field's axes, units and directions are, for every caller. |
 | [what-is-missing](what-is-missing.md) | Values outside a valid range are missing, the default fill is a number in bytes and Zarr, and tracks end at gaps in time. |
 
@@ -130,6 +134,9 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [seal-format](seal-format.md) | The two formats of seals, which every later release must verify. |
 | [one-writer](one-writer.md) | A CSV's rows travel to its writer as packed numerals. |
 | [packed-rows](packed-rows.md) | A row's way from its block to the CSV, and CSVs of any size in a bucket. |
+| [stripes](stripes.md) | A large output is kept by pairs of machines across the fleet, and its writer streams it from them. |
+| [parquet](parquet.md) | Parquet is encoded where the rows are made, by a writer of our own. |
+| [writing-in-parallel](writing-in-parallel.md) | The publisher links staged files, or has the store join them. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
@@ -162,6 +169,9 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [labelling-speed](labelling-speed.md) | One vector kernel finds the overlaps of runs. Labelling on bit masks lost. |
 | [census-deep-smoothing](census-deep-smoothing.md) | Smoothing that reaches far beyond a block goes in stages, with narrower ghost layers. |
 | [window-length](window-length.md) | A worker's blocks are one range, so that it maps its rows once. On several machines a window is long enough to outlast a silent death. |
+| [sliding-census](sliding-census.md) | The census slides, with seams of runs and a scan of tracks. |
+| [census-sweep](census-sweep.md) | The kernels from smoothing to labels, and the rest of the cost of a cell, beside their rooflines. |
+| [stored-bytes-to-rows](stored-bytes-to-rows.md) | One pass turns stored bytes into rows of floats, with their ghosts. |
 | [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
 | [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |

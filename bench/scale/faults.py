@@ -20,7 +20,7 @@ import sys
 import threading
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 from slow_first_packets import rules_for_slow_first_packets  # noqa: E402
 
 SECONDS_BETWEEN_DEATHS = 10
