@@ -16,8 +16,9 @@ FILTERS = {
     "scaled": ("f4", [nc.FixedScaleOffset(0.3, 70, "f4", "i2"), nc.Delta("i2")])}
 
 
-@pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize("name", FILTERS)
+# In version 3, Zarr itself cannot read what quantize has narrowed.
+@pytest.mark.parametrize("name, version", [(name, version) for name in FILTERS for version in (2, 3)
+                                           if (name, version) != ("narrowed", 3)])
 def test_filters_give_the_values_that_zarr_does(tmp_path, name, version):
     dtype, filters = FILTERS[name]
     if version == 3:
