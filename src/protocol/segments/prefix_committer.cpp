@@ -55,8 +55,6 @@ void PrefixCommitter::consider(const ClusterSnapshot& cluster, const SegmentTabl
                           : cluster.now - *unsaved_since_ >= time_unsaved(cluster, history);
   if (!cluster.total || !(is_due || cluster.is_about_to_stop())) return;
   checkpoint_ = {table.frontier(), table.last_accepted()->machine, table.edge()};
-  if (!table.open().empty() && !table.open().front().second.attempts.empty())
-    checkpoint_->successor = table.open().front().second.attempts.front().machine;
   host_.note(Event::checkpoint, fmt::format("after round {}", table.frontier()));
 }
 
@@ -71,8 +69,6 @@ std::optional<Record> PrefixCommitter::advance(const ClusterSnapshot& cluster, b
                 .replicated = needed > 1,
                 .shards = *saver->shards,
                 .edge = checkpoint_->edge};
-  if (checkpoint_->successor)
-    replicas_.prefer(commit.shards.at(0).manifest, *checkpoint_->successor);
   if (!replicas_.ensure_replicated(cluster.replicas, commit.shards.at(0), needed,
                                    checkpoint_->saver, {0, 1}) ||
       !is_checked)

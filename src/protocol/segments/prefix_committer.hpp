@@ -15,8 +15,6 @@ class PrefixCommitter {
     std::int64_t end = 0;
     MachineId saver;
     Edge edge;
-    // That of the next segment. It has asked the saver for the seam, so their connections are open.
-    std::optional<MachineId> successor{};
   };
 
   PrefixCommitter(Host& host, ReplicaPlanner& replicas, const OutputDriver& output)
