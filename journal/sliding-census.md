@@ -85,3 +85,5 @@ Sliding lost on the first two of those, where its system time was 0.9 s for 0.6.
 - We expected the fault tests to need only new round numbers. They hold a job back by rationing what workers send to each other, and a census that slides sends nothing of that kind, so it had ended before the fault.
   They now also ration the results that workers give to their nodes.
 - We expected a death always to show in `blocks_moved`. In the demo, idle machines had duplicated all of the dead one's windows before it was evicted. Duplicates now count too.
+- The second copy of a commit's seam went to the machine of the next segment, to spare a new connection. In a partition of two halves, one then had both copies of the seam and the other
+  both of the rows, and the job stayed paused. That copy now goes halfway round the members, as those of blocks do.

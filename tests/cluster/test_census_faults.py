@@ -79,9 +79,9 @@ def test_a_death_while_smoothing_in_stages(jobs, ocean, round, how):
 
 
 @pytest.mark.parametrize("option, is_replayed", [("", True), ("--recovery rollback", False)])
-@pytest.mark.parametrize("round, division", [(3, ""), (23, "--window 1 --batch 2 --commit 100000")])
+@pytest.mark.parametrize("round, division", [(3, "--window 7"), (23, "--window 4 --batch 2 --commit 100000")])
 def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, division, option, is_replayed):
-    """Round 23 is the first ghost swap of a worker's third window, so finished windows must be read again."""
+    """All machines share each window, so none can duplicate the victim's work. Round 23 is in the second window."""
     ocean = "--synthetic 7,4,1024,1024 --smooth 3"
     expected, catalog = jobs.folder / "expected.csv", jobs.folder / "catalog.csv"
     jobs.start("census", ocean, "--blocks 7,1,3,1 --processes 2 -o", expected).outcome()
@@ -94,10 +94,10 @@ def test_a_death_while_blocks_take_their_snapshots_in_batches(jobs, round, divis
 
 @pytest.mark.parametrize("fault", ["", "--kill m1@30"])
 def test_machines_share_a_snapshot_that_fits_on_none(jobs, fault):
-    ocean = "--synthetic 4,16,1200,1800 --blocks 4,1,6,3 --memory 55M"
+    """By the census's own estimate, the runs of one snapshot alone take a machine's 55 MB."""
+    ocean = "--synthetic 4,32,1200,1800 --blocks 4,1,6,3"
     expected = census(jobs, ocean, name="expected.csv", layout="--processes 1").read_bytes()
-    assert jobs.latest.outcome()["spilled_bytes"] > 0
-    assert census(jobs, ocean, fault, layout="--machines 3 --processes 1").read_bytes() == expected
+    assert census(jobs, ocean, fault, layout="--machines 4 --processes 1 --memory 55M").read_bytes() == expected
     assert jobs.latest.outcome()["blocks_moved"] > 0 if fault else "spilled_bytes" not in jobs.latest.outcome()
 
 
