@@ -117,7 +117,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [reading-objects](reading-objects.md) | Every read names an ETag. A Zarr array is listed once, in spans side by side, and HDF5 reads a header through pages that are fetched when touched. |
 | [xarray-variables](xarray-variables.md) | A lazy xarray variable is translated into a view of our reader, and xarray's own functions decode it. |
 | [declared-input](declared-input.md) | Input is declared and compared whole, or read once. Nothing watches which files callbacks open. |
-| [inspecting-late](inspecting-late.md) | The files of a long record are inspected by the machines that read them, and a store is asked for long ranges. |
+| [inspecting-late](inspecting-late.md) | The files of a long record are inspected by the machines that read them. |
+| [planned-requests](planned-requests.md) | A store is asked for long ranges, and workers slow down together. Six layouts beside their floors. |
 | [describing-fields](describing-fields.md) | One description in C++ says what a field's axes, units and directions are, for every caller. |
 | [what-is-missing](what-is-missing.md) | Values outside a valid range are missing, the default fill is a number in bytes and Zarr, and tracks end at gaps in time. |
 

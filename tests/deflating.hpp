@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <algorithm>
 #include <random>
 #include <vector>
 
