@@ -56,6 +56,22 @@ took 44.6 s, and computed 521 windows for 360. Three changes brought that to 33.
 Longer windows leave less room. With 24 such deaths, 60 s of work took 72 to 75 s in windows of 2 or 3 s, which is at the limit of a quarter. In windows of 0.2 s it took 64 s with one seed.
 With another the job paused: a new replica of the output needed over 4 s to follow a log of 2,000 rounds, and the last holder died before that.
 
+**The output's replicas died faster than they were replaced.** [The log's shortcuts](stripes.md) removed those 4 s, and three more seeds of that job took 62 to 63 s. But a new replica still began only
+when the old one was evicted, which left it 1 s of the 2.5. So we aimed three deaths in a row at the writer, among 12 machines. Each cell is one simulated run.
+
+| the disk's latency; from an eviction to the next death | before | a spare from 8 machines on, and a successor as soon as a replica is suspected | and the successor asks no suspected holder |
+| --- | --- | --- | --- |
+| 2 ms; 1 s | goes on | goes on | not run |
+| 2 ms; 0.1 s | pauses | goes on | goes on |
+| 20 ms; 0.3 s | pauses | pauses | goes on |
+| 50 ms; 1 s | pauses | pauses | goes on |
+
+We did not try the spare and the early successor apart. On real processes, with 12 nodes on four cores, the old code had a second holder of about 200 MB 0.6 to 0.7 s after each eviction. So it survived
+such deaths 2.5 s apart, and paused when they were 1.8 s apart. The new code survives those. The spare costs a third copy on disk. An output that takes longer to fetch than three such deaths still pauses the job.
+
+**A dead machine's accepted windows were begun again only at its eviction.** On [256 machines](sliding-on-256-machines.md) the writer stood idle for 2 s, while window 4 was computed again. They are now dealt when the machine
+is suspected, as *reserves*, which are computed and joined but can count only in the next epoch. That begins them up to 1.2 s sooner. With the same death in the simulator, window 749 was accepted after 6.9 s, where it was 7.2 before and 5.5 without a death.
+
 **One easy window earned a long queue.** A machine's queue followed from the time of its first window. Among 1,000 machines some first windows are far quicker than the rest, and all
 later segments then waited for those machines. The run of 100,000 windows took 10.7 s for 6.25 s of work. We suspected the scan, but it had reached 80,000 windows within 10 ms
 of the last join. A queue now grows only with the number of windows that have been timed, and the run takes 8.2 s.

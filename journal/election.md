@@ -57,3 +57,7 @@ Each of these cost time or stopped a job. None gave a wrong answer.
 
 With 256 local machines on one overloaded host, the role once changed hands for no reason that we found, and [nothing was done that
 would prevent it](scale.md#256-local-machines-on-one-host).
+
+## A coordinator that keeps restarting
+After many takeovers in a row, a node waits up to 25 s before it takes a status for stopped. In seed 80562526449 the coordinator was cut off, and restarted every 4 to 8 s. It never lived long enough to evict
+the other machine, and each of its lives renewed that machine's wait. A sound node now gives a flapping coordinator no extra time. The flapping one still waits, so the role does not go back and forth.

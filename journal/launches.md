@@ -52,6 +52,10 @@ Under `--jobs-dir` the count is the number of the start, so the ledger also know
 They are ordinary members that are never given blocks, so a job of two machines goes on committing after one has returned. Each rule of the form "there is another machine to try" had to count only those that may work: the blame for a failing callback, probation, full disks, and which end of a broken link is evicted.
 The first replica of the result is one that may give it.
 
+At first a job that waited for the word made no epoch, since no member could take its blocks. So it admitted nobody, and its commit could keep one replica for the whole pause (seed 95750000422).
+It now admits a new node in an epoch that places no blocks. Leaving the dead members in the view, with their blocks, would not have done, since a machine that returns takes its old entry.
+Such epochs do not change the tickets, or machines that are resumed one after another could not begin the job again together.
+
 ## How it is checked
 
 The simulator's seeds from 90,000,000,000 repeat the ordinary scenarios with a ticket drawn at each boot. Its checker goes by when each process was really started, and not by tickets. The operator answers the pause with `--unchanged`.

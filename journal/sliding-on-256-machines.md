@@ -37,6 +37,24 @@ Version 0.1.0 ran only once, and last. Its three earlier runs on such machines t
 
 A trivial census was computed after 1.9 s, published after 2.1 and gone from all machines after 2.3.
 
+## What acceptance waits for
+We did not find the whole cause. In the third run, samples of each machine's processor, one a second, put the end of its first window 1.6 to 2.4 s after the job's start, since 30% of the first two seconds was system time.
+But window 47 was accepted only after 3.7 s.
+
+| suspect | what we measured afterwards, on one host |
+| --- | --- |
+| Short tasks share the core with the next window. | With four workers on a core, a join takes 70 to 85 ms on average and up to 170, a fold 1 ms and a finish 14 ms. Four machines finished their first windows 0.2 s after the last was computed. So it is a small part. |
+| The scan's root moves, and values are asked for again. | In the simulator, with the commit as the root, the 250th window came after 2.5, 2.6 and 4.6 s at latencies of 1, 30 and 100 ms. As it is, it comes after 2.4, 3.1 and 4.1 s. That is no gain, so it stays. |
+| Ticks and relays. | At 1 ms the simulator accepts all 250 windows within 0.7 s of the first, although each of its steps waits for a callback. |
+| The network. | Not measured, and what is left. Each seam has 7 MB, and 250 of them set out at once, on new connections, through tunnels that share a busy core. The simulator's curve is like the real one at a latency of 100 ms. |
+
+The next run should note when each first seam is sent and received. A smaller seam is the likeliest remedy.
+
+The analysis ends late because 251 machines work, so 1,024 windows need a fifth turn. The median machine had done its work 7.0 s after the start, and the last after 8.8.
+Teams should shorten that turn, but one machine that we looked at then had 25 to 33% system time and hardly computed. The dealer takes a team to cost 0.1 s, which seems far too little on new paths. We have not changed that.
+
+The trivial census was one window, shared by a team of all machines. A team now has at most 8 machines unless each gets two million cells. That has not been timed on separate machines.
+
 ## A wrong guess
 We expected that 256 machines would first show a fault in the dealer or the stripes, which had never run on separate machines. Nothing failed but the
 script that starts the runs, in which a module of the tests hid one of the same name.
